@@ -11,6 +11,8 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
   interprets the alias "whole row" in that subquery.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: a relation with a whole-row reference, or in a view with `GROUP BY`, stays in the printed query. Column aliases give its
+columns their original names, and each `*` becomes a list. The subquery remains where that could change the meaning: with
+`NATURAL`, `TABLE`, `ROW(t.*)`, a field of a record, or aliases of columns or of a join.
 
 Test: `tests/regressions/residual_dumped_view_lacks_later_columns_in_postgresql.py`.

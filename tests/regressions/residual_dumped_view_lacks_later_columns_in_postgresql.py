@@ -1,6 +1,5 @@
 """In PostgreSQL, a dumped view with both `*` and to_jsonb(t) lacks the columns that its table gained after CREATE VIEW.
 
-Open: see the known issues in README.md.
 Severity: wrong (docs/clients.md states this limit)
 Trigger: plain use
 Promise: C3
@@ -22,7 +21,14 @@ import operator_support
 import support
 
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-QUERY = "SELECT document FROM account_documents"
+QUERIES = [
+    "SELECT *, to_jsonb(t) AS document FROM accounts t",
+    "SELECT public.accounts.*, to_jsonb(accounts.*) FROM ONLY accounts",
+    "SELECT *, to_jsonb(accounts) FROM accounts FULL JOIN cards USING (id)",
+    "SELECT currency, to_jsonb(t) FROM accounts AS t LEFT JOIN cards ON t.id = cards.id",
+    "SELECT number, to_jsonb(cards) FROM cards ORDER BY number",
+    "SELECT t.*, count(*) FROM accounts t WHERE EXISTS (SELECT * FROM cards) GROUP BY t.id"]
+ALTERATIONS = ["ALTER TABLE accounts ADD COLUMN currency text DEFAULT 'EUR'", "ALTER TABLE cards RENAME number TO digits"]
 
 
 @contextlib.contextmanager
@@ -43,19 +49,25 @@ def start_postgresql(port):
             run_program("pg_ctl", "stop", "--mode=immediate")
 
 
+def read_views(url):
+    return {query: operator_support.fetch_outcome(url, f"TABLE v{index} ORDER BY 1") for index, query in enumerate(QUERIES)}
+
+
 def reproduce(is_control):
     with support.start_cluster(group_count=1, coordinator_count=1) as cluster:
         operator_support.run_statements(cluster.urls[0], [
             "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
-            f"CREATE VIEW account_documents AS SELECT {'id, balance' if is_control else '*'}, to_jsonb(t) AS document FROM accounts t",
-            "ALTER TABLE accounts ADD COLUMN currency text",
-            "INSERT INTO accounts VALUES (1, 100, 'EUR')"])
-        expected = operator_support.fetch_outcome(cluster.urls[0], QUERY)
+            "CREATE TABLE cards (id int, number int, currency text)",
+            "INSERT INTO accounts VALUES (1, 100); INSERT INTO cards VALUES (1, 4, 'USD'), (2, 5, 'CHF')",
+            *[f"CREATE VIEW v{index} AS {query}" for index, query in enumerate(QUERIES)],
+            *([] if is_control else ALTERATIONS)])
+        expected = read_views(cluster.urls[0])
         dump = operator_support.run_program("pg_dump", "--no-owner", cluster.urls[0]).stdout
     with start_postgresql(support.arguments.port + 50) as url:
         subprocess.run(["psql", "--no-psqlrc", url], input=dump, text=True, stdout=subprocess.DEVNULL)
-        actual = operator_support.fetch_outcome(url, QUERY)
-    return [] if actual == expected else [f"in PostgreSQL, the view returns {actual}; expected {expected}"]
+        actual = read_views(url)
+    return [f"in PostgreSQL, {query} returns {actual[query]}; expected {expected[query]}"
+            for query in QUERIES if actual[query] != expected[query]]
 
 
 support.run_reproduction(reproduce)

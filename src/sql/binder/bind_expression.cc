@@ -89,8 +89,7 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Literal& nod
   if (node.kind == kInteger || node.kind == kNumber) return MakeNumberLiteral(node.text);
   ExpressionPtr literal =
       MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
-  if (tracked_view_ != nullptr && current_view_ == tracked_view_)
-    resolver_.TrackLiteral(literal, position_);
+  if (IsInTrackedView()) resolver_.TrackLiteral(literal, position_);
   return literal;
 }
 
@@ -126,8 +125,8 @@ Result<const Range*> StatementBinder::ResolveRange(const Scope& scope,
                                                    std::span<const std::string> names,
                                                    ast::Position position) {
   ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
-  if (tracked_view_ != nullptr && current_view_ == tracked_view_ && range->position != 0) {
-    RangeUses& uses = range_uses_[range->position - 1];
+  if (IsInTrackedView() && range->position != 0) {
+    RangeUses& uses = view_uses_.ranges[range->position - 1];
     uses.offsets.insert(position - 1);
     const auto unqualified = FindRange(scope, catalog_, names.last(1));
     uses.is_shadowed |= !unqualified.IsOk() || *unqualified != range;
@@ -136,6 +135,8 @@ Result<const Range*> StatementBinder::ResolveRange(const Scope& scope,
 }
 
 ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
+  if (IsInTrackedView() && range.position != 0)
+    view_uses_.ranges[range.position - 1].has_whole_row = true;
   Expressions fields;
   std::vector<std::string> names;
   for (const NamedExpression& column : range.row_fields ? *range.row_fields : range.columns) {
@@ -500,6 +501,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      "column notation .{} applied to type {}, which is not a composite type",
                      node.field, record->type.ToString());
   }
+  view_uses_.has_field_selection |= IsInTrackedView();
   const ExpressionPtr row = FindRowStructure(record);
   if (row == nullptr) {
     return MakeError(sql_state::kFeatureNotSupported,

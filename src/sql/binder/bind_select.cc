@@ -196,8 +196,8 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
       ASSIGN_OR_RETURN(const ObjectId domain_id, FindOutputDomain(node, *expression));
       const InferredName name =
           item.alias.empty() ? InferName(node, subquery_names_) : InferredName{item.alias};
-      if (name.type_position != 0 && tracked_view_ != nullptr && current_view_ == tracked_view_)
-        range_uses_[name.type_position - 1].column_name = name.name;
+      if (name.type_position != 0 && IsInTrackedView())
+        view_uses_.ranges[name.type_position - 1].column_name = name.name;
       output.push_back({std::string(name.name), std::move(expression), node.position, domain_id});
     }
     RETURN_IF_ERROR(CheckOutputCount(output.size()));
@@ -228,10 +228,15 @@ void StatementBinder::ClearDomainIfNotNull(ObjectId& domain_id) const {
 
 Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& star,
                                    ast::Position position, NamedExpressions& output) {
+  if (IsInTrackedView()) view_uses_.stars[position - 1].clear();
   const auto expand = [&](const Range& range) {
     for (const NamedExpression& column : range.columns) {
       RecordUse(column.expression, position);
       output.push_back({column.name, column.expression, position, GetDomainId(*column.expression)});
+      if (!IsInTrackedView()) continue;
+      const std::optional<StarColumn> reference = FindStarColumn(scope, catalog_, range, column);
+      view_uses_.has_unexpandable_star |= !reference;
+      if (reference) view_uses_.stars[position - 1].push_back(*reference);
     }
   };
   if (!star.names.empty()) {

@@ -132,10 +132,10 @@ Status StatementBinder::CheckStoredView(const Relation& view) {
   return ExpandView(scope, view, query);
 }
 
-std::map<uint32_t, RangeUses> StatementBinder::ListRangeUses(const ViewDefinition& view) {
+ViewUses StatementBinder::ListRangeUses(const ViewDefinition& view) {
   tracked_view_ = &view;
-  std::ignore = CheckStoredView({.view = &view});
-  return std::move(range_uses_);
+  if (!CheckStoredView({.view = &view}).IsOk()) view_uses_.has_unexpandable_star = true;
+  return std::move(view_uses_);
 }
 
 Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,

@@ -118,6 +118,25 @@ Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
   return MakeMissingRangeError(scope, name);
 }
 
+std::optional<StarColumn> FindStarColumn(const Scope& scope, const Catalog& catalog,
+                                         const Range& star_range, const NamedExpression& column) {
+  const auto is_column = [&](const Result<const NamedExpression*>& match) {
+    return match.IsOk() && *match != nullptr && AreEqual((*match)->expression, column.expression);
+  };
+  const auto is_qualifier = [&](const Range& range) {
+    if (range.name.empty() || !is_column(FindRangeColumn(range, column.name))) return false;
+    const Result<const Range*> match = FindRange(scope, catalog, {&range.name, 1});
+    return match.IsOk() && *match == &range;
+  };
+  if (is_qualifier(star_range))
+    return StarColumn{star_range.position, star_range.name, column.name};
+  if (!star_range.name.empty()) return std::nullopt;
+  const auto input = std::ranges::find_if(scope.ranges, is_qualifier);
+  if (input != scope.ranges.end()) return StarColumn{input->position, input->name, column.name};
+  if (is_column(FindLocalColumn(scope, column.name))) return StarColumn{.name = column.name};
+  return std::nullopt;
+}
+
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index) {
   for (const Range& range : ranges.subspan(first_new_index)) {
     for (const Range& earlier : ranges.first(first_new_index)) {

@@ -90,6 +90,21 @@ struct RangeUses {
   std::set<uint32_t> offsets;
   bool is_shadowed = false;  // Without its schema, one of them would not find that Range.
   std::string column_name;  // For a type in a cast instead: the select item that is named after it.
+  bool has_whole_row = false;
+};
+
+// A reference that denotes one column of a star.
+struct StarColumn {
+  ast::Position range_position = 0;  // Range::position.
+  std::string range_name;            // Empty for a column that USING has merged.
+  std::string name;
+};
+
+struct ViewUses {
+  std::map<uint32_t, RangeUses> ranges;               // By ViewReference::text_offset.
+  std::map<uint32_t, std::vector<StarColumn>> stars;  // By offset.
+  bool has_unexpandable_star = false;                 // No references denote its columns.
+  bool has_field_selection = false;                   // From a record, rather than from a Range.
 };
 
 struct CommonTableEntry {
@@ -161,6 +176,9 @@ Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_v
 // `names` is [schema,] name. Fails with 42P01.
 Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
                                std::span<const std::string> names);
+// Returns nothing if no name denotes `column`, which a star has taken from `star_range`.
+std::optional<StarColumn> FindStarColumn(const Scope& scope, const Catalog& catalog,
+                                         const Range& star_range, const NamedExpression& column);
 // Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
 

@@ -23,8 +23,8 @@ class StatementBinder {
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
   Status CheckStoredView(const Relation& view);
-  // By ViewReference::text_offset. The result is incomplete if the query is invalid.
-  std::map<uint32_t, RangeUses> ListRangeUses(const ViewDefinition& view);
+  // The result is incomplete if the query is invalid.
+  ViewUses ListRangeUses(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
@@ -90,6 +90,10 @@ class StatementBinder {
 
   using ExpressionResult = Result<ExpressionPtr>;
   using Expressions = std::vector<ExpressionPtr>;
+
+  bool IsInTrackedView() const {
+    return tracked_view_ != nullptr && current_view_ == tracked_view_;
+  }
 
   // binder.cc
   Result<BindResult> Finish(BoundQuery& query, CommandKind command, bool returns_rows);
@@ -365,7 +369,7 @@ class StatementBinder {
 
   const ViewDefinition* current_view_ = nullptr;
   const ViewDefinition* tracked_view_ = nullptr;
-  std::map<uint32_t, RangeUses> range_uses_;                      // Of `tracked_view_`.
+  ViewUses view_uses_;                                            // Of `tracked_view_`.
   std::map<ExpressionPtr, FormerFieldNames> former_field_names_;  // By kRow.
   int view_expansion_count_ = 0;
   bool checks_view_owners_ = true;

@@ -62,6 +62,58 @@ std::string FormatOriginalColumns(const std::vector<std::string>& current_names,
   return fmt::to_string(fmt::join(items, ", "));
 }
 
+bool CanExpandStars(const ViewUses& uses, const ColumnSyntax& syntax) {
+  // NeedsOriginalColumns() keeps only the names in the query unambiguous.
+  const auto is_unambiguous = [&](const StarColumn& column) {
+    return !column.range_name.empty() || syntax.unqualified_names.contains(column.name);
+  };
+  return !uses.has_unexpandable_star && std::ranges::all_of(uses.stars, [&](const auto& star) {
+    return syntax.replaceable_star_offsets.contains(star.first) && !star.second.empty() &&
+           std::ranges::all_of(star.second, is_unambiguous);
+  });
+}
+
+// Returns the column aliases that give the columns their original names, and the later columns
+// names that the query lacks. The result is empty if no name has to change.
+std::string FormatColumnAliases(const std::vector<std::string>& current_names,
+                                const ViewReference& reference, const ColumnSyntax& syntax) {
+  const std::vector<std::string>& original_names = reference.column_names;
+  std::vector<std::string> aliases;
+  bool is_changed = false;
+  size_t number = 0;
+  for (size_t index = 0; index < current_names.size(); ++index) {
+    if (current_names[index].empty()) continue;
+    const bool is_later = index >= original_names.size();
+    std::string alias = is_later ? current_names[index] : original_names[index];
+    while (is_later && (syntax.unqualified_names.contains(alias) ||
+                        std::ranges::count(original_names, alias) > 0)) {
+      alias = fmt::format("column {}", ++number);
+    }
+    is_changed |= alias != current_names[index];
+    aliases.push_back(QuoteIdentifier(alias));
+  }
+  return is_changed ? fmt::format(" ({})", fmt::join(aliases, ", ")) : "";
+}
+
+std::map<uint32_t, std::string> FormatStars(const ViewUses& uses,
+                                            const std::vector<RelationReplacement>& replacements) {
+  std::map<ast::Position, std::string> aliases;
+  for (const RelationReplacement& replacement : replacements)
+    aliases[replacement.offset + 1] = replacement.short_qualifier;
+  std::map<uint32_t, std::string> texts;
+  for (const auto& [offset, columns] : uses.stars) {
+    std::string& text = texts[offset];
+    for (const StarColumn& column : columns) {
+      const std::string& alias = aliases[column.range_position];
+      if (!text.empty()) text += ", ";
+      if (!column.range_name.empty())
+        text += (alias.empty() ? QuoteIdentifier(column.range_name) : alias) + ".";
+      text += QuoteIdentifier(column.name);
+    }
+  }
+  return texts;
+}
+
 // An alias cannot be qualified, so the relation's written name serves only if it is unambiguous.
 std::string ChooseAlias(const ViewDefinition& view, const ViewReference& reference,
                         const RangeUses& uses) {
@@ -85,7 +137,11 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
   offsets.reserve(view.references.size());
   for (const ViewReference& reference : view.references) offsets.push_back(reference.text_offset);
   const ColumnSyntax syntax = AnalyzeColumnSyntax(view.query_text, offsets);
-  auto uses_by_offset = StatementBinder({catalog, access}).ListRangeUses(view);
+  ViewUses view_uses = StatementBinder({catalog, access}).ListRangeUses(view);
+  const bool allows_column_aliases = !syntax.has_implicit_matching &&
+                                     !view_uses.has_field_selection &&
+                                     CanExpandStars(view_uses, syntax);
+  bool expands_stars = false;
   std::vector<RelationReplacement> replacements;
   replacements.reserve(view.references.size());
   for (const ViewReference& reference : view.references) {
@@ -93,14 +149,14 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     replacement.offset = reference.text_offset;
     if (const auto type_name = FormatUserTypeOid(catalog, access, reference.relation_id)) {
       replacement.text = *type_name;
-      const std::string& column_name = uses_by_offset[reference.text_offset].column_name;
+      const std::string& column_name = view_uses.ranges[reference.text_offset].column_name;
       const auto* type = catalog.Find<UserTypeDefinition>(reference.relation_id);
       if (!column_name.empty() && type != nullptr && column_name != type->name)
         replacement.item_alias = QuoteIdentifier(column_name);
       continue;
     }
     const Relation relation = catalog.FindRelation(reference.relation_id);
-    const RangeUses& uses = uses_by_offset[reference.text_offset];
+    const RangeUses& uses = view_uses.ranges[reference.text_offset];
     const std::string qualified_name = fmt::format(
         "{}.{}",
         QuoteIdentifier(catalog.Find<SchemaDefinition>(relation.GetOwnedObject().schema_id)->name),
@@ -113,10 +169,18 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     replacement.long_qualifier = qualified_name;
     const std::vector<std::string> current_names = ListColumnNames(relation, reference);
     if (NeedsOriginalColumns(current_names, reference, syntax)) {
-      replacement.text =
-          fmt::format("(SELECT {} FROM {} {})", FormatOriginalColumns(current_names, reference),
-                      replacement.text, QuoteIdentifier(kWholeRowAlias));
-      replacement.is_name = false;
+      // In PostgreSQL, a subquery has neither the relation's whole row nor its primary key.
+      if (allows_column_aliases &&
+          (uses.has_whole_row || syntax.unqualified_names.contains("group"))) {
+        replacement.column_aliases = FormatColumnAliases(current_names, reference, syntax);
+        replacement.is_name = replacement.column_aliases.empty();
+        expands_stars = true;
+      } else {
+        replacement.text =
+            fmt::format("(SELECT {} FROM {} {})", FormatOriginalColumns(current_names, reference),
+                        replacement.text, QuoteIdentifier(kWholeRowAlias));
+        replacement.is_name = false;
+      }
     }
     if (reference.implicit_alias.empty() ||
         (replacement.is_name && reference.implicit_alias == relation.GetName())) {
@@ -127,7 +191,9 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     replacement.text += " " + replacement.short_qualifier;
     replacement.is_name = false;
   }
-  return ReplaceRelationNames(view.query_text, replacements);
+  return ReplaceRelationNames(
+      view.query_text, replacements,
+      expands_stars ? FormatStars(view_uses, replacements) : std::map<uint32_t, std::string>());
 }
 
 }  // namespace snapshard::sql

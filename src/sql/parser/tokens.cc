@@ -171,9 +171,11 @@ class QueryRewriter {
         text.insert(0, "SELECT * FROM ");
       }
     }
+    if (!replacement.column_aliases.empty())
+      suffixes_[FindAlias(last + 1).value_or(last)] = replacement.column_aliases;
     edits_[first] = {last, std::move(text)};
     if (!replacement.item_alias.empty())
-      aliases_[FindEndOfSelectItem(last)] = replacement.item_alias;
+      suffixes_[FindEndOfSelectItem(last)] = " AS " + replacement.item_alias;
   }
 
   void ReplaceQualifiers(const RelationReplacement& replacement) {
@@ -187,6 +189,11 @@ class QueryRewriter {
     }
   }
 
+  void ReplaceStar(uint32_t offset, const std::string& text) {
+    const auto [first, last] = FindName(offset);
+    edits_[first] = {last, text};
+  }
+
   ColumnSyntax AnalyzeColumnSyntax(const std::vector<uint32_t>& relation_offsets) const {
     ColumnSyntax syntax;
     std::vector<size_t> openings;  // The parentheses that are not closed yet.
@@ -195,6 +202,7 @@ class QueryRewriter {
       const Token& token = tokens_[index];
       syntax.has_star |= token.Is("table") || (token.Is("*") && !IsToken(index - 1, "("));
       if (IsToken(index - 1, ".")) continue;
+      if (IsReplaceableStar(index)) syntax.replaceable_star_offsets.insert(token.offset);
       if (token.is_word) syntax.unqualified_names.insert(ParseName(index));
       syntax.has_implicit_matching |= token.Is("natural");
       if (token.Is("join")) last_join = index;
@@ -224,9 +232,9 @@ class QueryRewriter {
         index = edit->second.last_token;
         offset = GetEndOffset(index);
       }
-      if (const auto alias = aliases_.find(index); alias != aliases_.end()) {
+      if (const auto suffix = suffixes_.find(index); suffix != suffixes_.end()) {
         AppendTokens(result, text_.substr(offset, GetEndOffset(index) - offset));
-        result.append(" AS " + alias->second);
+        result.append(suffix->second);
         offset = GetEndOffset(index);
       }
     }
@@ -248,6 +256,13 @@ class QueryRewriter {
   // After a dot, a keyword is a name.
   bool IsUnqualifiedToken(size_t index, std::string_view word) const {
     return IsToken(index, word) && !IsToken(index - 1, ".");
+  }
+
+  // `(t.*)` and `t.* AS name` are expanded too, but would mean something else with a list.
+  bool IsReplaceableStar(size_t first) const {
+    const size_t last = FindName(tokens_[first].offset).second;
+    return IsToken(last, "*") && (IsToken(last + 1, ",") || IsToken(last + 1, "from") ||
+                                  (IsToken(last + 1, ")") && !IsToken(first - 1, "(")));
   }
 
   // Returns the last token of the innermost select item that contains the token at `index`.
@@ -307,8 +322,8 @@ class QueryRewriter {
 
   std::string_view text_;
   std::vector<Token> tokens_;
-  std::map<size_t, Edit> edits_;           // By the index of the first token that each replaces.
-  std::map<size_t, std::string> aliases_;  // By the last token of a select item.
+  std::map<size_t, Edit> edits_;            // By the index of the first token that each replaces.
+  std::map<size_t, std::string> suffixes_;  // By the index of the token that each follows.
 };
 
 }  // namespace
@@ -381,12 +396,14 @@ ColumnSyntax AnalyzeColumnSyntax(std::string_view query_text,
 }
 
 std::string ReplaceRelationNames(std::string_view query_text,
-                                 const std::vector<RelationReplacement>& replacements) {
+                                 const std::vector<RelationReplacement>& replacements,
+                                 const std::map<uint32_t, std::string>& star_texts) {
   QueryRewriter rewriter(query_text);
   for (const RelationReplacement& replacement : replacements) {
     rewriter.ReplaceName(replacement);
     rewriter.ReplaceQualifiers(replacement);
   }
+  for (const auto& [offset, text] : star_texts) rewriter.ReplaceStar(offset, text);
   return rewriter.GetText();
 }
 

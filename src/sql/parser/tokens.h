@@ -3,6 +3,7 @@
 // Work on the token stream, for what PostgreSQL's raw tree does not provide.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -46,6 +47,7 @@ struct ColumnSyntax {
   bool has_star = false;                    // Or TABLE.
   bool has_implicit_matching =
       false;  // NATURAL, the alias of a join, or column aliases of a relation.
+  std::set<uint32_t> replaceable_star_offsets;  // A list can replace these. It errs towards fewer.
 };
 
 ColumnSyntax AnalyzeColumnSyntax(std::string_view query_text,
@@ -61,12 +63,14 @@ struct RelationReplacement {
   std::string short_qualifier;           // Replaces `name` in them, unless it is empty.
   std::string
       item_alias;  // Unless it is empty, the select item that contains the name gets this alias.
+  std::string column_aliases;  // Follows the relation's alias, which is in `text` or in the query.
 };
 
 // Replaces relation names in a query, and rewrites the syntax that would not accept the result:
-// `TABLE name`, `ONLY name` and `name *`.
+// `TABLE name`, `ONLY name` and `name *`. `star_texts` replace the stars at their offsets.
 std::string ReplaceRelationNames(std::string_view query_text,
-                                 const std::vector<RelationReplacement>& replacements);
+                                 const std::vector<RelationReplacement>& replacements,
+                                 const std::map<uint32_t, std::string>& star_texts = {});
 
 // Returns the leading keywords that name a statement: "CREATE TRIGGER", "LISTEN".
 std::string GetStatementName(std::string_view statement_text);
