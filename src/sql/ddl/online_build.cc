@@ -11,8 +11,6 @@ namespace {
 // backoff of Transaction::Retry(), that many attempts take about 20 s, as a session's retries do.
 constexpr int kMaxAttemptCount = 400;
 constexpr int kMaxRewriteAttemptCount = 3;
-// RemoveAbandonedBuilds() repeats a removal that has failed.
-constexpr int kMaxRemovalAttemptCount = 10;
 
 bool AddsConstraint(const ast::Ddl& statement, ast::Constraint::Kind kind) {
   const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
@@ -113,7 +111,7 @@ Task<Status> EndBuild(Transaction& transaction, CatalogPointer& catalog, Transac
 }
 
 Task<Status> FinishBuild(StepRunner runner, TransactionId builder_id, bool is_successful) {
-  co_return co_await runner.Run(is_successful ? kMaxAttemptCount : kMaxRemovalAttemptCount,
+  co_return co_await runner.Run(kMaxAttemptCount,
                                 [&](Transaction& transaction, CatalogPointer& catalog) {
                                   return EndBuild(transaction, catalog, builder_id, is_successful);
                                 });
@@ -203,7 +201,11 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
   if (status.IsOk()) status = co_await FinishBuild(runner, builder_id, true);
   if (!status.IsOk() && !status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     // The client must not see the error while the definitions still refuse rows.
-    std::ignore = co_await FinishBuild({context.service, context.catalog}, builder_id, false);
+    Status removal = co_await FinishBuild({context.service, context.catalog}, builder_id, false);
+    while (removal.HasCode(sql_state::kSerializationFailure)) {
+      removal = co_await FinishBuild({context.service, context.catalog, context.run_interruptibly},
+                                     builder_id, false);
+    }
   }
   co_return status;
 }
