@@ -21,6 +21,11 @@ Result<Config> LoadCluster(const ClusterOptions& options) {
   return cluster::LoadConfig(cluster::GetConfigFile(options.directory));
 }
 
+// A command that rewrites the configuration holds this lock from before it reads the file.
+Result<FileDescriptor> LockConfig(const ClusterOptions& options) {
+  return cluster::AcquireDirectoryLock(cluster::GetConfigFile(options.directory).parent_path());
+}
+
 Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::string> hosts) {
   cluster::Topology topology = {.hosts = std::move(hosts),
                                 .manager_hosts = options.manager_hosts,
@@ -245,6 +250,7 @@ Status RebalancePrimaries(const ClusterOptions& options) {
 }
 
 Status ReplaceMember(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId member, config.FindNode(options.node_name));
   RETURN_IF_ERROR(CheckIsDown(config, member));
@@ -254,6 +260,7 @@ Status ReplaceMember(const ClusterOptions& options) {
 }
 
 Status AddCoordinator(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId node_id,
                    cluster::AddCoordinator(config, options.host,
@@ -262,6 +269,7 @@ Status AddCoordinator(const ClusterOptions& options) {
 }
 
 Status RemoveCoordinator(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
   Config new_config = config;

@@ -1,6 +1,7 @@
 #include "cluster/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,6 +44,12 @@ Status CreatePrivateDirectories(const Path& path) {
     return MakeFileError("create directory", path);
   }
   return GetSystemFileSystem().SyncDirectory(path.parent_path());
+}
+
+Result<FileDescriptor> AcquireDirectoryLock(const Path& path) {
+  ASSIGN_OR_RETURN(FileDescriptor directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY));
+  if (flock(directory.Get(), LOCK_EX) != 0) return MakeFileError("lock", path);
+  return directory;
 }
 
 }  // namespace snapshard::cluster

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "files/file_descriptor.h"
 #include "files/file_system.h"
 
 namespace snapshard::cluster {
@@ -17,5 +18,7 @@ Result<std::string> ReadFile(const Path& path, size_t max_size = size_t{4} << 20
 Status ReplaceFile(const Path& path, std::string_view contents);
 // Creates `path` and its missing parents durably. Only their owner can enter the new directories.
 Status CreatePrivateDirectories(const Path& path);
+// Waits for an exclusive advisory lock on the directory `path`. Closing the result releases it.
+Result<FileDescriptor> AcquireDirectoryLock(const Path& path);
 
 }  // namespace snapshard::cluster
