@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -24,6 +26,39 @@ Error MakeExhaustionError(const SequenceDefinition& sequence) {
                    is_ascending ? sequence.maximum : sequence.minimum);
 }
 
+// Returns the version of `sequence` in `image` if that differs only in its owner, grants or
+// comment, and otherwise the version of `sequence` itself.
+SnapshotVersion FindEquivalentVersion(const SequenceDefinition& sequence,
+                                      const CatalogImage& image) {
+  const auto stored = image.definitions.FindOrDefault(sequence.id);
+  if (stored == nullptr || stored->version == sequence.committed_version)
+    return sequence.committed_version;
+  Result<CatalogObject> object = Decode<CatalogObject>(stored->bytes);
+  if (!object.IsOk()) return sequence.committed_version;
+  auto& newest = std::get<SequenceDefinition>(*object);
+  newest.owner = sequence.owner;
+  newest.grants = sequence.grants;
+  newest.comment = sequence.comment;
+  return Encode(newest) == Encode(sequence) ? stored->version : sequence.committed_version;
+}
+
+// An operation that fails as outdated may have preceded the change, and so have taken effect. A
+// repeated draw only leaves a gap, but a repeated assignment could make values repeat.
+SequenceState::Update SendOperation(TransactionService& service, const SequenceDefinition& sequence,
+                                    SequenceOperation operation) {
+  const auto find_version = [&] {
+    return FindEquivalentVersion(sequence, *service.GetCachedCatalog());
+  };
+  while (true) {
+    operation.sequence_version = find_version();
+    Result<SequencePosition> position = co_await service.UpdateSequence(operation);
+    if (!position.GetStatus().HasCode(sql_state::kSerializationFailure) || operation.new_position ||
+        find_version() <= operation.sequence_version) {
+      co_return position;
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
@@ -32,12 +67,20 @@ Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
   co_return operation.parameters.ClampPosition(position);
 }
 
-SequenceState::Update SequenceState::RunOperation(SequenceOperation operation) {
+Task<Result<SequencePosition>> SequenceState::ReadPosition(const SequenceDefinition& sequence) {
+  const SequenceOperation operation = sequence.MakeOperation();
+  CO_ASSIGN_OR_RETURN(const SequencePosition position,
+                      co_await run_interruptibly_(SendOperation(service_, sequence, operation)));
+  co_return operation.parameters.ClampPosition(position);
+}
+
+SequenceState::Update SequenceState::RunOperation(const SequenceDefinition& sequence,
+                                                  SequenceOperation operation) {
   uint64_t blocking_id = 0;
   uint32_t retry_count = 0;
   while (true) {
     CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await service_.UpdateSequence(operation));
+                        co_await SendOperation(service_, sequence, operation));
     if (operation.IsBlockedAt(position)) {
       if (std::exchange(blocking_id, position.reservation_id) != position.reservation_id)
         retry_count = 0;
@@ -66,9 +109,10 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     operation.draw_count = std::max<uint64_t>(sequence.cache_size,
                                               std::min(block.statement_value_count, kMaxBlockSize));
     CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await run_interruptibly_(RunOperation(operation)));
+                        co_await run_interruptibly_(RunOperation(sequence, operation)));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
     if (!values) co_return MakeExhaustionError(sequence);
+    operation.sequence_version = FindEquivalentVersion(sequence, *service_.GetCachedCatalog());
     block = {operation, values->first, values->last, block.statement_value_count,
              sequence.cache_size};
   }
@@ -91,7 +135,7 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   SequenceOperation operation = sequence.MakeOperation();
   operation.new_position = {value, is_called};
   operation.reservation_retry_count = kMinReservationRetryCount;
-  CO_RETURN_IF_ERROR((co_await run_interruptibly_(RunOperation(operation))).GetStatus());
+  CO_RETURN_IF_ERROR((co_await run_interruptibly_(RunOperation(sequence, operation))).GetStatus());
   if (is_called) GetMutableCurrentValues().values[sequence.id] = value;
   co_return Status();
 }

@@ -27,12 +27,11 @@ class SequenceState {
   SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly)
       : service_(service), run_interruptibly_(std::move(run_interruptibly)) {}
 
-  // These fail with 40001 if a later definition of `sequence` has been committed.
+  // These fail with 40001 if a later definition of `sequence` has been committed, unless it differs
+  // only in its owner, grants or comment.
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
-  Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence) {
-    return run_interruptibly_(ReadSequencePosition(service_, sequence.MakeOperation()));
-  }
+  Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
   ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
@@ -64,7 +63,7 @@ class SequenceState {
 
   CurrentValues& GetMutableCurrentValues();
   // Repeats `operation` until it has drawn or assigned, and returns the position before that.
-  Update RunOperation(SequenceOperation operation);
+  Update RunOperation(const SequenceDefinition& sequence, SequenceOperation operation);
 
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;
