@@ -164,6 +164,9 @@ Status DdlEditor::RenameObject(const ast::Rename& statement) {
   if (object.kind == ObjectKind::kColumn) return RenameColumn(relation, statement);
   if (object.kind == ObjectKind::kConstraint) return RenameConstraint(*relation.table, statement);
   OwnedObject header = relation.GetOwnedObject();
+  RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access,
+                                 *catalog_->Find<SchemaDefinition>(header.schema_id),
+                                 kCreatePrivilege, "schema"));
   RETURN_IF_ERROR(CheckRelationNameIsFree(header.schema_id, statement.new_name));
   if (relation.IsTable() || relation.view != nullptr)
     RETURN_IF_ERROR(CheckTypeNameIsFree(header.schema_id, statement.new_name));

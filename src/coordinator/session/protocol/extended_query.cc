@@ -204,20 +204,27 @@ Task<Status> Session::StartBoundPortal(Portal& portal) {
   co_return Status();
 }
 
-Status Session::HandleDescribe(std::string_view body) {
+Task<Status> Session::HandleDescribe(std::string_view body) {
   BeginStatement();
-  ASSIGN_OR_RETURN(const pgwire::TargetMessage message, pgwire::DecodeTarget(body));
+  CO_ASSIGN_OR_RETURN(const pgwire::TargetMessage message, pgwire::DecodeTarget(body));
   if (message.is_portal) {
-    ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.name, "portal"));
+    CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.name, "portal"));
     WriteResultDescription(portal->result.get(), portal->result_formats, GetOutput());
-    return {};
+    co_return Status();
   }
-  ASSIGN_OR_RETURN(const auto prepared, state_.prepared_statements.Get(message.name));
+  CO_ASSIGN_OR_RETURN(const auto prepared, state_.prepared_statements.Get(message.name));
+  if (prepared->plan != nullptr && DescribeResult(state_, *prepared) != nullptr) {
+    CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *prepared->statement));
+    state_.SetStatementText(prepared->statement->GetText());
+    if (!state_.block.HasSnapshot())
+      CO_RETURN_IF_ERROR(co_await state_.block.TakeSnapshot(/*allows_provisional=*/true));
+    CO_RETURN_IF_ERROR(co_await RefreshPlan(state_, *prepared));
+  }
   std::vector<uint32_t> type_oids;
   for (const sql::Type& type : prepared->parameter_types) type_oids.push_back(type.GetOid());
   pgwire::WriteParameterDescription(GetOutput(), type_oids);
   WriteResultDescription(DescribeResult(state_, *prepared).get(), {}, GetOutput());
-  return {};
+  co_return Status();
 }
 
 Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {

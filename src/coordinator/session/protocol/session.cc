@@ -163,7 +163,7 @@ Task<Status> Session::ServeMessages() {
         break;
       }
       case frontend::kDescribe:
-        status = HandleDescribe(message->body);
+        status = co_await HandleDescribe(message->body);
         break;
       case frontend::kExecute:
         status = co_await HandleExecute(message->execute);

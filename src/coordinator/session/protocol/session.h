@@ -80,7 +80,7 @@ class Session {
   // Returns the portal if StartBoundPortal() has to finish the message, and otherwise null.
   Result<std::shared_ptr<Portal>> HandleBind(ClientMessage& message);
   Task<Status> StartBoundPortal(Portal& portal);
-  Status HandleDescribe(std::string_view body);
+  Task<Status> HandleDescribe(std::string_view body);
   Task<Status> HandleExecute(pgwire::ExecuteMessage message);
   void StartExecutesEarly();
   // Returns the portal of the statement whose messages start at `index`, and advances `index` past

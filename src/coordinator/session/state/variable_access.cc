@@ -10,6 +10,10 @@ namespace {
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
 
+sql::AccessContext MakeAccessContext(SessionState& session, std::string_view role) {
+  return {.role = std::string(role), .is_administrator = role == session.GetAdministratorName()};
+}
+
 Status AuthorizeSetRole(SessionState& session, std::string_view role) {
   const std::string& superuser_name = session.host.GetOptions().superuser_name;
   const std::string& user = session.identity.user;
@@ -90,7 +94,10 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
   if (lower_case_name == "session_authorization") {
     co_return session.variables.Set("role", std::nullopt, is_local);
   }
-  co_return session.variables.Set(name, text, is_local);
+  std::optional<bool> is_superuser;
+  if (lower_case_name == "role" && text && *text != "none")
+    is_superuser = sql::IsSuperuser(session.GetCatalog(), MakeAccessContext(session, *text));
+  co_return session.variables.Set(name, text, is_local, is_superuser);
 }
 
 Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items) {

@@ -100,7 +100,9 @@ Completion GetCompletion(const Portal& portal, uint64_t sent_row_count) {
     case Portal::TagCount::kSentRows:
       return {portal.command_tag, sent_row_count};
     case Portal::TagCount::kAffectedRows:
-      return {portal.command_tag, portal.rows->GetAffectedRowCount()};
+      // With RETURNING, PostgreSQL counts the rows of this Execute.
+      return {portal.command_tag,
+              portal.result != nullptr ? sent_row_count : portal.rows->GetAffectedRowCount()};
     case Portal::TagCount::kNone:
       break;
   }

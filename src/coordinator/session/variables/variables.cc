@@ -37,15 +37,19 @@ int64_t GetMemorySize(const VariableValues& values) {
   return size;
 }
 
+bool IsSuperuser(const VariableValues& values) { return *values.GetText("is_superuser") == "on"; }
+
 Result<std::shared_ptr<const VariableValues>> CopyWithText(const VariableValues& values,
                                                            std::string_view name,
-                                                           std::string_view text) {
+                                                           std::string_view text,
+                                                           bool is_superuser) {
   struct ChargedValues : VariableValues {
     MemoryCharge memory_charge;
   };
   auto copy = std::make_shared<ChargedValues>(ChargedValues{values});
   copy->memory_charge.SetSize(GetMemorySize(values));
   RETURN_IF_ERROR(copy->SetText(name, text));
+  if (ToLowerCase(name) == "role") copy->texts["is_superuser"] = is_superuser ? "on" : "off";
   return std::shared_ptr<const VariableValues>(std::move(copy));
 }
 
@@ -121,7 +125,8 @@ Result<std::string_view> SessionVariables::GetText(std::string_view name) const 
 }
 
 Status SessionVariables::Set(std::string_view name, std::optional<std::string_view> text,
-                             bool is_local) {
+                             bool is_local, std::optional<bool> is_superuser) {
+  if (!is_superuser) is_superuser = IsSuperuser(*initial_);
   const int64_t memory_size = GetMemorySize(*state_.current);
   AddWork(memory_size);  // All variables are copied.
   if (!text) {
@@ -134,13 +139,14 @@ Status SessionVariables::Set(std::string_view name, std::optional<std::string_vi
     return MakeQueryMemoryError();
   }
   const bool has_local_changes = state_.current != state_.after_commit;
-  ASSIGN_OR_RETURN(state_.current, CopyWithText(*state_.current, name, *text));
+  ASSIGN_OR_RETURN(state_.current, CopyWithText(*state_.current, name, *text, *is_superuser));
   if (IsCustomName(name) && name.size() <= kMaxRetainedNameSize &&
       custom_names_.size() < kMaxVariableCount)
     custom_names_.insert(ToLowerCase(name));
   if (is_local) return {};
   if (has_local_changes) {
-    ASSIGN_OR_RETURN(state_.after_commit, CopyWithText(*state_.after_commit, name, *text));
+    ASSIGN_OR_RETURN(state_.after_commit,
+                     CopyWithText(*state_.after_commit, name, *text, *is_superuser));
   } else {
     state_.after_commit = state_.current;
   }
@@ -150,7 +156,9 @@ Status SessionVariables::Set(std::string_view name, std::optional<std::string_vi
 void SessionVariables::ResetAll() {
   const auto reset = [&](std::shared_ptr<const VariableValues>& values) {
     const std::string_view role = *values->GetText("role");
-    values = role == *initial_->GetText("role") ? initial_ : *CopyWithText(*initial_, "role", role);
+    values = role == *initial_->GetText("role")
+                 ? initial_
+                 : *CopyWithText(*initial_, "role", role, IsSuperuser(*values));
   };
   reset(state_.current);
   reset(state_.after_commit);

@@ -90,8 +90,10 @@ class SessionVariables {
 
   // As GetValues().GetText(), but a custom variable that has ever been set stays defined.
   Result<std::string_view> GetText(std::string_view name) const;
-  // std::nullopt as `text` restores the initial value.
-  Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
+  // std::nullopt as `text` restores the initial value. If `name` is "role", `is_superuser`
+  // describes the new role, and std::nullopt the login role.
+  Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local,
+             std::optional<bool> is_superuser = std::nullopt);
   // Keeps the role, as PostgreSQL does.
   void ResetAll();
   void EndTransaction(bool is_committed);
