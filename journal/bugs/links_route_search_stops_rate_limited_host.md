@@ -24,11 +24,18 @@ shared forwarders. In a run that passes, the host has 15 connections after the o
 Cost: if a path fails while it counts as congested, only the shared forwarders are tried, one per 0.5 s. Allowing none, and no direct route for
 replication, caused an election under `pause:data_host_relays`; `RoutingTest.LinkSurvivesBothRelaysJustAfterALateAnswer` covers that.
 
-Still open: 7 of 16 runs passed, with three variants of this fix on a loaded machine. Four did not recover from the second outage, four had no commit for 29 to 45 s
-after the first, and one cluster did not start. With about half a core, 70 nodes do not start within 35 s: five of five runs each with and without this fix.
-One trace on a starved machine had 600 connections before any fault.
-Remaining sources of connections: the shared forwarders change every 2 s while nothing answers; the first connection to a node causes
-identity queries in the other direction; and the limits apply to each loop, not to the host.
+That passed only 7 of 16 runs. A packet trace by type of connection then showed what fills the link. Of 900 to 1,500 packets/s, about 200 belonged to the six
+trunks between relays. The rest were handshakes, heartbeats and retransmissions of the connections that each event loop opened for itself: to random forwarders, from the
+forwarders to the destinations, and for identity queries. An identity query that takes over a second uses a channel, whose search connected to further
+random nodes, which started identity queries of their own. This also sustains itself without a rate limit if the CPUs are overloaded. `cluster wait` then
+fails after 120 s, which is how the script exited with 2.
+
+Now a forwarded route runs along the relays of all three hosts, and needs no connection of its own. That alone passed 6 of 8 runs: in one failure, the eight loops still opened 96 direct
+trunks. So a loop's searches now open one direct trunk in 2 s. If both relays of a host fail, up to three fallback forwarders carry all channels of the loop, and it connects to each once in 5 s.
+An outage now causes about 30 connections, and a peak of 400 to 600 packets/s.
+
+Cost: a forwarded link has two more hops within hosts. While both relays of a host are paused, a loop's links move from the forwarder to direct trunks at one per 2 s.
+If a fallback forwarder is down as well and there is no other third host, the next one is chosen after up to 5 s.
 
 The script has a second outage, of 3 s, because the first does not start the collapse in every run.
 

@@ -1,6 +1,7 @@
 #include "routing/channel.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/metrics.h"
 #include "routing/routing_network.h"
@@ -93,8 +94,12 @@ void Channel::Tick() {
 }
 
 std::optional<NodeId> Channel::GetForwarder() const {
-  if (route_.kind != RouteKind::kForwarded || route_.relays.empty()) return std::nullopt;
-  return route_.relays.front();
+  if (route_.kind != RouteKind::kForwarded) return std::nullopt;
+  const RoutingEnvironment& environment = network_.environment_;
+  for (const NodeId relay : route_.relays) {
+    if (environment.get_topology()->IsOnThirdHost(relay, environment.node_id, peer_)) return relay;
+  }
+  return std::nullopt;
 }
 
 void Channel::Write(std::string_view bytes) {
@@ -204,7 +209,11 @@ void Channel::Search() {
   for (Route& route : network_.GetRoutes(peer_)) {
     if (IsProgressing() && !IsPreferredToCurrentRoute(route.kind)) continue;
     has_candidate = true;
-    StartLimitedProbe(std::move(route));
+    if (route.kind != RouteKind::kDirect || !allows_forwarding_ || remaining_bulk_tick_count_ > 0) {
+      StartLimitedProbe(std::move(route));
+    } else if (network_.AdmitDirectProbe(peer_, /*is_urgent=*/!IsProgressing())) {
+      StartProbe(std::move(route));
+    }
   }
   if (!IsProgressing()) {
     ProbeForwardedRoutes();
@@ -212,16 +221,21 @@ void Channel::Search() {
   } else if (has_candidate) {
     search_timer_->Start(kImprovementInterval);
   }
+  failed_search_count_ = IsProgressing() ? 0 : failed_search_count_ + 1;
+}
+
+bool Channel::HasCircuitOn(const Route& route) const {
+  return (circuit_ && route == route_) || std::ranges::count(probes_, route, &Probe::route) > 0;
 }
 
 void Channel::StartProbe(Route route, bool is_confirmation) {
-  if ((circuit_ && route == route_) || std::ranges::count(probes_, route, &Probe::route) > 0)
-    return;
+  if (HasCircuitOn(route)) return;
   std::unique_ptr<Circuit> circuit = network_.trunks_.OpenCircuit({route.relays, peer_}, *this);
   probes_.push_back({std::move(route), std::move(circuit), 0, is_confirmation});
 }
 
 void Channel::StartLimitedProbe(Route route) {
+  if (HasCircuitOn(route)) return;
   // A member has only two channels without forwarding, and the direct route is their last.
   if (route.kind < RouteKind::kDirect || !allows_forwarding_ ||
       network_.AdmitProbe({route.relays, peer_}, /*is_urgent=*/!IsProgressing())) {
@@ -267,6 +281,11 @@ void Channel::ProbeForwardedRoutes() {
            /*includes_members=*/true)) {
     StartLimitedProbe(std::move(route));
   }
+  // One more with each search. The first search of a new channel is too early to show a failure.
+  const int candidate_count = refusal_timer_ ? std::numeric_limits<int>::max()
+                                             : failed_search_count_ + (generation_ > 0 ? 1 : 0);
+  for (Route& route : network_.AdmitFallbackRoutes(peer_, candidate_count))
+    StartProbe(std::move(route));
 }
 
 std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {
@@ -296,6 +315,7 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
   route_ = std::move(route);
   circuit_ = std::move(circuit);
   stalled_tick_count_ = 0;
+  failed_search_count_ = 0;
   refusal_timer_.reset();
   window_.Rewind();
   send_call_.Schedule();

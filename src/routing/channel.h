@@ -57,6 +57,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   void HandleOpened(const Circuit& circuit);
   void SelectRoute(Probe probe);
   void Search();
+  bool HasCircuitOn(const Route& route) const;
   void StartProbe(Route route, bool is_confirmation = false);
   void StartLimitedProbe(Route route);
   void ProbeRouteAfter(RouteKind kind);
@@ -94,6 +95,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   uint64_t acknowledged_size_at_tick_ = 0;
   uint64_t received_size_at_tick_ = 0;
   int stalled_tick_count_ = 0;
+  int failed_search_count_ = 0;  // Consecutive searches without progress.
   int remaining_bulk_tick_count_ = 0;
 };
 

@@ -13,6 +13,8 @@ constexpr int kMaxPendingTrunksPerHost = 2;
 constexpr Duration kMinCongestionDuration = std::chrono::seconds(3);
 constexpr Duration kMaxCongestionDuration = std::chrono::seconds(8);
 constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
+constexpr Duration kFallbackForwarderInterval = std::chrono::seconds(5);
+constexpr Duration kDirectProbeInterval = std::chrono::seconds(2);
 
 Gauge forwarded_peer_gauge("node_forwarded_peers",
                            "Nodes that are reached only through a third host, per event loop.");
@@ -99,11 +101,11 @@ void RoutingNetwork::RecordLateAnswer(NodeId peer) {
 bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
   const TimePoint now = environment_.loop.GetTime();
   const NodeId host = environment_.get_topology()->GetFirstNodeOfHost(destination.node);
-  return trunks_.HasTrunk(destination) || now >= congestions_[host].end_time;
+  return trunks_.HasRemoteTrunk(destination) || now >= congestions_[host].end_time;
 }
 
 bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) {
-  if (trunks_.HasTrunk(destination)) return true;
+  if (trunks_.HasRemoteTrunk(destination)) return true;
   if (trunks_.CountPendingTrunks(destination) >= kMaxPendingTrunksPerHost ||
       !AdmitProbeUnderCongestion(destination)) {
     return false;
@@ -122,6 +124,38 @@ uint64_t RoutingNetwork::GetSharedForwarderSeed() {
     shared_forwarder_seed_ = environment_.loop.GenerateRandom();
   }
   return shared_forwarder_seed_;
+}
+
+bool RoutingNetwork::AdmitDirectProbe(NodeId peer, bool is_urgent) {
+  const Destination destination{.node = peer};
+  if (trunks_.HasRemoteTrunk(destination)) return true;
+  if (GetRoutes(peer).size() == 1 || ListFallbackForwarders(peer).empty())
+    return AdmitProbe(destination, is_urgent);
+  const TimePoint now = environment_.loop.GetTime();
+  if (now < next_direct_probe_time_ || !AdmitProbe(destination, is_urgent)) return false;
+  next_direct_probe_time_ = now + kDirectProbeInterval;
+  return true;
+}
+
+std::vector<NodeId> RoutingNetwork::ListFallbackForwarders(NodeId peer) const {
+  return environment_.get_topology()->ChooseForwarders(environment_.node_id, peer, fallback_.seed,
+                                                       /*includes_members=*/false);
+}
+
+std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidate_count) {
+  const TimePoint now = environment_.loop.GetTime();
+  if (candidate_count > 0 && now >= fallback_.end_time)
+    fallback_ = {now + kFallbackForwarderInterval, environment_.loop.GenerateRandom()};
+  std::vector<Route> routes;
+  for (const NodeId forwarder : ListFallbackForwarders(peer)) {
+    const Destination destination{{forwarder}, peer};
+    const bool may_connect = candidate_count-- > 0;
+    if (trunks_.HasRemoteTrunk(destination) ||
+        (may_connect && fallback_.connected_forwarders.insert(forwarder).second)) {
+      routes.push_back({RouteKind::kForwarded, destination.relays});
+    }
+  }
+  return routes;
 }
 
 void RoutingNetwork::AcceptCircuit(std::unique_ptr<Circuit> circuit) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "routing/trunk_pool.h"
@@ -33,6 +34,12 @@ class RoutingNetwork final : public Network, private CircuitHandler {
     TimePoint end_time;
   };
 
+  struct FallbackForwarders {
+    TimePoint end_time;
+    uint64_t seed = 0;
+    std::set<NodeId> connected_forwarders;
+  };
+
   void Register(uint64_t channel_id, Channel& channel);
   void Tick();
   std::vector<Route> GetRoutes(NodeId peer) const;
@@ -49,6 +56,13 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   bool AdmitProbe(const Destination& destination, bool is_urgent);
   // Selects the forwarders that all channels probe for a while, over the same few trunks.
   uint64_t GetSharedForwarderSeed();
+  // For a search. If the hosts have relays and a fallback forwarder, whose trunks serve all peers
+  // at once, it is stricter than AdmitProbe().
+  bool AdmitDirectProbe(NodeId peer, bool is_urgent);
+  std::vector<NodeId> ListFallbackForwarders(NodeId peer) const;
+  // Returns forwarded routes that bypass the relays of both ends. It may connect to the first
+  // `candidate_count` forwarders, to each at most once per interval.
+  std::vector<Route> AdmitFallbackRoutes(NodeId peer, int candidate_count);
 
   // For incoming circuits that no channel has selected.
   void AcceptCircuit(std::unique_ptr<Circuit> circuit);
@@ -68,6 +82,8 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   bool has_late_answer_ = false;              // Since the last tick.
   uint64_t shared_forwarder_seed_ = 0;
   TimePoint next_seed_time_;
+  FallbackForwarders fallback_;
+  TimePoint next_direct_probe_time_;
   std::string encoding_buffer_;
   StreamNetwork channel_links_;
 };

@@ -1,12 +1,14 @@
 #include "routing/topology.h"
 
 #include <algorithm>
+#include <array>
 #include <string_view>
 
 namespace snapshard::routing {
 namespace {
 
 constexpr size_t kRandomForwarderCount = 3;
+constexpr std::array kRelayKinds = {RouteKind::kFirstRelays, RouteKind::kSecondRelays};
 
 }  // namespace
 
@@ -33,14 +35,10 @@ NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
   if (!AreOnDifferentHosts(source, destination)) return {{RouteKind::kDirect}};
   std::vector<Route> routes;
-  for (const RouteKind kind : {RouteKind::kFirstRelays, RouteKind::kSecondRelays}) {
+  for (const RouteKind kind : kRelayKinds) {
     Route route{kind};
-    for (const NodeId end : {source, destination}) {
-      const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(end)];
-      // A host with a single event loop has nothing to share.
-      if (nodes.size() == 1 && end.role != NodeRole::kCoordinator) continue;
-      route.relays.push_back(nodes[std::min(static_cast<size_t>(kind), nodes.size() - 1)]);
-    }
+    AppendRelay(source, kind, route);
+    AppendRelay(destination, kind, route);
     if (!route.relays.empty() && (routes.empty() || routes.back().relays != route.relays)) {
       routes.push_back(std::move(route));
     }
@@ -52,24 +50,49 @@ std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const 
 std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
                                                 bool includes_members) const {
   std::vector<Route> routes;
+  for (const NodeId forwarder : ChooseForwarders(source, destination, random, includes_members)) {
+    for (const RouteKind kind : kRelayKinds) {
+      Route route{RouteKind::kForwarded};
+      AppendRelay(source, kind, route);
+      route.relays.push_back(GetRelay(forwarder, kind));
+      AppendRelay(destination, kind, route);
+      if (std::ranges::count(routes, route) == 0) routes.push_back(std::move(route));
+    }
+  }
+  return routes;
+}
+
+std::vector<NodeId> Topology::ChooseForwarders(NodeId source, NodeId destination, uint64_t random,
+                                               bool includes_members) const {
+  std::vector<NodeId> forwarders;
   const auto add_forwarder = [&](NodeId forwarder) {
-    Route route{RouteKind::kForwarded, {forwarder}};
-    if (AreOnDifferentHosts(forwarder, source) && AreOnDifferentHosts(forwarder, destination) &&
-        std::ranges::count(routes, route) == 0) {
-      routes.push_back(std::move(route));
+    if (IsOnThirdHost(forwarder, source, destination) &&
+        std::ranges::count(forwarders, forwarder) == 0) {
+      forwarders.push_back(forwarder);
     }
   };
   for (NodeId member : {destination, source}) {
     if (!includes_members || member.role == NodeRole::kCoordinator) continue;
     for (member.index = 0; member.index < kMemberCount; ++member.index) add_forwarder(member);
   }
-  const size_t route_count = routes.size() + kRandomForwarderCount;
+  const size_t max_count = forwarders.size() + kRandomForwarderCount;
   const size_t host_count = nodes_by_host_.size();
-  for (size_t offset = 0; offset < host_count && routes.size() < route_count; ++offset) {
+  for (size_t offset = 0; offset < host_count && forwarders.size() < max_count; ++offset) {
     const std::vector<NodeId>& nodes = nodes_by_host_[(random % host_count + offset) % host_count];
     add_forwarder(nodes[random / host_count % nodes.size()]);
   }
-  return routes;
+  return forwarders;
+}
+
+NodeId Topology::GetRelay(NodeId node, RouteKind kind) const {
+  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  return nodes[std::min(static_cast<size_t>(kind), nodes.size() - 1)];
+}
+
+void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
+  // A host with a single event loop has nothing to share.
+  if (nodes_by_host_[host_indexes_.at(end)].size() > 1 || end.role == NodeRole::kCoordinator)
+    route.relays.push_back(GetRelay(end, kind));
 }
 
 }  // namespace snapshard::routing

@@ -33,18 +33,29 @@ class Topology {
 
   // False also if one of the nodes is unknown.
   bool AreOnDifferentHosts(NodeId left, NodeId right) const;
+  bool IsOnThirdHost(NodeId node, NodeId source, NodeId destination) const {
+    return AreOnDifferentHosts(node, source) && AreOnDifferentHosts(node, destination);
+  }
 
   // Identifies the host of `node`. An unknown node is returned itself.
   NodeId GetFirstNodeOfHost(NodeId node) const;
 
   // Returns distinct routes in the order of preference; the last one is direct.
   std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
-  // Returns the routes through a few nodes that `random` selects. With `includes_members`, those
-  // through the other members of both nodes' groups come first.
+  // Returns a few nodes on third hosts, which `random` selects. With `includes_members`, the other
+  // members of both nodes' groups come first.
+  std::vector<NodeId> ChooseForwarders(NodeId source, NodeId destination, uint64_t random,
+                                       bool includes_members) const;
+  // Returns the routes through the hosts of those nodes: along the first relays of all three hosts,
+  // and along their second relays.
   std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
                                         bool includes_members) const;
 
  private:
+  // `kind` selects the first or the second relay of the node's host.
+  NodeId GetRelay(NodeId node, RouteKind kind) const;
+  void AppendRelay(NodeId end, RouteKind kind, Route& route) const;
+
   std::map<NodeId, size_t> host_indexes_;
   std::vector<std::vector<NodeId>> nodes_by_host_;
 };

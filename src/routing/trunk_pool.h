@@ -28,14 +28,15 @@ class TrunkPool final : private TrunkHandler {
 
   // Returns at once. A failure is reported as a reset.
   std::unique_ptr<Circuit> OpenCircuit(Destination destination, CircuitHandler& handler);
-  // Whether OpenCircuit() would need no new connection.
-  bool HasTrunk(const Destination& destination) const {
-    return next_hops_.contains(GetKey(destination));
+  // Whether OpenCircuit() would leave this host over an existing connection of this event loop.
+  bool HasRemoteTrunk(const Destination& destination) const {
+    const auto next_hop = next_hops_.find(GetKey(destination));
+    return next_hop != next_hops_.end() && next_hop->second->trunk.IsRemote();
   }
   // Counts the unanswered trunks to the host of the first hop of `destination`.
   int CountPendingTrunks(const Destination& destination) const;
-  // Closes the trunks to other hosts that have no circuits. Must not be called from a trunk's
-  // callback.
+  // Closes the direct trunks to other hosts that have no circuits. Must not be called from a
+  // trunk's callback.
   void CloseAbandonedTrunks();
 
  private:

@@ -190,6 +190,31 @@ TEST(RoutingTest, ForwardsThroughAThirdHostOnlyDuringAPartition) {
   }
 }
 
+TEST(RoutingTest, ForwardedLinkUsesOnlyTheConnectionsBetweenRelays) {
+  TestNetwork network;
+  network.PartitionHosts(0, 1);
+  ASSERT_TRUE(network.Connect());
+  for (size_t host = 0; host < kHostCount; ++host)
+    EXPECT_TRUE(network.UsesRelayOf(host) || network.UsesRelayOf(host + kHostCount)) << host;
+}
+
+TEST(RoutingTest, LinkSurvivesAPartitionWithoutBothRelaysOfAnEnd) {
+  for (const auto fault : {&SimulatedNode::Kill, &SimulatedNode::Pause}) {
+    for (const size_t host : {0, 1}) {
+      for (const Duration delay : {0s, 3s, 20s}) {
+        SCOPED_TRACE(testing::Message() << "host " << host << ", " << delay / 1s << " s");
+        TestNetwork network;
+        ASSERT_TRUE(network.Connect());
+        for (const size_t index : {host, host + kHostCount}) (network.GetNode(index).*fault)();
+        network.simulation.RunFor(delay);
+        network.PartitionHosts(0, 1);
+        EXPECT_TRUE(network.Exchange(700ms));
+        EXPECT_TRUE(network.Connect());
+      }
+    }
+  }
+}
+
 // Counts connections, none of which is ever answered.
 struct SilentNetwork final : Network {
   struct SilentLink final : Link {
