@@ -21,11 +21,12 @@ GlobalLockClient::Request::Request(GlobalLockClient& client, session_protocol::A
     : client_(client), lock_(std::move(lock)), id_(client.Send(lock_)) {
   client_.request_ids_by_client_.emplace(lock_.request.client_id, id_);
   client_.requests_[id_] = this;
+  client_.key_count_ += lock_.request.keys.size();
 }
 
 GlobalLockClient::Request::~Request() {
   SendRelease();
-  client_.requests_.erase(id_);
+  if (client_.requests_.erase(id_) > 0) client_.key_count_ -= lock_.request.keys.size();
   client_.request_ids_by_client_.erase({lock_.request.client_id, id_});
 }
 
@@ -121,6 +122,7 @@ void GlobalLockClient::HandleSessionExpiry() {
   request_ids_by_client_.clear();
   while (!requests_.empty()) {
     Request& request = *requests_.extract(requests_.begin()).mapped();
+    key_count_ -= request.GetLock().request.keys.size();
     if (request.on_loss) request.on_loss();
   }
   HandleView({.last_operation_id = last_sent_id_});

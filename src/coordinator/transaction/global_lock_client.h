@@ -21,6 +21,8 @@ class GlobalLockClient {
  public:
   // The most requests that one loop has at the manager, granted or not.
   static constexpr size_t kMaxRequestCount = 16384;
+  // Of all those requests together. It bounds a loop's part of a LockView, which is one message.
+  static constexpr size_t kMaxKeyCount = 262144;
 
   // Exists at the manager until it is destroyed, or the manager session expires.
   class Request final : public SessionLock {
@@ -75,6 +77,7 @@ class GlobalLockClient {
 
   ImplicitLocks& GetImplicitLocks() { return implicit_locks_; }
   size_t GetRequestCount() const { return requests_.size(); }
+  size_t GetKeyCount() const { return key_count_; }
   // The locks that `client_id` holds or awaits in transactions other than `transaction_id`.
   std::vector<GlobalLockDescription> ListOtherLocks(uint32_t client_id,
                                                     TransactionId transaction_id) const;
@@ -101,6 +104,7 @@ class GlobalLockClient {
   session_protocol::LockOperationId last_applied_id_ = 0;
   std::map<session_protocol::LockOperationId, session_protocol::LockStatus> statuses_;
   std::map<session_protocol::LockOperationId, Request*> requests_;
+  size_t key_count_ = 0;  // Of `requests_`.
   std::set<std::pair<uint32_t, session_protocol::LockOperationId>> request_ids_by_client_;
   // The last release of each client, until the manager has applied it.
   std::map<uint32_t, session_protocol::LockOperationId> pending_release_ids_;

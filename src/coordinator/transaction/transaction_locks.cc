@@ -256,6 +256,12 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
         "the sessions of one event loop can have at most {} table and advisory locks",
         GlobalLockClient::kMaxRequestCount);
   }
+  if (IsTableLock(parameters) &&
+      cluster_.locks.GetKeyCount() + parameters.keys.size() > GlobalLockClient::kMaxKeyCount) {
+    co_return MakeError(sql_state::kOutOfMemory,
+                        "the lock requests of one event loop can name at most {} tables in total",
+                        GlobalLockClient::kMaxKeyCount);
+  }
   const TimePoint start_time = cluster_.loop.GetTime();
   if (parameters.keys.empty() && explicit_ != nullptr &&
       start_time - explicit_->confirmation_time < kConfirmationInterval) {
