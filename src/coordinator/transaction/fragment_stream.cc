@@ -92,6 +92,7 @@ void FragmentStream::SendRequest() {
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
+  stable_time_ = send_time_ - GetClient().GetLossTime();
   GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
   GetClient().Send(execute);
 }
@@ -261,12 +262,14 @@ void FragmentStream::HandleFailure(const Status& status) {
       waiter != nullptr && (waiter->contention_level > 0 || waiter->has_finished_fragments);
   EventLoop& loop = GetClient().GetLoop();
   if (is_link_lost && was_running && !was_waiting && !GetClient().HasSteppedDown(route_.term)) {
-    context_.primary_losses.RecordLoss(request_.command_id, route_, loop.GetTime() - send_time_);
+    context_.primary_losses.RecordLoss(request_.command_id, route_, loop.GetTime() - send_time_,
+                                       stable_time_);
   }
   const bool holds_state = attempt_.FindParticipant(GetClient()) != nullptr;
   const std::optional<Duration> backoff =
       context_.primary_losses.GetBackoff(request_.command_id, request_.group);
-  if (!is_link_lost && backoff) {
+  if ((!is_link_lost && backoff) ||
+      context_.primary_losses.IsCausedByCommand(request_.command_id, request_.group)) {
     return Fail(MakeError(sql_state::kSerializationFailure,
                           "{}, after several of its primaries were lost during this statement",
                           status.GetError().message),

@@ -104,6 +104,7 @@ void GroupClient::Disconnect() {
   copy_tracker_.RecordCopies(copy_tracker_.GetVoteIndex());  // No notice can arrive any more.
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
+  if (!HasSteppedDown(opened_term_)) loss_time_ = outage_start_time_;
   timer_->Start(kMinReconnectDelay);
   delta_feed_.Reset();
   sent_fragment_ids_.clear();
@@ -137,6 +138,7 @@ void GroupClient::HandleTimer() {
 void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
   copy_tracker_.SetStandbyWait(std::chrono::milliseconds(opened.second_standby_wait_ms));
   is_open_ = true;
+  opened_term_ = route_.term;
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
   while (!queued_calls_.empty()) {
