@@ -1,6 +1,5 @@
 """One commit of 16 MB of definitions blocks the event loops of another coordinator for seconds, which can abort their transactions.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: L14 (docs/query-execution.md allows "tens of milliseconds or more" for this step)

@@ -156,7 +156,7 @@ Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {
     const std::shared_ptr<const CatalogImage> image =
         host_.GetTransactionService().GetCachedCatalog();
     if (image == nullptr) continue;
-    const auto catalog = host_.GetCatalogCache().GetCatalog(*image);
+    const auto catalog = co_await host_.GetCatalogCache().LoadCatalog(image);
     if (catalog.IsOk()) co_return *catalog;
   }
 }

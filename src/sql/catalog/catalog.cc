@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "common/computation.h"
 #include "common/functional.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
@@ -91,6 +92,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   for (const ObjectId id : ids) catalog->RemoveEntry(id);
   for (const ObjectId id : ids) {
     if (const auto* definition = image.definitions.Find(id)) {
+      AddWork((*definition)->bytes.size());
       RETURN_IF_ERROR(catalog->AddEntry(id, (*definition)->bytes));
     } else if (built_in_definitions.contains(id)) {
       RETURN_IF_ERROR(catalog->AddEntry(id, built_in_definitions.at(id)));

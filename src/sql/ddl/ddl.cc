@@ -33,11 +33,13 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
 
 }  // namespace
 
-Result<CatalogPointer> GetNewestCatalog(const TransactionService& service, CatalogPointer catalog) {
+Task<Result<CatalogPointer>> GetNewestCatalog(const TransactionService& service,
+                                              Transaction& transaction, CatalogPointer catalog) {
   const CatalogImage& image = *service.GetCachedCatalog();
-  if (image.version == catalog->GetVersion()) return catalog;
-  if (catalog->HasUncommittedChange()) return MakeConcurrentSchemaChangeError();
-  return Catalog::Decode(image, catalog.get());
+  if (image.version == catalog->GetVersion()) co_return catalog;
+  if (catalog->HasUncommittedChange()) co_return MakeConcurrentSchemaChangeError();
+  CO_RETURN_IF_ERROR(co_await transaction.RunComputation(DecodeCatalog(image, catalog)));
+  co_return catalog;
 }
 
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {

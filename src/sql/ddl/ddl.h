@@ -54,8 +54,9 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
 
 // Returns the newest catalog that `service` has received, which is `catalog` itself unless that is
 // outdated. Fails with 40001 if it is outdated and has an uncommitted change.
-Result<std::shared_ptr<const Catalog>> GetNewestCatalog(const TransactionService& service,
-                                                        std::shared_ptr<const Catalog> catalog);
+Task<Result<std::shared_ptr<const Catalog>>> GetNewestCatalog(
+    const TransactionService& service, Transaction& transaction,
+    std::shared_ptr<const Catalog> catalog);
 
 // Removes the indexes and constraints of online builds whose session was lost. A coordinator calls
 // it about once a second; it sends nothing unless `cached_catalog` has a build under way.

@@ -28,7 +28,7 @@ Task<Status> CheckStatementHasNoEffect(const ast::Ddl& statement, const DdlConte
                                        Transaction& transaction, TransactionId builder_id) {
   CO_RETURN_IF_ERROR(co_await transaction.TakeLatestSnapshot());
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog,
-                      GetNewestCatalog(context.service, context.catalog));
+                      co_await GetNewestCatalog(context.service, transaction, context.catalog));
   if (catalog == context.catalog) co_return Status();
   const Result<DdlEditor> trial = co_await EditCatalog(statement, context, catalog, builder_id);
   if (trial.IsOk() && !trial->HasChange() && !trial->DependsOnBuild()) co_return Status();
@@ -45,6 +45,11 @@ Task<Status> PlanOffLoop(RowWork& work, std::shared_ptr<const ExecutablePlan>& p
 }
 
 }  // namespace
+
+Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog) {
+  CO_ASSIGN_OR_RETURN(catalog, Catalog::Decode(image, catalog.get()));
+  co_return Status();
+}
 
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count) {
   CO_ASSIGN_OR_RETURN(const uint64_t counter,

@@ -9,6 +9,9 @@ namespace snapshard::sql {
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
+// Replaces `catalog` by that of `image`. Must run as a computation, since it can take seconds.
+Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog);
+
 // Returns the first of `id_count` consecutive IDs.
 Task<Result<ObjectId>> ReserveObjectIds(TransactionService& service, uint32_t id_count);
 

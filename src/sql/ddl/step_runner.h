@@ -48,7 +48,8 @@ class StepRunner {
       CO_RETURN_IF_ERROR(status);
       CO_RETURN_IF_ERROR(co_await transaction->ConfirmSnapshot());
     }
-    CO_ASSIGN_OR_RETURN(catalog_, Catalog::Decode(*transaction->GetCatalog(), catalog_.get()));
+    CO_RETURN_IF_ERROR(
+        co_await transaction->RunComputation(DecodeCatalog(*transaction->GetCatalog(), catalog_)));
     CO_RETURN_IF_ERROR(co_await step(*transaction, catalog_));
     transaction->SetCatalogChange(catalog_->GetUncommittedChange());
     co_return Status();

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
+#include "runtime/event_loop.h"
 #include "sql/catalog/catalog.h"
 
 namespace snapshard {
@@ -10,22 +12,35 @@ namespace snapshard {
 // Decodes each catalog version once per loop, so that plans can compare catalogs by identity.
 class CatalogCache {
  public:
-  Result<std::shared_ptr<const sql::Catalog>> GetCatalog(const CatalogImage& image) {
+  using CatalogResult = Result<std::shared_ptr<const sql::Catalog>>;
+
+  explicit CatalogCache(EventLoop& loop) : loop_(loop), decoding_finished_(loop) {}
+
+  // Never suspends. Returns null if `image` has a large change that is not decoded yet.
+  CatalogResult FindCatalog(const CatalogImage& image) {
     if (newest_ != nullptr && newest_->GetVersion() == image.version) [[likely]]
       return newest_;
-    std::erase_if(catalogs_, [](const auto& entry) { return entry.second.expired(); });
-    if (const auto entry = catalogs_.find(image.version); entry != catalogs_.end()) {
-      return entry->second.lock();
-    }
-    ASSIGN_OR_RETURN(auto catalog, sql::Catalog::Decode(image, newest_.get()));
-    catalogs_.emplace(image.version, catalog);
-    if (newest_ == nullptr || image.version > newest_->GetVersion()) newest_ = catalog;
-    return catalog;
+    return FindOtherCatalog(image);
   }
+  // Decodes a large change on another thread, which continues if the task is destroyed.
+  Task<CatalogResult> LoadCatalog(std::shared_ptr<const CatalogImage> image);
+  // For the synchronous code of a computation, which is preempted while it decodes a large change.
+  CatalogResult ComputeCatalog(const CatalogImage& image);
 
  private:
+  CatalogResult FindOtherCatalog(const CatalogImage& image);
+  bool HasLargeChange(const CatalogImage& image) const;
+  // Returns the cached catalog instead if that version has been added meanwhile.
+  CatalogResult AddCatalog(const CatalogImage& image, CatalogResult catalog);
+
+  EventLoop& loop_;
   std::shared_ptr<const sql::Catalog> newest_;
+  CatalogImage newest_image_;
   std::map<SnapshotVersion, std::weak_ptr<const sql::Catalog>> catalogs_;
+  // Set while `worker_` decodes. Its waiters keep the result alive, even if it is not the newest.
+  std::shared_ptr<std::optional<CatalogResult>> pending_result_;
+  Condition decoding_finished_;
+  std::unique_ptr<Worker> worker_;  // Created on demand.
 };
 
 }  // namespace snapshard

@@ -195,7 +195,7 @@ class Startup {
     // The cached catalog could still have a dropped role or an old password.
     CO_ASSIGN_OR_RETURN(const auto transaction, co_await host.GetTransactionService().Begin());
     CO_ASSIGN_OR_RETURN(const auto catalog,
-                        host.GetCatalogCache().GetCatalog(*transaction->GetCatalog()));
+                        co_await host.GetCatalogCache().LoadCatalog(transaction->GetCatalog()));
     const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
     if (role == nullptr) co_return Account();
     co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,

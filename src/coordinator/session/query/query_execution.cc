@@ -98,6 +98,20 @@ sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStat
   return prepared.plan != nullptr ? prepared.plan->time_zone.value_or(session_zone) : session_zone;
 }
 
+// As CatalogHost::FindNewerCatalog(), for a caller that is no computation.
+Task<CatalogCache::CatalogResult> LoadNewerCatalog(SessionState& session) {
+  const auto& image = session.host.GetTransactionService().GetCachedCatalog();
+  if (image->version == session.GetCatalog().GetVersion()) co_return nullptr;
+  CatalogCache& cache = session.host.GetCatalogCache();
+  CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
+  if (catalog != nullptr) co_return catalog;
+  if (session.is_starting_early) {
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                        "statement needs the latest catalog, and cannot start early");
+  }
+  co_return co_await session.interrupter.RunInterruptibly(cache.LoadCatalog(image));
+}
+
 // Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
 Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
   TableAccessSet accesses = sql::GetTableAccesses(*prepared.plan->plan);
@@ -113,8 +127,8 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
     CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
         session.block.GetTransaction().TakeLatestSnapshot()));
   }
+  CO_ASSIGN_OR_RETURN(const auto latest, co_await LoadNewerCatalog(session));
   session.block.RecordPrivilegeCheck(accesses);
-  CO_ASSIGN_OR_RETURN(const auto latest, session.FindNewerCatalog());
   if (latest == nullptr) co_return Status();
   const CatalogChange change = session.GetCatalog().ComputePrivilegeChange(*latest);
   if (change.definitions.empty()) co_return Status();

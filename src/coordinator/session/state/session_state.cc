@@ -55,7 +55,8 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
 Result<std::shared_ptr<const sql::Catalog>> SessionState::FindNewerCatalog() {
   const CatalogImage& image = *host.GetTransactionService().GetCachedCatalog();
   if (image.version == GetCatalog().GetVersion()) return nullptr;
-  return host.GetCatalogCache().GetCatalog(image);
+  // A copy, because the cached image can be replaced during a preemption.
+  return host.GetCatalogCache().ComputeCatalog(CatalogImage(image));
 }
 
 const sql::AccessContext& SessionState::GetAccessContext() {

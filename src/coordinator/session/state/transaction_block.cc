@@ -58,12 +58,16 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
   return service.BeginClientRetry(std::move(conflict->history));
 }
 
-Status TransactionBlock::LoadCatalog() {
+Task<Status> TransactionBlock::LoadCatalog() {
+  CatalogCache& cache = host_.GetCatalogCache();
+  auto catalog = cache.FindCatalog(*transaction_->GetCatalog());
+  if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
+    catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
   catalog_.reset();
-  ASSIGN_OR_RETURN(auto catalog, host_.GetCatalogCache().GetCatalog(*transaction_->GetCatalog()));
-  RETURN_IF_ERROR(roles_.CheckRolesExist(*catalog, variables_));
-  catalog_ = std::move(catalog);
-  return {};
+  if (!catalog.IsOk()) co_return catalog.GetStatus();
+  CO_RETURN_IF_ERROR(roles_.CheckRolesExist(**catalog, variables_));
+  catalog_ = *std::move(catalog);
+  co_return Status();
 }
 
 Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
@@ -92,7 +96,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
   }
-  if (status.IsOk()) status = LoadCatalog();
+  if (status.IsOk()) status = co_await LoadCatalog();
   if (!status.IsOk()) {
     DestroyTransaction();
     co_return status;
@@ -116,9 +120,9 @@ bool TransactionBlock::BeginProvisionally() {
   ForgetUnrelatedConflict();
   if (conflict_ != nullptr) return false;
   TransactionService& service = host_.GetTransactionService();
-  auto catalog = host_.GetCatalogCache().GetCatalog(*service.GetCachedCatalog());
-  if (!catalog.IsOk() || !roles_.CheckRolesExist(**catalog, variables_).IsOk() ||
-      !admission_.TryAcquire())
+  auto catalog = host_.GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
+  if (!catalog.IsOk() || *catalog == nullptr ||
+      !roles_.CheckRolesExist(**catalog, variables_).IsOk() || !admission_.TryAcquire())
     return false;
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
@@ -140,7 +144,7 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog() : transaction_->ConfirmSnapshot()));
   snapshot_input_position_ = connection_.GetInputEndPosition();
   if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
-    if (Status status = LoadCatalog(); !status.IsOk()) {
+    if (Status status = co_await LoadCatalog(); !status.IsOk()) {
       transaction_->Abort();  // A savepoint would restore the previous catalog.
       co_return status;
     }

@@ -205,7 +205,7 @@ class TransactionBlock {
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
-  Status LoadCatalog();
+  Task<Status> LoadCatalog();
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   Status UndoToLastSavepoint();

@@ -199,9 +199,9 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
   }
   // A query keeps the rows of a replaced table, so ACCESS SHARE needs no lock on its successor.
   if (mode == kAccessShare) co_return Status();
-  CO_ASSIGN_OR_RETURN(
-      const auto newest_catalog,
-      sql::GetNewestCatalog(session.host.GetTransactionService(), session.block.GetCatalog()));
+  CO_ASSIGN_OR_RETURN(const auto newest_catalog,
+                      co_await sql::GetNewestCatalog(session.host.GetTransactionService(),
+                                                     transaction, session.block.GetCatalog()));
   const auto newest_keys = ResolveLockKeys(*newest_catalog, session.GetAccessContext(), statement);
   if (!newest_keys.IsOk() || *newest_keys != keys) co_return MakeConcurrentSchemaChangeError();
   co_return Status();
