@@ -229,6 +229,9 @@ void Session::BeginStatement(size_t statement_index) {
   } else if (!state_.connection.HasCheckpoint()) {
     state_.prepared_statements.RemoveCheckpoint();
   }
+  // Any statement can resume a portal that requests further locks.
+  if (state_.block.HasSnapshot())
+    state_.block.GetTransaction().SetLockTimeout(state_.variables.GetValues().lock_timeout);
   state_.BeginStatement();
 }
 
