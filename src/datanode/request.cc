@@ -23,7 +23,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version)) {
+  const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version);
+  if (snapshot != nullptr && context_.mirror.GetLatest().GetVersion() >= message.min_mirror_version) {
     snapshot_ = *snapshot;
   } else {
     owner_.SendReply(

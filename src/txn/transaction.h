@@ -139,7 +139,8 @@ class Transaction {
   // with 40001 and keeps its snapshot.
   virtual Task<Status> ConfirmSnapshotAndCatalog() = 0;
   // Takes a second snapshot, with every commit that was recorded before this call, for integrity
-  // checks that must also see rows committed since the transaction began.
+  // checks that must also see rows committed since the transaction began. Later requests with
+  // NOWAIT or SKIP LOCKED ignore the locks of those commits.
   virtual Task<Status> TakeLatestSnapshot() = 0;
   // Replaces the snapshot by an older one with the same catalog, which another transaction keeps
   // from cleanup. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.

@@ -94,6 +94,10 @@ void FragmentStream::SendRequest() {
   send_time_ = GetClient().GetLoop().GetTime();
   stable_time_ = send_time_ - GetClient().GetLossTime();
   GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
+  if (latest_snapshot_ != nullptr) {
+    execute.min_mirror_version = latest_snapshot_->snapshot.GetVersion();
+    GetClient().SendPrerequisites(latest_snapshot_->snapshot, *request_.code);
+  }
   GetClient().Send(execute);
 }
 
@@ -238,6 +242,9 @@ void FragmentStream::AddChunk(data_protocol::Response& response) {
 }
 
 void FragmentStream::HandleSnapshotMiss() {
+  // The request starts on the arrival of its own snapshot.
+  if (latest_snapshot_ != nullptr)
+    GetClient().Send(data_protocol::AddSnapshot{latest_snapshot_->snapshot});
   GetClient().Send(data_protocol::AddSnapshot{shared_snapshot_->snapshot});
 }
 

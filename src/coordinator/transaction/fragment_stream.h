@@ -56,6 +56,9 @@ class FragmentStream final : public ResultStream, private GroupCall {
   WaitContext& context_;
   const ManagerProxy& proxy_;
   std::shared_ptr<const SharedSnapshot> shared_snapshot_;
+  // Null unless it has NOWAIT or SKIP LOCKED. It shows which lock holders have finished.
+  const std::shared_ptr<const SharedSnapshot> latest_snapshot_ =
+      request_.is_statement_non_waiting ? attempt_.latest_snapshot : nullptr;
   const bool is_snapshot_provisional_ = attempt_.start.is_provisional;
   const bool locks_first_ = context_.is_whole && !request_.uses_latest_snapshot;
   boost::container::small_vector<ResultChunk, 1> chunks_;
