@@ -78,7 +78,8 @@ Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
   if (inherited_spills.HasKeyIn(remaining_range_)) co_await inherited_spills.WaitUntilStored();
   copied_range_ = remaining_range_;
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
-    transaction->writes.Scan(copied_range_, request_.GetMessage().command_id, limit, buffered_run_);
+    transaction->writes.Scan(copied_range_, request_.GetMessage().GetReadCommandId(), limit,
+                             buffered_run_);
   }
   while (const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
              copied_range_, request_.GetSnapshot(), limit, overlay_run_)) {

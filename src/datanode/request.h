@@ -62,7 +62,9 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   LocalTransaction* GetTransaction() const { return transaction_; }
   bool IsLargeScan() const { return fragment_->IsLargeScan(); }
 
-  RowReader GetReader() const { return {*snapshot_, message_.transaction_id, message_.command_id}; }
+  RowReader GetReader() const {
+    return {*snapshot_, message_.transaction_id, message_.GetReadCommandId()};
+  }
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();

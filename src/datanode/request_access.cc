@@ -39,7 +39,8 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
   AddWork(kRowAccessCost);
   std::string& buffer = SwitchResultBuffer();
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
-    if (const auto* write = transaction->writes.Find(key, request_.GetMessage().command_id)) {
+    if (const auto* write =
+            transaction->writes.Find(key, request_.GetMessage().GetReadCommandId())) {
       co_return CopyValue(write->row.value, buffer);
     }
   }
@@ -225,6 +226,10 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   if (request_.GetMessage().locks_first && newest->value && mode != LockMode::kKeyShare)
     NewRowReservations::RecordRowLock(transaction, key, request_.GetSnapshot());
   if (newest->undecided_command_id) {
+    const data_protocol::Execute& message = request_.GetMessage();
+    if (message.read_command_offset > 0 &&
+        *newest->undecided_command_id >= message.GetReadCommandId())
+      co_return LockedRow();
     co_return LockedRow{.value = newest->value,
                         .is_written_by_current_command =
                             newest->undecided_command_id == request_.GetMessage().command_id,

@@ -83,11 +83,14 @@ struct Execute {
   // The request starts only once the mirror has reached this version, so that NOWAIT and SKIP
   // LOCKED know which lock holders have finished.
   SnapshotVersion min_mirror_version = 0;
+  CommandId read_command_offset = 0;  // As in FragmentRequest.
+
+  CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
                    locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments,
-                   history_position, min_mirror_version)
+                   history_position, min_mirror_version, read_command_offset)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -268,7 +271,8 @@ struct Response {
                    predecessor_ids)
 };
 
-// The mirror lacks the snapshot or the min_mirror_version of an Execute, which waits for AddSnapshot or Cancel.
+// The mirror lacks the snapshot or the min_mirror_version of an Execute, which waits for
+// AddSnapshot or Cancel.
 struct SnapshotMiss {
   RequestId request_id = 0;
   SnapshotVersion mirror_version = 0;  // The latest version that the primary has.

@@ -41,6 +41,9 @@ struct FragmentRequest {
   std::shared_ptr<const FragmentCode> code;
   std::string arguments;
   CommandId command_id = 0;
+  // A portal locks under a later command than it started with. The request does not see the writes
+  // of this many commands before command_id, and a lock treats their rows as deleted.
+  CommandId read_command_offset = 0;
   // Whether it may lock or write. Other requests are resent after a failover, so they must yield
   // the same rows in the same order each time.
   bool acquires_locks = false;

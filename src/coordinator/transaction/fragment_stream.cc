@@ -88,7 +88,8 @@ void FragmentStream::SendRequest() {
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
-      .arguments = request_.arguments};
+      .arguments = request_.arguments,
+      .read_command_offset = request_.read_command_offset};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();

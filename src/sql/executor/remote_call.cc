@@ -92,13 +92,15 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     statistics.groups.insert(group);
   }
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
+  const CommandId command_id = call.acquires_locks
+                                   ? coordinator.lock_command_id.value_or(coordinator.command_id)
+                                   : coordinator.command_id;
   return coordinator.transaction.Execute(
       {.group = group,
        .code = call.code,
        .arguments = std::move(arguments),
-       .command_id = call.acquires_locks
-                         ? coordinator.lock_command_id.value_or(coordinator.command_id)
-                         : coordinator.command_id,
+       .command_id = command_id,
+       .read_command_offset = command_id - coordinator.command_id,
        .acquires_locks = call.acquires_locks,
        .is_final = coordinator.is_last_statement && call.is_last && is_last_request,
        .uses_latest_snapshot = coordinator.uses_latest_snapshot,

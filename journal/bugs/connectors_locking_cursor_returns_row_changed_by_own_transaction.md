@@ -1,0 +1,19 @@
+# A cursor with FOR UPDATE returns the old version of a row that its own transaction has updated, so a canceled payout is paid
+
+Found by the model-run tests of the area `connectors`. Line numbers are those of the tested commit.
+
+- Severity: wrong
+- Trigger: plain use
+- Promise: Q1, C1, C7
+- Expected: as in PostgreSQL 15, a locking cursor omits a row that a later statement of its transaction has updated or deleted. A worker
+that pays each pending payout, and cancels the other payouts of the same invoice, pays payouts 1 and 2.
+- Got: the cursor returns payout 3 as 'pending' after the worker has canceled it, and the worker pays the invoice twice. A portal with a row
+limit (asyncpg's cursor, JDBC's fetch size) omits a deleted row, but not an updated one. DECLARE returns both.
+- Cause: a portal scans under its first command ID, and locks under a later one (src/sql/executor/execution.cc:70). LockKeyOperator
+(write_operators.cc) drops an updated row only with `drops_updated_rows`, which is for WITH queries. DECLARE stores all rows when it locks
+them (src/coordinator/session/statement/utility_statements.cc:217), and FETCH does not check them again.
+- Repeats: 3 of 3 runs; control, which cancels the payout before the cursor opens, 0 of 1.
+
+Fix: none yet.
+
+Test: `tests/regressions/connectors_locking_cursor_returns_row_changed_by_own_transaction.py`.
