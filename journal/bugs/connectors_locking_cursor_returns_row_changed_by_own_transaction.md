@@ -14,6 +14,9 @@ limit (asyncpg's cursor, JDBC's fetch size) omits a deleted row, but not an upda
 them (src/coordinator/session/statement/utility_statements.cc:217), and FETCH does not check them again.
 - Repeats: 3 of 3 runs; control, which cancels the payout before the cursor opens, 0 of 1.
 
-Fix: none yet.
+Fix: a fetch reads under the portal's first command ID, and [its lock omits a row that was written
+since](visibility_locking_portal_sees_writes_since_bind.md). DECLARE still locks all rows, as documented, and then starts a second
+execution for FETCH. Such a cursor therefore reads its rows twice, and each FETCH takes a round trip to the data groups. [Some
+forms remain](visibility_eagerly_locking_cursor_returns_changed_rows.md).
 
 Test: `tests/regressions/connectors_locking_cursor_returns_row_changed_by_own_transaction.py`.

@@ -40,10 +40,11 @@ def check_second_execute(worker, query, first_messages):
     return [f"{query}: after {list_sqlstates(first_messages)}, got {list_sqlstates(messages)} and {row_count} of {ROW_COUNT} rows"]
 
 
-def check_lock_timeout(url, query, is_control):
+def check_lock_timeout(url, query, is_control, starts_at_bind=False):
     holder = support.connect(url)
+    worker = open_portal(url, query) if starts_at_bind else None  # Its Bind would wait for the table lock, as in PostgreSQL.
     holder.execute("BEGIN" if is_control else "BEGIN; LOCK TABLE accounts")
-    worker = open_portal(url, query)
+    worker = worker or open_portal(url, query)
     worker.send_bytes(encode_execute("batch") + SYNC)
     messages = worker.read_until()
     holder.execute("ROLLBACK")
@@ -63,7 +64,8 @@ def check_cancel(url, fetch_messages, is_control):
 
 def check_server(url, is_control):
     support.connect(url).execute(f"CREATE TABLE accounts AS SELECT generate_series(1, {ROW_COUNT}) AS id, 0 AS balance")
-    return (check_lock_timeout(url, "SELECT id FROM accounts FOR UPDATE", is_control)
+    return (check_lock_timeout(url, "SELECT id FROM accounts FOR UPDATE", is_control, starts_at_bind=True)
+            + check_lock_timeout(url, f"SELECT id FROM accounts LIMIT {ROW_COUNT} FOR UPDATE", is_control)
             + check_lock_timeout(url, "UPDATE accounts SET balance = 1 RETURNING id", is_control)
             + check_cancel(url, encode_execute("batch") + SYNC, is_control)
             + check_cancel(url, encode_query("FETCH ALL batch"), is_control))

@@ -1,6 +1,5 @@
 """A cursor with FOR UPDATE returns the old version of a row that its own transaction has updated, so a canceled payout is paid.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, C1, C7

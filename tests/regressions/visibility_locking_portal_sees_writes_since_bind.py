@@ -1,6 +1,5 @@
 """A portal with a locking clause returns its transaction's writes since its Bind.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use of the extended protocol, with another statement between Bind and the first Execute
 Promise: Q1
@@ -18,7 +17,6 @@ CASES = [
     ("SELECT id FROM jobs ORDER BY id FOR UPDATE", 0, 0, [1, 4]),
     ("SELECT id FROM jobs ORDER BY id FOR UPDATE", 0, 10, [1, 4]),
     ("SELECT id FROM jobs ORDER BY id FOR UPDATE", 1, 10, [1, 4]),
-    ("SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE", 0, 0, [1, 4]),
     ("SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 2 FOR UPDATE", 0, 0, [1, 4]),
     ("SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED", 0, 0, [1, 4]),
     ("SELECT id FROM jobs WHERE id = 5 FOR SHARE", 0, 0, []),

@@ -63,6 +63,9 @@ struct ExecutionArguments {
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
+  // The snapshot was taken just before the first read, so it shows which lock holders have
+  // finished.
+  bool has_current_snapshot = false;
   // The transaction's, created on demand. If this is null, no check is deferred.
   std::unique_ptr<PendingChecks>* pending_checks = nullptr;
 };

@@ -92,6 +92,9 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     statistics.groups.insert(group);
   }
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
+  // A portal's first fetch can follow other statements and savepoints too.
+  if (call.acquires_locks && coordinator.plan->can_lock_on_demand && !coordinator.lock_command_id)
+    coordinator.lock_command_id = coordinator.transaction.StartCommand();
   const CommandId command_id = call.acquires_locks
                                    ? coordinator.lock_command_id.value_or(coordinator.command_id)
                                    : coordinator.command_id;

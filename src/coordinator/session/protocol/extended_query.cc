@@ -64,12 +64,20 @@ bool IsSyncNext(const ClientConnection& connection) {
   return connection.GetInput().starts_with(pgwire::frontend::kSync);
 }
 
-bool IsUnnamedExecuteNext(MessageQueue& messages) {
+bool IsExecuteNext(MessageQueue& messages, std::string_view portal_name) {
   const ClientMessage* message = messages.PeekMessage(0);
   if (message != nullptr && message->type == pgwire::frontend::kDescribe)
     message = messages.PeekMessage(1);
   return message != nullptr && message->type == pgwire::frontend::kExecute &&
-         message->status.IsOk() && message->execute.portal_name.empty();
+         message->status.IsOk() && message->execute.portal_name == portal_name;
+}
+
+// A portal can stay open beside other statements, and must not see their writes.
+bool StartsAtBind(const sql::ExecutablePlan& plan, std::string_view portal_name,
+                  MessageQueue& messages) {
+  if (sql::AcquiresLocks(plan))
+    return sql::CanLockOnDemand(plan) && !IsExecuteNext(messages, portal_name);
+  return !portal_name.empty() || !IsExecuteNext(messages, portal_name);
 }
 
 void WriteResultDescription(const ResultDescription* result,
@@ -178,11 +186,9 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   }
   if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
   std::shared_ptr<Portal> portal = std::move(message.portal);
-  // A portal can stay open beside other statements, and must not see their writes.
-  const bool starts_now = (!message.bind.portal_name.empty() || !IsUnnamedExecuteNext(messages_)) &&
-                          statement != nullptr &&
-                          statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
-                          !portal->prepared->plan->acquires_locks;
+  const bool starts_now =
+      statement != nullptr && statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
+      StartsAtBind(*portal->prepared->plan->plan, message.bind.portal_name, messages_);
   RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
   if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
@@ -199,7 +205,7 @@ Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& me
 }
 
 Task<Status> Session::StartBoundPortal(Portal& portal) {
-  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
+  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {.is_deferred = true}));
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
   co_return Status();
 }

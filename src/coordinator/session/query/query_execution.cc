@@ -276,6 +276,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   // A view or a function such as to_regclass() reads the catalog without any table.
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();
+  const bool has_current_snapshot = !session.block.HasRunQueryOrDdl() && !options.is_deferred;
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   co_return sql::Execution::Start(plan.plan,
                                   {.transaction = transaction,
@@ -286,6 +287,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                    .collects_statistics = options.collects_statistics,
                                    .memory_budget_bytes = variables.work_memory_bytes,
                                    .only_group = options.only_group,
+                                   .has_current_snapshot = has_current_snapshot,
                                    .pending_checks = &session.block.GetPendingChecks()});
 }
 

@@ -21,6 +21,8 @@ struct StatementPosition {
   bool has_other_statements = false;
   // The client waits for its result, so no later statement can overlap it.
   bool is_awaited = false;
+  // It starts at its Bind, and runs at an Execute that may arrive much later.
+  bool is_deferred = false;
 };
 
 // Returns a stored plan or a new one. A text says little about the cost of planning, because it may
@@ -49,6 +51,7 @@ struct ExecutionOptions {
   bool collects_statistics = false;
   sql::RowSource* row_source = nullptr;
   std::optional<GroupId> only_group;
+  bool is_deferred = false;  // As in StatementPosition.
 };
 
 // Plans the query again if the catalog, the role or the search path has changed. This and the next

@@ -318,7 +318,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
-  is_whole_ = has_run_query_or_ddl_ = starts_with_non_waiting_lock_ = false;
+  is_whole_ = has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
   is_commit_requested_ = false;
 }
 

@@ -97,12 +97,16 @@ class TransactionBlock {
   void SetWholeTransactionTest(Function<bool()> is_whole) { test_is_whole_ = std::move(is_whole); }
   // Whether there is no snapshot, or an unused one that may lack commits which were acknowledged
   // before the client sent the current statement.
-  bool NeedsSnapshot() const {
+  bool NeedsSnapshotForDdlOrLock() const {
     return !HasSnapshot() ||
            (IsSnapshotUnused() && connection_.GetInputPosition() > snapshot_input_position_);
   }
+  // The same for other statements. As in PostgreSQL, they keep the snapshot of earlier DDL.
+  bool NeedsSnapshot() const {
+    return !HasSnapshot() || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
+  }
   // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
-  // Requires: NeedsSnapshot(), and kImplicit or kExplicit.
+  // Requires: NeedsSnapshotForDdlOrLock(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot(bool allows_provisional = false);
   // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
   // the caller calls ConfirmSnapshot() as soon as the statement has started.
@@ -120,13 +124,14 @@ class TransactionBlock {
   // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
   // or an advisory lock, so that it shows what the previous holder has committed.
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
+  bool HasRunQueryOrDdl() const { return has_run_query_or_ddl_; }
   // Whether it is too late for SET TRANSACTION.
   bool AreModesFixed() const { return has_run_query_or_ddl_ || HasSavepoints(); }
   // Whether `accesses` has a table that is new to the transaction, and the catalog may lack a
   // REVOKE that was acknowledged before the client sent the current statement.
   bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
   void RecordPrivilegeCheck(const TableAccessSet& accesses);
-  void RecordDdl() { has_run_query_or_ddl_ = true; }
+  void RecordDdl() { has_run_query_or_ddl_ = has_run_ddl_ = true; }
   void RecordQuery(bool accesses_tables) {
     has_run_query_or_ddl_ = true;
     snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables
@@ -240,6 +245,7 @@ class TransactionBlock {
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
   bool has_run_query_or_ddl_ = false;
+  bool has_run_ddl_ = false;
   bool starts_with_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;

@@ -146,9 +146,10 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
   if (co_await NeedsConfirmedSnapshot(session, *portal.prepared)) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
-  co_return co_await StartQuery(
-      session, portal, *portal.prepared,
-      {.parameters = portal.parameters, .is_last_statement = position.is_last});
+  co_return co_await StartQuery(session, portal, *portal.prepared,
+                                {.parameters = portal.parameters,
+                                 .is_last_statement = position.is_last,
+                                 .is_deferred = position.is_deferred});
 }
 
 Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,

@@ -219,6 +219,12 @@ class UtilityRunner {
       }
       // Locks must be taken under this statement's command ID, not within a later savepoint.
       CO_RETURN_IF_ERROR(co_await cursor->rows->Refill());
+      // A second execution reads at each FETCH, and omits the rows that the transaction has
+      // changed.
+      if (sql::CanRepeatLocks(*portal_.prepared->plan->plan)) {
+        CO_RETURN_IF_ERROR(co_await StartQuery(session_, *cursor, *portal_.prepared,
+                                               {.parameters = cursor->parameters}));
+      }
     }
     co_return session_.portals.Add(statement.name, std::move(cursor));
   }
@@ -301,7 +307,7 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
-    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     block_.RecordDdl();
@@ -350,7 +356,7 @@ class UtilityRunner {
   Task<Status> Run(const ast::LockTables& statement) {
     portal_.command_tag = "LOCK TABLE";
     if (!position_.has_other_statements) CO_RETURN_IF_ERROR(RequireBlock("LOCK TABLE"));
-    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     co_return co_await RunLockTables(session_, statement);
   }
 

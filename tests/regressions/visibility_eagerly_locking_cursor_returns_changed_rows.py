@@ -1,0 +1,32 @@
+"""A locking cursor with LIMIT, or a declared one with SKIP LOCKED, NOWAIT or a volatile function, returns rows that its transaction has changed since.
+
+Open: see the known issues in README.md.
+Severity: wrong
+Trigger: plain use
+Promise: Q1
+Expected: no row that the transaction has updated or deleted since the Bind or DECLARE, as in PostgreSQL 15.
+Got: the rows at the time of the first Execute, or of DECLARE.
+Cause: these cursors lock and store all rows at once. A plan without ExecutablePlan::can_lock_on_demand cannot replace a row that
+  it omits, and DECLARE cannot run a plan twice unless sql::CanRepeatLocks().
+"""
+
+import support
+
+QUERIES = ["SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE", "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED",
+           "SELECT id, random() FROM jobs ORDER BY id FOR UPDATE"]
+
+
+def reproduce(is_control):
+    violations = []
+    with support.start_cluster(coordinator_count=1) as cluster, support.connect(cluster.urls[0]) as connection:
+        connection.execute("CREATE TABLE jobs (id int PRIMARY KEY, state int); INSERT INTO jobs SELECT generate_series(1, 3), 0")
+        for query in ["SELECT id FROM jobs ORDER BY id FOR UPDATE"] if is_control else QUERIES:
+            connection.execute(f"BEGIN; DECLARE pending CURSOR FOR {query}; UPDATE jobs SET state = 1 WHERE id = 2")
+            job_ids = [row[0] for row in connection.execute("FETCH ALL pending")]
+            connection.execute("ROLLBACK")
+            if job_ids != [1, 3]:
+                violations.append(f"{query} returned {job_ids}; expected [1, 3]")
+    return violations
+
+
+support.run_reproduction(reproduce)
