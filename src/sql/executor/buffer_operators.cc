@@ -15,18 +15,6 @@ void StartBuffer(SharedBuffer& buffer, const PhysicalNode& producer, ExecutionSt
             .producer = CreateOperator(producer, state)};
 }
 
-// Appends one batch of the producer to the buffer, and leaves it in `batch`.
-Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint) {
-  CO_RETURN_IF_ERROR(buffer.producer_status);
-  buffer.producer_status = co_await buffer.producer->Produce(batch, row_count_hint);
-  CO_RETURN_IF_ERROR(buffer.producer_status);
-  if (buffer.producer->IsFinished()) buffer.producer.reset();
-  for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-    CO_RETURN_IF_ERROR(buffer.rows.AddRow(batch.GetRow(index)));
-  }
-  co_return {};
-}
-
 // Reads a buffer from its start, and extends it on demand.
 class BufferOperator final : public Operator {
  public:
@@ -34,18 +22,23 @@ class BufferOperator final : public Operator {
       : buffer_(buffer), column_count_(column_count) {}
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    if (next_row_ == buffer_.rows.GetRowCount() && buffer_.producer) {
-      CO_RETURN_IF_ERROR(co_await ExtendBuffer(buffer_, batch, row_count_hint));
-      next_row_ += batch.GetRowCount();
-    } else {
-      batch.Reset(column_count_);
-      while (next_row_ < buffer_.rows.GetRowCount() && !batch.IsFull(row_count_hint)) {
-        CO_ASSIGN_OR_RETURN(const RowView row, buffer_.rows.GetRow(next_row_++));
-        batch.CopyRow(row);
-      }
-    }
-    is_finished_ = next_row_ == buffer_.rows.GetRowCount() && !buffer_.producer;
+    if (HasBufferedRow() || !buffer_.producer) co_return CopyBufferedRows(batch, row_count_hint);
+    CO_RETURN_IF_ERROR(co_await ExtendBuffer(buffer_, batch, row_count_hint));
+    next_row_ += batch.GetRowCount();
+    is_finished_ = !buffer_.producer;
     co_return {};
+  }
+
+  bool HasBufferedRow() const { return next_row_ < buffer_.rows.GetRowCount(); }
+
+  Status CopyBufferedRows(RowBatch& batch, size_t row_count_hint) {
+    batch.Reset(column_count_);
+    while (HasBufferedRow() && !batch.IsFull(row_count_hint)) {
+      ASSIGN_OR_RETURN(const RowView row, buffer_.rows.GetRow(next_row_++));
+      batch.CopyRow(row);
+    }
+    is_finished_ = !HasBufferedRow() && !buffer_.producer;
+    return {};
   }
 
  private:
@@ -62,8 +55,13 @@ class ModificationScanOperator final : public NodeOperator<physical::BufferScan>
         rows_(state_.GetBuffer(operation.buffer), GetColumnCount()) {}
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    CO_RETURN_IF_ERROR(co_await state_.coordinator->run_modification(operation_.buffer));
-    CO_RETURN_IF_ERROR(co_await rows_.Produce(batch, row_count_hint));
+    const auto& run_modification = state_.coordinator->run_modification;
+    if (!operation_.is_partly_read) {
+      CO_RETURN_IF_ERROR(co_await run_modification(operation_.buffer, std::nullopt));
+    } else if (!rows_.HasBufferedRow()) {
+      CO_RETURN_IF_ERROR(co_await run_modification(operation_.buffer, row_count_hint));
+    }
+    CO_RETURN_IF_ERROR(rows_.CopyBufferedRows(batch, row_count_hint));
     is_finished_ = rows_.IsFinished();
     co_return {};
   }
@@ -225,6 +223,17 @@ class RecursiveUnionOperator final : public NodeOperator<physical::RecursiveUnio
 };
 
 }  // namespace
+
+Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint) {
+  CO_RETURN_IF_ERROR(buffer.producer_status);
+  buffer.producer_status = co_await buffer.producer->Produce(batch, row_count_hint);
+  CO_RETURN_IF_ERROR(buffer.producer_status);
+  if (buffer.producer->IsFinished()) buffer.producer.reset();
+  for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+    CO_RETURN_IF_ERROR(buffer.rows.AddRow(batch.GetRow(index)));
+  }
+  co_return {};
+}
 
 OperatorPtr CreateBufferOperator(SharedBuffer& buffer, size_t column_count) {
   return std::make_unique<BufferOperator>(buffer, column_count);

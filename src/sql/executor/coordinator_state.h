@@ -48,9 +48,14 @@ struct CoordinatorState {
   size_t pending_write_size_bytes = 0;
   std::optional<uint64_t> failed_row_index;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
-  // Fills a buffer with BufferPlan::is_modification, unless that has happened.
-  std::function<Task<Status>(uint32_t buffer)> run_modification;
+  // Runs the producer of a buffer with BufferPlan::is_modification to its end, or only for one
+  // batch if there is a `row_count_hint`.
+  std::function<Task<Status>(uint32_t buffer, std::optional<size_t> row_count_hint)>
+      run_modification;
 };
+
+// Appends one batch of the producer to `buffer`, and leaves it in `batch`.
+Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint);
 
 // Reads the outcomes of the oldest pending writes, until at most `max_pending_count` remain.
 Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count);

@@ -24,6 +24,8 @@ struct InitialStep {
   std::optional<uint32_t> error_parameter;
   // It is a WITH query that modifies a table and that the root does not read, or an input of one.
   bool follows_root = false;
+  // If it is set, the step instead runs when the producer of this buffer, a modification, starts.
+  std::optional<uint32_t> owner_buffer;
 };
 
 // Work that follows the root, for foreign keys. Each run is a command of its own.
@@ -54,8 +56,8 @@ struct DeferredStep {
 struct BufferPlan {
   std::string name;
   std::optional<PhysicalNode> producer;  // Fills the buffer as far as it is read.
-  // The producer instead runs to its end: at the first read, after the producers of the buffers
-  // `prerequisites`, or else at the InitialStep of the buffer.
+  // The producer starts at the first read, after the producers of the buffers `prerequisites`. It
+  // runs to its end at a BufferScan without `is_partly_read`, or at the InitialStep of the buffer.
   bool is_modification = false;
   std::vector<uint32_t> prerequisites;
 };
@@ -79,7 +81,8 @@ struct ExecutablePlan {
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.
   bool runs_row_by_row = false;
-  std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
+  bool has_interleaved_rows = false;  // As in BoundStatement. No write runs ahead of its reader.
+  std::vector<PlanColumn> columns;    // By ColumnId, for EXPLAIN.
   // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
   std::shared_ptr<const ExecutablePlan> fallback;
 };

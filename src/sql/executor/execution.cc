@@ -52,8 +52,8 @@ class StatementExecution final : public Execution {
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
-    coordinator_.run_modification = [this](uint32_t buffer) {
-      return RunModification(buffer, /*is_read=*/true);
+    coordinator_.run_modification = [this](uint32_t buffer, std::optional<size_t> row_count_hint) {
+      return RunModification(buffer, /*is_read=*/true, row_count_hint);
     };
     if (arguments.collects_statistics) {
       coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
@@ -136,9 +136,10 @@ class StatementExecution final : public Execution {
     return RunToEnd(node, [&rows](RowView row) { return rows.AddRow(row); });
   }
 
-  Task<Status> RunInitialSteps(bool follows_root) {
+  Task<Status> RunInitialSteps(bool follows_root,
+                               std::optional<uint32_t> owner_buffer = std::nullopt) {
     for (const InitialStep& step : plan_->initial_steps) {
-      if (step.follows_root != follows_root) continue;
+      if (step.owner_buffer != owner_buffer || step.follows_root != follows_root) continue;
       if (!step.parameter && plan_->buffers[step.buffer].is_modification) {
         CO_RETURN_IF_ERROR(co_await RunModification(step.buffer, /*is_read=*/false));
         continue;
@@ -161,19 +162,36 @@ class StatementExecution final : public Execution {
     co_return {};
   }
 
-  Task<Status> RunModification(uint32_t index, bool is_read) {
-    SharedBuffer& buffer = state_.GetBuffer(index);
-    if (buffer.is_started) co_return buffer.producer_status;
+  Task<Status> StartModification(uint32_t index, bool is_read) {
     const BufferPlan& plan = plan_->buffers[index];
     if (is_read) {
       for (const uint32_t prerequisite : plan.prerequisites)
         CO_RETURN_IF_ERROR(co_await RunModification(prerequisite, /*is_read=*/false));
     }
-    buffer.is_started = true;
+    CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false, index));
+    SharedBuffer& buffer = state_.GetBuffer(index);
+    buffer.rows = RowBuffer(plan.producer->columns.size(), state_.memory_budget_bytes);
+    buffer.producer = CreateOperator(*plan.producer, state_);
+    co_return {};
+  }
+
+  Task<Status> RunModification(uint32_t index, bool is_read,
+                               std::optional<size_t> row_count_hint = std::nullopt) {
+    SharedBuffer& buffer = state_.GetBuffer(index);
+    if (!std::exchange(buffer.is_started, true))
+      buffer.producer_status = co_await StartModification(index, is_read);
+    if (!buffer.producer) co_return buffer.producer_status;
     ScheduleOrderedSteps();  // For the rows that the reader has changed so far.
-    buffer.producer_status = co_await CollectRows(*plan.producer, buffer.rows);
+    RowBatch batch;
+    do {
+      state_.StartSlice();
+      buffer.producer_status =
+          co_await ExtendBuffer(buffer, batch, row_count_hint.value_or(kBatchRowCount));
+      CO_RETURN_IF_ERROR(buffer.producer_status);
+      state_.AddWork(batch.GetRowCount() + 1);
+    } while (buffer.producer && !row_count_hint);
     ScheduleOrderedSteps();
-    co_return buffer.producer_status;
+    co_return {};
   }
 
   void ReplacePlan(std::shared_ptr<const ExecutablePlan> plan) {

@@ -239,6 +239,11 @@ struct Apply {
   std::vector<ParameterBinding> bindings;
   std::optional<ExpressionPtr> guard;
   std::vector<uint32_t> reset_buffers;  // Emptied before each run, on a coordinator only.
+  // On a coordinator only, for a right child that writes or locks rows in its first run. The
+  // earlier left rows are yielded before that run. Until then, `avoids_read_ahead` requests one at
+  // a time.
+  bool splits_batch_at_first_run = false;
+  bool avoids_read_ahead = false;
   SNAPSHARD_FIELDS(kind, bindings, guard)
 };
 
@@ -386,6 +391,7 @@ struct RemoteApply : CoordinatorOnly {
 // Reads a buffer of the execution: a WITH query, a working table or a queue.
 struct BufferScan : CoordinatorOnly {
   uint32_t buffer = 0;
+  bool is_partly_read = false;  // As in CommonTableScan.
 };
 
 // Appends `values` to a buffer for each row that satisfies `condition`.

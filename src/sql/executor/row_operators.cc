@@ -318,9 +318,10 @@ class SplitBatchesOperator final : public ReadingOperator<physical::SplitBatches
  public:
   using ReadingOperator::ReadingOperator;
 
-  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
+    if (input_.NeedsFetch())
+      CO_RETURN_IF_ERROR(co_await input_.Fetch(std::min(row_count_hint, kBatchRowCount)));
     HashSet<uint64_t> hashes;
     while (input_.HasRow()) {
       bool is_independent = !operation_.keys.empty();

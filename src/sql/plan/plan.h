@@ -57,6 +57,9 @@ struct TableReference {
 
 struct TableScan {
   TableReference source;
+  // Set by the planner if a modifying WITH query can run between two of its rows. They then reach
+  // the coordinator in key order, before they are locked or changed.
+  bool is_interleaved = false;
 };
 
 // The rows of VirtualTableSource::ReadVirtualTable(name).
@@ -84,6 +87,8 @@ struct CommonTableScan {
   std::vector<ColumnId> columns;
   // Set by the planner if the rows can differ between two outer rows with equal values.
   bool is_volatile = false;
+  // Set by the planner if a modification must run only as far as this scan reads it.
+  bool is_partly_read = false;
 };
 
 // Nodes with one child.
@@ -328,6 +333,8 @@ struct Subquery {
   ExpressionPtr value;
   // Set by the planner if the subquery must not run unless a row needs its result.
   bool is_lazy = false;
+  // Set by the planner if the root or the modifying WITH query that has it needs it at its start.
+  bool is_read_at_start = false;
 };
 
 // A WITH query. One that modifies a table runs even if nothing reads it.
@@ -373,6 +380,8 @@ struct BoundStatement {
   // `root`, in execution order.
   std::vector<uint32_t> preceding_modifications;
   std::vector<uint32_t> following_modifications;
+  // Set by the planner if a WITH query can write or lock rows between two rows of another node.
+  bool has_interleaved_rows = false;
 };
 
 }  // namespace snapshard::sql

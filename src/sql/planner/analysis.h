@@ -112,6 +112,11 @@ ColumnSet GetDefinedColumns(const PlanNode& node);
 // side of an adaptive join is.
 bool CanPlanTwice(const PlanNode& node);
 bool ModifiesTable(const PlanNode& node);
+// Whether `node` is a LIMIT other than that of a locking query, which can run beside its locks.
+inline bool IsOuterLimit(const PlanNode& node) {
+  return std::holds_alternative<Limit>(node.operation) &&
+         !std::holds_alternative<LockRows>(node.children[0].operation);
+}
 // Whether two runs of one plan of the tree, with equal outer columns, can yield different rows.
 bool IsVolatile(const PlanNode& node);
 // Whether two plans of the tree can yield different rows, because they order ties differently.

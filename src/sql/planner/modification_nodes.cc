@@ -352,14 +352,6 @@ class ConflictHandler {
   RowChange change_;
 };
 
-bool AssignsUniqueKey(const RowChange& change) {
-  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
-  return std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
-    return index.is_unique &&
-           std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
-  });
-}
-
 bool ReadsStoredRows(const PlanNode& node) {
   return std::holds_alternative<TableScan>(node.operation) ||
          std::holds_alternative<CommonTableScan>(node.operation) ||

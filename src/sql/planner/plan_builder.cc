@@ -1,6 +1,7 @@
 #include "sql/planner/plan_builder.h"
 
 #include "common/planning_work.h"
+#include "common/scoped_value.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
@@ -80,7 +81,7 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
     plan.initial_steps.push_back({.node = {.operation = scan}, .buffer = buffer});
   }
   const auto following_steps = std::span(plan.initial_steps).subspan(preceding_step_count);
-  for (InitialStep& step : following_steps) step.follows_root = true;
+  for (InitialStep& step : following_steps) step.follows_root = !step.owner_buffer;
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
   RETURN_IF_ERROR(GetStatus());
 
@@ -250,7 +251,8 @@ uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
   Subplan plan = BuildAtTopLevel([&] { return BuildSubquery(subquery); });
   const uint32_t parameter =
       AddParameter(fmt::format("subquery_{}", subquery_parameters_.size() + 1));
-  InitialStep step{.node = std::move(plan.node), .parameter = parameter};
+  InitialStep step{
+      .node = std::move(plan.node), .parameter = parameter, .owner_buffer = on_demand_buffer_};
   if (!HasSideEffects(subquery.plan)) {
     step.error_parameter =
         AddParameter(fmt::format("subquery_{}_error", subquery_parameters_.size() + 1));
@@ -267,6 +269,7 @@ uint32_t PlanBuilder::RegisterBuffer(uint32_t buffer) {
 
 Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
   physical::BufferScan buffer_scan;
+  buffer_scan.is_partly_read = scan.is_partly_read;
   if (working_buffers_.contains(scan.index)) {
     buffer_scan.buffer = working_buffers_[scan.index];
   } else if (GetAnalysis().GetCommonTableOuterColumns(scan.index).empty()) {
@@ -295,6 +298,8 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index, bool is_initial) {
                    "a recursive reference within a materialized WITH query is not supported"));
   });
   const bool is_modification = ModifiesTable(table.plan);
+  const ScopedValue owner(on_demand_buffer_,
+                          table.on_demand_prerequisites ? std::optional(buffer) : std::nullopt);
   Subplan plan = BuildAtTopLevel([&] {
     if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
     return BuildCommonTable(index);

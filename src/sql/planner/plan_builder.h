@@ -106,6 +106,8 @@ class PlanBuilder final : public PlanAssembler {
   std::map<ColumnId, size_t> subquery_use_counts_;
   std::vector<std::pair<ExpressionPtr, uint32_t>> conditional_parameters_;
   bool has_lazy_subquery_ = false;
+  std::optional<uint32_t>
+      on_demand_buffer_;  // Of the modification that is being built, if it runs on demand.
   // By the index in a CommonTableScan.
   std::map<uint32_t, uint32_t> table_buffers_;
   std::map<uint32_t, uint32_t> working_buffers_;

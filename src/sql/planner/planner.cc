@@ -67,12 +67,8 @@ void MarkPartlyReadLocks(PlanNode& node, bool is_partly_read, std::set<uint32_t>
   if (auto* locks = std::get_if<LockRows>(&node.operation)) locks->is_partly_read = is_partly_read;
   const auto* scan = std::get_if<CommonTableScan>(&node.operation);
   if (scan != nullptr && is_partly_read) table_indexes.insert(scan->index);
-  for (PlanNode& child : node.children) {
-    // The LIMIT of the locking query itself can run beside its locks.
-    const bool has_outer_limit = std::holds_alternative<Limit>(node.operation) &&
-                                 !std::holds_alternative<LockRows>(child.operation);
-    MarkPartlyReadLocks(child, is_partly_read || has_outer_limit, table_indexes);
-  }
+  for (PlanNode& child : node.children)
+    MarkPartlyReadLocks(child, is_partly_read || IsOuterLimit(node), table_indexes);
 }
 
 void MarkPartlyReadLocks(BoundStatement& statement, bool has_row_limit) {
@@ -103,6 +99,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   const bool runs_row_by_row = HasDependentCalls(statement);
   ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
+  plan.has_interleaved_rows = statement.has_interleaved_rows;
   plan.can_lock_on_demand = CanLockOnDemand(statement);
   return plan;
 }

@@ -206,6 +206,14 @@ bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> pos
          std::ranges::find_first_of(positions, change.assigned_positions) != positions.end();
 }
 
+bool AssignsUniqueKey(const RowChange& change) {
+  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
+  return std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
+    return index.is_unique &&
+           std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
+  });
+}
+
 ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
                                   std::span<const ColumnPosition> positions) {
   if (!change.old_row || !change.new_row) return MakeBoolConstant(true);

@@ -76,6 +76,7 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change);
 
 // Whether the update of `change` can alter one of `positions`. True for an insertion or deletion.
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions);
+bool AssignsUniqueKey(const RowChange& change);
 // Returns the condition under which a row's values at `positions` appear, disappear or change.
 ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
                                   std::span<const ColumnPosition> positions);

@@ -32,6 +32,13 @@ ExpressionPtr MakeContinuationTest(ExpressionKind kind, const ExpressionPtr& ope
   return operand->type.Is(TypeId::kRecord) ? MakeBoolConstant(true) : MakeIsNull(operand);
 }
 
+bool CanAcquireLocks(const PhysicalNode& node) {
+  bool is_found = std::holds_alternative<physical::BufferScan>(node.operation);
+  VisitFields<physical::RemoteCall>(
+      node.operation, [&](const physical::RemoteCall& call) { is_found |= call.acquires_locks; });
+  return is_found || (!node.children.empty() && CanAcquireLocks(node.children[0]));
+}
+
 }  // namespace
 
 void PlanBuilder::AddSubqueries(Subplan& plan, ExpressionPtr& expression) {
@@ -107,6 +114,11 @@ void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const Exp
   if (!GetAnalysis().NeedsApply(subquery) && (!guard || plan.site == Site::kDataNodes)) return;
   AddCorrelatedSubquery(*this, plan, subquery, guard, [&](Subplan& left) {
     AddApply(left, physical::ApplyKind::kLeft, guard, [&] { return BuildSubquery(subquery); });
+    auto* apply = std::get_if<physical::Apply>(&left.node.operation);
+    if (apply == nullptr || !subquery.is_lazy || !GetAnalysis().GetStatement().has_interleaved_rows)
+      return;
+    apply->splits_batch_at_first_run = true;
+    apply->avoids_read_ahead = CanAcquireLocks(left.node.children[0]);
   });
 }
 

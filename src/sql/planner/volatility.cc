@@ -86,8 +86,8 @@ class SubqueryIsolator {
       if (effects.is_volatile || !is_correlated) MoveIntoTable(subquery, effects.is_volatile);
     }
     if (subquery.value) effects.Add(MarkExpression(subquery.value));
-    subquery.is_lazy =
-        effects.is_stateful && statement_.subqueries.size() <= kMaxAppliedSubqueryCount;
+    subquery.is_lazy = effects.is_stateful && !subquery.is_read_at_start &&
+                       statement_.subqueries.size() <= kMaxAppliedSubqueryCount;
     return subquery_effects_[subquery.result] = effects;
   }
 
