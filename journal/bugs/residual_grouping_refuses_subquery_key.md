@@ -10,6 +10,7 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Cause: FindKey() in StatementBinder::AddGroupingMasks() (src/sql/binder/bind_grouping_sets.cc) does not match the repeated subquery.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: AddGroupingMasks() compares with MatchesKey(), as the select list does. `tests/sql/cases/grouping_subqueries.sql` has further
+cases.
 
 Test: `tests/regressions/residual_grouping_refuses_subquery_key.py`.

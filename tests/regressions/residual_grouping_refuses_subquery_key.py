@@ -1,6 +1,5 @@
 """GROUPING() of a subquery fails with 42803 although GROUP BY has the same subquery.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1, Q5

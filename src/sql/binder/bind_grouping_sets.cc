@@ -116,7 +116,11 @@ Status StatementBinder::AddGroupingMasks(const Scope& scope, const SelectClauses
   for (const PendingGroupingMask& mask : scope.grouping_masks) {
     std::vector<size_t> indexes;
     for (const ExpressionPtr& key : mask.keys) {
-      indexes.push_back(FindKey(clauses.written_group_keys, key));
+      const Expressions& keys = clauses.written_group_keys;
+      const auto matches = [&](const ExpressionPtr& other) {
+        return MatchesKey(scope, other, key);
+      };
+      indexes.push_back(std::ranges::find_if(keys, matches) - keys.begin());
       if (indexes.back() < clauses.group_keys.size()) continue;
       return MakeError(
           sql_state::kGroupingError,
