@@ -1,12 +1,11 @@
 """An UPDATE whose actions run through a cycle of composite foreign keys succeeds where PostgreSQL gives 23503.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: D11, Q1
 Expected: 23503, as in PostgreSQL 15 for each of 41 insertion orders.
 Got: the statement succeeds. Its final rows satisfy all keys.
-Cause: unconfirmed. AddOutgoingKey() in src/sql/planner/foreign_keys.cc checks a reference that its own key's cascade has changed only
+Cause: AddOutgoingKey() in src/sql/planner/foreign_keys.cc checks a reference that its own key's cascade has changed only
     at the end of the statement. Seeds 73 and 103 of tests/sql/foreign_key_generator.py show it.
 Repeats: every run.
 """

@@ -58,6 +58,18 @@ bool ForeignKeyPlanner::CanAffectStep(const Step& action, const Step& other) {
           CanViolateConstraint(action.GetAction(), *action.child, action.key.columns));
 }
 
+bool ForeignKeyPlanner::CanLoseCascadedKey(const Step& cascade) const {
+  return std::ranges::any_of(steps_, [&](const Step& action) {
+    if (action.kind != StepKind::kAction || action.key.table_id != cascade.key.referenced_table_id)
+      return false;
+    // An action no longer finds a row in which one of its own columns has changed.
+    const ColumnSet positions(action.key.columns.begin(), action.key.columns.end());
+    return (action.DeletesRows() ||
+            HaveCommonColumn(action.key.columns, cascade.key.referenced_columns)) &&
+           !IsSubset(cascade.assigned_key_positions, positions);
+  });
+}
+
 void ForeignKeyPlanner::FindConflicts() {
   std::vector<std::pair<const Step*, const Step*>> pending_pairs;
   const auto add_conflict = [&](Step& left, Step& right) {

@@ -147,7 +147,8 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
   if (is_assigned) Enqueue(plan, step, values, conditions);
 
-  if (IsUniqueKey(key) || is_cascaded || !CanRunActions(*step.child)) return;
+  if (IsUniqueKey(key) || !CanRunActions(*step.child)) return;
+  if (is_cascaded && std::ranges::none_of(step.parent->foreign_keys, HasAction)) return;
   const bool can_lose_parent =
       std::ranges::any_of(step.parent->foreign_keys, HasAction) ||
       std::ranges::any_of(steps_, [&](const Step& other) { return other.key.id == key.id; });
@@ -163,6 +164,7 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                   : builder_.ComputeColumns(
                                         plan, std::array{MakeConstant({}, TypeId::kBytea)})[0]);
   step.kind = StepKind::kIntermediateCheck;
+  step.is_update = is_cascaded;
   Enqueue(plan, std::move(step), values, conditions);
 }
 
@@ -190,11 +192,16 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
         {conditions.back(), MakeTextChangeCondition(builder_, change, key.referenced_columns)});
   }
   step.kind = StepKind::kAction;
-  Enqueue(plan, std::move(step), values, std::move(conditions));
+  Step& action = Enqueue(plan, std::move(step), values, std::move(conditions));
+  for (const ColumnPosition position : change.assigned_positions) {
+    if (std::ranges::count(key.referenced_columns, position) > 0)
+      action.assigned_key_positions.insert(position);
+  }
 }
 
-void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
-                                Conjuncts conditions) {
+ForeignKeyPlanner::Step& ForeignKeyPlanner::Enqueue(Subplan& plan, Step step,
+                                                    const std::vector<ColumnId>& values,
+                                                    Conjuncts conditions) {
   auto existing = std::ranges::find_if(steps_, [&](const Step& other) {
     return other.kind == step.kind && other.HasSameTrigger(step);
   });
@@ -213,6 +220,7 @@ void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<Colu
   enqueue.condition = MakeAnd(std::move(conditions));
   enqueue.values = MakePositions(values);
   builder_.AddNode(plan, std::move(enqueue));
+  return *existing;
 }
 
 PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal) {
@@ -256,7 +264,9 @@ void ForeignKeyPlanner::BuildSteps() {
     const bool is_removal = step.kind == StepKind::kRemovalCheck;
     step.result.is_skipped_if_deferred = is_intermediate;
     step.result.is_ordered =
-        is_action || is_intermediate || (is_removal && !RemovesAllReferences(step.GetAction()));
+        is_action ||
+        (is_intermediate && (!step.is_update || CanLoseCascadedKey(*step.sources[0]))) ||
+        (is_removal && !RemovesAllReferences(step.GetAction()));
     step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
     step.result.reads_rows =
         step.kind < StepKind::kReferenceCheck || step.result.uses_latest_snapshot;

@@ -56,6 +56,8 @@ class ForeignKeyPlanner {
     std::shared_ptr<const TableDefinition> child;
     std::shared_ptr<const TableDefinition> parent;
     std::vector<Step*> sources;  // The actions that fill its queue.
+    ColumnSet
+        assigned_key_positions;  // For an action: the referenced columns that an update assigns.
     std::vector<ColumnId> columns;
     DeferredStep result;
 
@@ -74,12 +76,15 @@ class ForeignKeyPlanner {
   bool CanRunActions(const TableDefinition& child) const;
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
-  void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
+  Step& Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
+                Conjuncts conditions);
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
   // Whether the outcome of an event of `other` can depend on an earlier event of `action`.
   static bool CanAffectStep(const Step& action, const Step& other);
+  // Whether an action can remove a new key that `cascade`, an ON UPDATE CASCADE, has copied.
+  bool CanLoseCascadedKey(const Step& cascade) const;
   // Sets DeferredStep::conflicting_queues.
   void FindConflicts();
   // Whether the referencing rows can change between the queuing of a check and its run.
