@@ -254,6 +254,7 @@ class NodeDescriber : NodeFormatter {
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
   std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
+  std::string operator()(const CheckKeyCycles&) const { return "Check Key Cycles"; }
   std::string operator()(const CollectedScan&) const { return "Collected Rows"; }
   std::string operator()(const physical::SourceScan&) const { return "Copy Input"; }
   std::string operator()(const physical::VirtualTableScan& scan) const {

@@ -418,6 +418,17 @@ struct SplitBatches : CoordinatorOnly {
   SNAPSHARD_FIELDS(keys, probed_keys)
 };
 
+// Fails with 23505 at the end of its input if each of some updated rows takes a unique key that
+// another of them releases. Then every order of single-row updates meets a duplicate.
+struct CheckKeyCycles : CoordinatorOnly {
+  StoredTable table;
+  std::vector<ObjectId> index_ids;
+  Position old_key;  // NULL for a row that an upsert has inserted.
+  std::vector<ColumnSource> old_values;
+  std::vector<ColumnSource> new_values;
+  SNAPSHARD_FIELDS(old_key, old_values, new_values)
+};
+
 // Yields the rows that ApplyKind::kCollect has put into an array.
 struct CollectedScan : CoordinatorOnly {
   ExpressionPtr rows;
@@ -442,7 +453,7 @@ struct PhysicalNode {
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan>;
+                   physical::SourceScan, physical::VirtualTableScan, physical::CheckKeyCycles>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

@@ -15,6 +15,12 @@ bool CanMoveRow(const RowChange& change) {
   return column && std::ranges::count(change.assigned_positions, *column) > 0;
 }
 
+bool ChangesUniqueKey(const RowChange& change, const IndexDefinition& index) {
+  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
+  return index.is_unique &&
+         std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
+}
+
 ExpressionPtr MakeDifference(const PlanBuilder& builder, const RowChange& change,
                              ColumnPosition position) {
   const StatementAnalysis& analysis = builder.GetAnalysis();
@@ -60,16 +66,31 @@ void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
 void AddKeyReleaseSplit(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   physical::SplitBatches split;
   for (const IndexDefinition& index : change.table->indexes) {
-    const std::vector<ColumnPosition> positions = ListKeyPositions(index);
-    if (!index.is_global || !index.is_unique ||
-        std::ranges::find_first_of(positions, change.assigned_positions) == positions.end() ||
-        index.NeedsRebuild())
-      continue;
+    if (!index.is_global || !ChangesUniqueKey(change, index) || index.NeedsRebuild()) continue;
     split.keys.push_back(ComputeIndexKey(builder, plan, index, *change.new_row, nullptr));
     split.probed_keys.push_back(
         ComputeIndexKey(builder, plan, index, *change.old_row, change.is_update));
   }
   if (!split.keys.empty()) builder.AddNode(plan, std::move(split));
+}
+
+// Moved rows and global entries are deleted for a whole batch before any is inserted.
+void AddKeyCycleCheck(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  physical::CheckKeyCycles check;
+  std::vector<ColumnPosition> all_positions;
+  for (const IndexDefinition& index : change.table->indexes) {
+    if (!ChangesUniqueKey(change, index) || (!index.is_global && !CanMoveRow(change)) ||
+        index.NeedsRebuild() || index.state != BuildState::kValid)
+      continue;
+    check.index_ids.push_back(index.id);
+    std::ranges::copy(ListKeyPositions(index), std::back_inserter(all_positions));
+  }
+  if (check.index_ids.empty()) return;
+  check.table = StoredTable(*change.table);
+  check.old_key = *change.old_row->key;
+  check.old_values = MakeColumnSources(*change.old_row, all_positions);
+  check.new_values = MakeColumnSources(*change.new_row, all_positions);
+  builder.AddNode(plan, std::move(check));
 }
 
 }  // namespace
@@ -207,10 +228,8 @@ bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> pos
 }
 
 bool AssignsUniqueKey(const RowChange& change) {
-  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
   return std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
-    return index.is_unique &&
-           std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
+    return ChangesUniqueKey(change, index);
   });
 }
 
@@ -273,6 +292,8 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
 
 void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
+  if (!change.assigned_positions.empty() && !builder.GetForeignKeyPlanner().IsBuildingSteps())
+    AddKeyCycleCheck(builder, plan, change);
   if (change.sequence_key) AddKeyReleaseSplit(builder, plan, change);
   if (CanMoveRow(change)) {
     const ExpressionPtr is_moved = MakeDifference(builder, change, *table.distribution_column);
