@@ -53,6 +53,8 @@ class CopyInput final : public sql::RowSource {
     while (true) {
       CO_RETURN_IF_ERROR(ParseRows(batch));
       if (IsFull(batch)) co_return Status();
+      if (!conversion_status_.IsOk())
+        co_return AddErrorContext(conversion_status_, DescribeLine(reader_.GetLineNumber()));
       is_at_end_ = has_all_data_;
       if (is_at_end_) co_return Status();
       // Most clients send one message per row, so only an incomplete one starts a coroutine.
@@ -108,7 +110,8 @@ class CopyInput final : public sql::RowSource {
     if (!message) return false;
     session_.connection.ConsumeInput(message->GetFramedSize());
     if (message->type == pgwire::frontend::kCopyData && converter_ != nullptr) {
-      ASSIGN_OR_RETURN(const std::string text, converter_->ConvertToUtf8(message->body));
+      std::string text;
+      conversion_status_ = converter_->ConvertToUtf8(message->body, text);
       reader_.AppendData(text);
     } else if (message->type == pgwire::frontend::kCopyData) {
       reader_.AppendData(message->body);
@@ -177,6 +180,7 @@ class CopyInput final : public sql::RowSource {
   std::span<const sql::Type> types_;
   std::string_view table_name_;
   EncodingConverter* converter_;  // May be null.
+  Status conversion_status_;      // Reported once the rows before the failed byte are parsed.
   sql::SessionSettings settings_;
   pgwire::CopyReader reader_;
   MemoryCharge memory_charge_;

@@ -22,20 +22,20 @@ Result<std::unique_ptr<EncodingConverter>> EncodingConverter::Create(std::string
   return MakeError(sql_state::kFeatureNotSupported, R"(encoding "{}" is not supported)", name);
 }
 
-Result<std::string> EncodingConverter::ConvertToUtf8(std::string_view text) {
+Status EncodingConverter::ConvertToUtf8(std::string_view text, std::string& result) {
   constexpr size_t kMaxUtf8SizePerByte = 3;
-  std::string result(text.size() * kMaxUtf8SizePerByte, '\0');
+  result.resize(text.size() * kMaxUtf8SizePerByte);
   char* input = const_cast<char*>(text.data());
   char* output = result.data();
   size_t input_size = text.size();
   size_t free_size = result.size();
   iconv(descriptor_, &input, &input_size, &output, &free_size);
+  result.resize(result.size() - free_size);
   if (input_size > 0) {
     return MakeError(sql_state::kUntranslatableCharacter, "byte {:#04x} has no equivalent in UTF8",
                      static_cast<uint8_t>(*input));
   }
-  result.resize(result.size() - free_size);
-  return result;
+  return {};
 }
 
 }  // namespace snapshard

@@ -21,8 +21,8 @@ class EncodingConverter {
   EncodingConverter(const EncodingConverter&) = delete;
   ~EncodingConverter() { iconv_close(descriptor_); }
 
-  // Fails with 22P05 for a byte that the encoding does not define.
-  Result<std::string> ConvertToUtf8(std::string_view text);
+  // Fails with 22P05 for a byte that the encoding does not define. `result` then ends before it.
+  Status ConvertToUtf8(std::string_view text, std::string& result);
 
  private:
   iconv_t descriptor_;
