@@ -1,6 +1,5 @@
 """A modifying WITH query that only a later row reads takes effect before the first row, so the statement changes other rows than in PostgreSQL.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

@@ -142,13 +142,10 @@ class ReadOrderVisitor {
   // follow.
   bool CanInterleaveRows(const PlanNode& node, PlanNode& root) const {
     if (std::holds_alternative<SetOperation>(node.operation)) return !ReachesConflict(node);
-    const auto* locks = std::get_if<LockRows>(&node.operation);
-    if (locks == nullptr) return !CascadesUpdate(node);
+    if (!std::holds_alternative<LockRows>(node.operation)) return !CascadesUpdate(node);
     return (&node == FindOutermostLocks(root) &&
             !std::holds_alternative<Sort>(node.children[0].operation)) ||
-           std::ranges::none_of(locks->select_list, [&](const ExpressionPtr& entry) {
-             return ReadsUnfinishedQuery(entry);
-           });
+           !HasUnfinishedSelectList(node);
   }
 
   void CountTableUses(const PlanNode& node) {
@@ -167,10 +164,16 @@ class ReadOrderVisitor {
     keeps_static_order_ |= !late_subqueries.empty();
   }
 
+  bool HasUnfinishedSelectList(const PlanNode& locks) const {
+    return std::ranges::any_of(
+        std::get<LockRows>(locks.operation).select_list,
+        [&](const ExpressionPtr& entry) { return ReadsUnfinishedQuery(entry); });
+  }
+
   // PostgreSQL computes the select list of a row before it locks the row.
   void MoveReadsBelowLocks(PlanNode& root) {
     PlanNode* locks = FindOutermostLocks(root);
-    if (locks == nullptr) return;
+    if (locks == nullptr || !HasUnfinishedSelectList(*locks)) return;
     Project reads;
     std::erase_if(std::get<Project>(root.operation).columns, [&](const ComputedColumn& column) {
       if (!ReadsUnfinishedQuery(column.expression)) return false;

@@ -1,0 +1,28 @@
+-- A WITH query writes or locks only as many rows as are read, between the rows of its reader.
+create table jobs (id int primary key, code int unique, amount int);
+create table archive (id int);
+
+-- let writer: update jobs set amount = 7 returning id ; delete from jobs where id in (1, 2, 3) returning id
+-- let writer: update jobs set id = id + 10, code = code + 10 returning id ; select id from jobs for update
+-- let reader: delete from jobs where id = 1 or not exists (table w)
+-- let reader: update jobs set amount = 9 where exists (table w) returning id
+-- let reader: update jobs set amount = case when id > 2 then (select count(*) from w) end
+-- let reader: update jobs set amount = 9 returning id, (select count(*) from w)
+-- let reader: delete from jobs returning id, case when id > 1 then (select count(*) from w) end
+-- let reader: select id, case when id > 2 then (select count(*) from w) end from jobs for update
+-- let reader: select id from jobs where id < 3 or id not in (table w) for update
+-- let reader: , last as (update jobs set amount = 9) select count(*) from (table w limit 2) first_rows
+-- let reader: , last as (update jobs set amount = 9) select id from w where not exists (table w)
+-- let reader: , copied as (insert into archive table w returning id) delete from jobs where exists (table copied)
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer})
+  ${reader};
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer})
+  ${reader}; table jobs;
+
+-- These rows have row IDs, and the primary key is a global index.
+drop table jobs;
+create table jobs (id int primary key, code int unique, amount int) distribute by hash (code);
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer})
+  ${reader};
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer})
+  ${reader}; table jobs;
