@@ -10,6 +10,7 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Cause: src/sql/binder/bind_insert.cc:364 binds the condition over the input columns, before CompleteRow() adds the defaults.
 - Repeats: 4 of 4 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: BindCopyFrom() computes the defaults below the condition. As in PostgreSQL, a rejected row now draws its sequence values, and
+a generated column gives 42P10. `tests/sql/cases/copy_conditions.sql` has further cases.
 
 Test: `tests/regressions/residual_copy_where_refuses_omitted_column.py`.

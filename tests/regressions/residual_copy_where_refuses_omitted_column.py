@@ -1,6 +1,5 @@
 """COPY FROM fails with 42703 if its WHERE condition reads a column that its column list omits.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: C12, Q1

@@ -354,19 +354,44 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   insert.values.resize(table.columns.size());
   SourceScan source;
   std::vector<ResultColumn> input_columns;
-  Range& range = scope.ranges.emplace_back(Range{table.name});
   for (const ColumnPosition position : positions) {
     const ColumnDefinition& column = table.columns[position];
     insert.values[position] = AddColumn(scope, column.name, column.type);
     source.columns.push_back(insert.values[position]->index);
-    range.columns.push_back({column.name, insert.values[position]});
     input_columns.push_back(
         {column.name, column.type, table.id, static_cast<int16_t>(position + 1)});
   }
   BoundQuery query{.plan = {std::move(source)}};
-  ASSIGN_OR_RETURN(ExpressionPtr condition,
-                   BindCondition(scope, {"COPY FROM WHERE conditions", 0}, copy.where));
-  if (condition != nullptr) AddParent(query.plan, Filter{std::move(condition)});
+  if (copy.where != nullptr) {
+    // The condition sees the defaults, so a rejected row also draws its sequence values.
+    Range& range = scope.ranges.emplace_back(Range{table.name});
+    Project defaults;
+    HashSet<ColumnId> generated_columns;
+    for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
+      const ColumnDefinition& column = table.columns[position];
+      if (column.is_dropped) continue;
+      ExpressionPtr value = insert.values[position];
+      if (column.is_generated) {
+        value = AddProjection(scope, column.name, MakeConstant({}, column.type), defaults);
+        generated_columns.insert(value->index);
+      } else if (value == nullptr) {
+        ASSIGN_OR_RETURN(value, PrepareStoredValue(nullptr, column, 0));
+        insert.values[position] = value = AddProjection(scope, column.name, value, defaults);
+      }
+      range.columns.push_back({column.name, std::move(value)});
+    }
+    ASSIGN_OR_RETURN(ExpressionPtr condition,
+                     BindCondition(scope, {"COPY FROM WHERE conditions", 0}, copy.where));
+    if (std::ranges::any_of(references_, [&](const ColumnUse& use) {
+          return generated_columns.contains(use.column);
+        })) {
+      return MakeError(sql_state::kInvalidColumnReference,
+                       "the WHERE condition of COPY FROM cannot read a generated column");
+    }
+    if (!defaults.columns.empty()) AddParent(query.plan, std::move(defaults));
+    AddParent(query.plan, Limit{});  // Keeps the condition above the defaults.
+    AddParent(query.plan, Filter{std::move(condition)});
+  }
   RETURN_IF_ERROR(CompleteRow(scope, table, insert.values, query.plan));
   AddParent(query.plan, std::move(insert));
   ASSIGN_OR_RETURN(BindResult result, Finish(query, CommandKind::kInsert, false));
