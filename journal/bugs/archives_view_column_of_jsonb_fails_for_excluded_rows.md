@@ -11,6 +11,8 @@ Found by the model-run tests of the area `archives`. Line numbers are those of t
     between nodes, which made joins 10 to 90 times slower.
 - Repeats: every run.
 
-Fix: none yet.
+Fix: such a column is still computed below the join, but a data exception becomes its value, and is raised where the column is
+read. Only the small result crosses the join, at the cost of two more calls per row. A column that a condition tests, or whose
+result is text, jsonb or an array, still fails below the join. `tests/sql/cases/late_evaluation.sql` has further cases.
 
 Test: `tests/regressions/archives_view_column_of_jsonb_fails_for_excluded_rows.py`.

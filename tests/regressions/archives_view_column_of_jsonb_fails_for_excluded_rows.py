@@ -1,6 +1,5 @@
 """A view's column that is computed from jsonb, text or an array fails for rows that a join excludes.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1

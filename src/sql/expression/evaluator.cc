@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/functions/call_cost.h"
+#include "sql/functions/general_functions.h"
 #include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
 
@@ -197,7 +198,17 @@ class Evaluator {
     if (node.arguments.size() > 2) return ComputeLongCall(node, result);
     Value storage[2];
     const std::span arguments(storage, node.arguments.size());
-    return EvaluateArguments(node, arguments) && Invoke(node.function, arguments, result);
+    return EvaluateArguments(node, arguments) ? Invoke(node.function, arguments, result)
+                                              : CatchError(node, result);
+  }
+
+  // Returns whether the call `node` turns the error of its argument into its result.
+  [[gnu::noinline, gnu::cold]] bool CatchError(const Expression& node, Value& result) {
+    if (node.function.definition->name != kCatchErrorFunctionName ||
+        !error_.GetError().code.GetText().starts_with("22"))
+      return false;
+    result = Value::FromArray({Value::FromString(Encode(TakeError().GetError()))});
+    return true;
   }
 
   [[gnu::noinline]] bool ComputeLongCall(const Expression& node, Value& result) {

@@ -171,6 +171,12 @@ Result<Value> UnwrapResult(const FunctionCall& call) {
   return error;
 }
 
+Result<Value> RethrowError(const FunctionCall& call) {
+  if (call[0].GetKind() != ValueKind::kArray) return call[0];
+  ASSIGN_OR_RETURN(Error error, Decode<Error>(call[0].AsArray().elements[0].AsString()));
+  return error;
+}
+
 void AddSnapshotFunctions(FunctionSet& set) {
   set.Add("pg_snapshot_xmin", {kPgSnapshot}, kXid8,
           [](std::string_view snapshot) { return ParseSnapshotText(snapshot)->xmin; });
@@ -201,6 +207,10 @@ void AddGeneralFunctions(FunctionSet& set) {
           [](const Value& value) { return value; });
   set.AddDefinition(kUnwrapResultFunctionName, {kAnyElement, kBytea}, kAnyElement, UnwrapResult)
       .AcceptNulls();
+  // No SQL expression has the type internal, so only the planner calls these two.
+  set.Add(kCatchErrorFunctionName, {kInternal}, kInternal,
+          [](const Value& value) { return value; });
+  set.AddDefinition(kRethrowErrorFunctionName, {kInternal}, kInternal, RethrowError);
   set.Add("pg_typeof", {kAny}, kRegtype,
           [](const FunctionCall& call) {
             const Type type = call.argument_types[0].WithoutModifier();

@@ -1,5 +1,7 @@
 #include "sql/planner/late_evaluation.h"
 
+#include "sql/functions/general_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/planner/analysis.h"
 #include "sql/planner/predicate_pushdown.h"
 
@@ -35,7 +37,7 @@ bool IsStrictThroughout(const ExpressionPtr& expression, const ColumnSet& column
 
 bool CanBeLarge(Type type) {
   using enum TypeCategory;
-  return !type.Is(TypeId::kUuid) &&
+  return !type.Is(TypeId::kUuid) && !type.Is(TypeId::kInternal) &&
          std::ranges::count(std::array{kBoolean, kDateTime, kEnum, kNumeric, kTimespan},
                             type.GetCategory()) == 0;
 }
@@ -52,9 +54,65 @@ bool ReadsLargeValue(const Expression& expression) {
   });
 }
 
+ExpressionPtr MakeInternalCall(std::string_view name, const ExpressionPtr& argument, Type type) {
+  return MakeCall({FindOverloads(name)[0], {argument->type}, type}, {argument});
+}
+
 class EvaluationDelayer {
  public:
   explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
+
+  // Returns the columns that IN and ANY subqueries compare.
+  ColumnSet ListComparedColumns() {
+    ColumnSet columns;
+    for (const Subquery& subquery : analysis_.GetStatement().subqueries) {
+      if (subquery.kind == SubqueryKind::kAny) analysis_.AddReferences(subquery.value, columns);
+    }
+    return columns;
+  }
+
+  // Below a join, splits each column that reduces a large value to a small one: its result or error
+  // is computed there, and PullUpColumns() can delay the call that raises the error. That would
+  // hide the expression from an index, so it skips `condition_columns`, which the nodes above test.
+  void CatchEarlyErrors(PlanNode& node, bool is_joined, ColumnSet& condition_columns) {
+    const auto add_references = [&](const ExpressionPtr& entry) {
+      analysis_.AddReferences(entry, condition_columns);
+    };
+    auto* project = std::get_if<Project>(&node.operation);
+    const bool is_join = std::holds_alternative<Join>(node.operation);
+    const bool has_condition = is_join || std::holds_alternative<Filter>(node.operation);
+    if (has_condition) VisitExpressions(node, add_references);
+    if (const auto* aggregate = std::get_if<Aggregate>(&node.operation)) {
+      for (const ComputedColumn& key : aggregate->keys) {
+        if (condition_columns.contains(key.column)) add_references(key.expression);
+      }
+    } else if (const auto* operation = std::get_if<SetOperation>(&node.operation)) {
+      for (size_t index = 0; index < operation->columns.size(); ++index) {
+        if (condition_columns.contains(operation->columns[index]))
+          condition_columns.insert(
+              {operation->left_columns[index], operation->right_columns[index]});
+      }
+    }
+    ComputedColumns results;
+    for (ComputedColumn& column :
+         project != nullptr ? std::span(project->columns) : std::span<ComputedColumn>()) {
+      const ExpressionPtr value = column.expression;
+      if (condition_columns.contains(column.column)) {
+        add_references(value);
+      } else if (is_joined && !CanBeLarge(value->type) && CanCopy(*value) && CanFail(*value) &&
+                 ReadsLargeValue(*value)) {
+        results.push_back({analysis_.GetStatement().AddColumn("result", TypeId::kInternal),
+                           MakeInternalCall(kCatchErrorFunctionName, value, TypeId::kInternal)});
+        column.expression = MakeInternalCall(
+            kRethrowErrorFunctionName, analysis_.MakeReference(results.back().column), value->type);
+      }
+    }
+    for (size_t index = node.children.size(); index-- > 0;)
+      CatchEarlyErrors(node.children[index],
+                       is_join || (is_joined && (has_condition || project != nullptr)),
+                       condition_columns);
+    if (project != nullptr) AddProjection(node.children[0], std::move(results));
+  }
 
   // If `can_defer`, removes computed columns from the tree and returns them. They do not reference
   // each other, and the caller must define them.
@@ -183,7 +241,10 @@ class EvaluationDelayer {
 
 void DelayEvaluation(BoundStatement& statement) {
   EvaluationDelayer delayer(statement);
+  // A subquery's value can become a join condition.
+  ColumnSet condition_columns = delayer.ListComparedColumns();
   VisitTrees(statement, [&](PlanNode& root) {
+    delayer.CatchEarlyErrors(root, /*is_joined=*/false, condition_columns);
     delayer.PullUpColumns(root, /*can_defer=*/false);
     VisitNodes(root, [&](PlanNode& node) { delayer.GuardOuterKeys(node); });
   });

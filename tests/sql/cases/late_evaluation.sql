@@ -23,3 +23,19 @@ select id, (select s.id from settlements s where kind = 'number' and s.${key} = 
 select id, (select count(*) from settlements s join settlements t using (plain) where s.${key} >= payee::int and kind = 'number') from orders;
 select o.id, s.id from orders o left join lateral (select id from settlements where kind = 'number' and ${key} = any(array[payee::int]) limit 1) s on true;
 with p as (table prices) select price from p join settlements using (id);
+
+-- A column that is computed from a large value fails only for the rows that pass the join.
+create table documents (id int primary key, body jsonb, line text, parts text[]);
+create table requests (code int);
+insert into documents values (1, '{"amount": 5}', 'a,5', '{5}'), (2, '{"amount": "x"}', 'a,x', '{x}'), (3, '{}', null, '{}');
+insert into requests values (2), (4), (9);
+create view parsed as select id, (body->>'amount')::numeric as from_json, split_part(line, ',', 2)::int as from_text,
+  parts[1]::float8 as from_array from documents;
+-- let amount: from_json ; from_text ; from_array ; from_json + from_text
+-- let source: parsed join requests on code = id + 1 ; requests left join parsed on code = id + 1
+-- let source: parsed join requests on code = id ; (select * from parsed, requests) pairs where code = id + 1
+select ${amount} from ${source};
+select sum(${amount}) from ${source};
+select ${amount}, count(*) from ${source} group by 1 order by 1;
+select case when id <> 2 then ${amount} end from parsed full join requests on code = id + 1;
+select "(rethrow error)"(array[1]);
