@@ -14,9 +14,10 @@ Found by the model-run tests of the area `cascades`. Line numbers are those of t
 Fix: if two nodes of a statement conflict (src/sql/planner/table_conflicts.h), a modification that EXISTS or LIMIT reads in part,
 or whose first read a row can skip, runs only as far as it is read. Its table scan reaches the coordinator in key order, and an
 Apply yields its earlier rows before its first run. That costs one more round trip, and the transfer of the changed rows. Single-
-row modifications that are always read keep their plans. Of the same 3,780 statements, 5 still differ. One of them agreed before,
-and PostgreSQL's own result for it depends on its plan. Scanning in index order was not enough, because a table whose primary key
-is global stores its rows by row ID. [The remaining forms](statements_with_query_beside_cascade_runs_whole.md) keep the static
-order. `tests/sql/cases/interleaved_queries.sql` has further cases.
+row modifications that are always read keep their plans. Of the same 3,780 statements, 40 still differ, and none newly.
+Interleaving also beside joins left 5, but made some differ that had agreed. Scanning in index order was not enough, because a
+table whose primary key is global stores its rows by row ID. [The remaining
+forms](statements_with_query_beside_cascade_runs_whole.md) keep the static order. `tests/sql/cases/interleaved_queries.sql` has
+further cases.
 
 Test: `tests/regressions/cascades_with_query_runs_before_its_first_read.py`.

@@ -359,7 +359,8 @@ def test_copy_error_names_the_line(open_wire, data, expected_context):
 def test_copy_conversion_error_names_the_line(open_wire):
     wire = open_wire()
     data = encode_copy_data("3,1\n4,1\n5,\x81\n6,1\n")  # WIN1252 does not define the byte 0x81.
-    wire.send(encode_query("COPY accounts FROM STDIN (FORMAT csv, ENCODING win1252)"), data, COPY_DONE)
+    query = encode_query("COPY accounts FROM STDIN (FORMAT csv, ENCODING win1252)")
+    wire.send(query, data, COPY_DONE)
     fields = decode_fields(wire.read_messages("E")[-1][1])
     assert (fields["C"], fields["W"]) == ("22P05", "COPY accounts, line 3")
 

@@ -6,7 +6,7 @@ Trigger: plain use
 Promise: Q1
 Expected: the result of PostgreSQL 15, whose manual leaves the order of changes to one row in one statement unspecified.
 Got: the DELETE removes no row.
-Cause: CanInterleaveRows() and CanRunInPart() in src/sql/planner/modification_order.cc exclude these forms. Dividing the events of a
+Cause: CanInterleaveRows() in src/sql/planner/modification_order.cc excludes these forms. Dividing the events of a
     cascading update could move a reference twice, and the row order of a join or a set operation depends on PostgreSQL's plan.
 Repeats: every run.
 """

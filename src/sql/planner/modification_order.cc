@@ -79,14 +79,6 @@ bool BecomesJoin(const PlanNode& node, StatementAnalysis& analysis) {
   });
 }
 
-// Whether the modification `plan` can stop between two rows. A join has no fixed row order.
-bool CanRunInPart(const PlanNode& plan, StatementAnalysis& analysis) {
-  bool has_join = false;
-  VisitNodes(plan,
-             [&](const PlanNode& node) { has_join = has_join || BecomesJoin(node, analysis); });
-  return !has_join && !HasAtMostOneRow(plan, analysis);
-}
-
 // When the statement evaluates a part of itself.
 enum class Demand : uint8_t {
   kCertain,
@@ -140,8 +132,9 @@ class ReadOrderVisitor {
 
   // Whether PostgreSQL's order of the rows of `node`, a part of `root`, is known and safe to
   // follow.
-  bool CanInterleaveRows(const PlanNode& node, PlanNode& root) const {
-    if (std::holds_alternative<SetOperation>(node.operation)) return !ReachesConflict(node);
+  bool CanInterleaveRows(const PlanNode& node, PlanNode& root) {
+    if (std::holds_alternative<SetOperation>(node.operation) || BecomesJoin(node, analysis_))
+      return !ReachesConflict(root);
     if (!std::holds_alternative<LockRows>(node.operation)) return !CascadesUpdate(node);
     return (&node == FindOutermostLocks(root) &&
             !std::holds_alternative<Sort>(node.children[0].operation)) ||
@@ -234,7 +227,7 @@ class ReadOrderVisitor {
 
   // Whether `node` can start a write or lock of another query between two of its rows.
   bool ReadsUnfinishedQueryPerRow(const PlanNode& node, const Conjuncts& startup_expressions) {
-    if (!can_interleave_ || !IsPipelined(node) || BecomesJoin(node, analysis_)) return false;
+    if (!can_interleave_ || !IsPipelined(node)) return false;
     bool is_found = false;
     VisitExpressions(node, [&](const ExpressionPtr& expression) {
       for (const ExpressionPtr& part : SplitConjuncts(expression))
@@ -256,14 +249,13 @@ class ReadOrderVisitor {
     const ScopedValue depth(depth_, depth_ + 1);
     if (auto* scan = std::get_if<TableScan>(&node.operation)) scan->is_interleaved = true;
     if (auto* scan = std::get_if<CommonTableScan>(&node.operation)) MarkPartialRead(*scan);
-    if (IsPipelined(node) && !BecomesJoin(node, analysis_))
-      MarkInterleavedSources(node.children[0]);
+    if (IsPipelined(node)) MarkInterleavedSources(node.children[0]);
   }
 
   void MarkPartialRead(CommonTableScan& scan) {
     CommonTable& table = statement_.common_tables[scan.index];
     if (!table.on_demand_prerequisites || IsFinished(scan.index) ||
-        !CanRunInPart(table.plan, analysis_))
+        HasAtMostOneRow(table.plan, analysis_))
       return;
     scan.is_partly_read = true;
     MarkInterleavedSources(table.plan);
@@ -273,7 +265,7 @@ class ReadOrderVisitor {
   // run time.
   bool NeedsRunTimeOrder(const PlanNode& plan) {
     if (keeps_static_order_) return false;
-    if (is_partly_read_ && ReachesConflict(plan) && CanRunInPart(plan, analysis_)) return true;
+    if (is_partly_read_ && ReachesConflict(plan) && !HasAtMostOneRow(plan, analysis_)) return true;
     if (demand_ == Demand::kCertain) return false;
     if (ReachesConflict(plan, enclosing_locking_node_) ||
         (demand_ == Demand::kUnknown && ReachesConflict(plan)))
@@ -348,10 +340,12 @@ class ReadOrderVisitor {
     auto& locks = std::get<LockRows>(node.operation);
     for (const ExpressionPtr& expression : locks.select_list) VisitSubqueries(expression);
     --unvisited_lock_count_;
-    const bool is_interleaved = can_interleave_ &&
-                                (is_partly_read_ || demand_ == Demand::kUnknown) &&
+    const bool is_single_row = locks.targets.size() == 1 &&
+                               FindsSingleRow(node.children[0], locks.targets[0].table, analysis_);
+    const bool can_stop = is_partly_read_ && (runs_on_demand_ || !is_single_row);
+    const bool is_interleaved = can_interleave_ && (can_stop || demand_ == Demand::kUnknown) &&
                                 conflicts_.HasPendingConflict(node);
-    if (is_interleaved && is_partly_read_) MarkInterleavedSources(node);
+    if (is_interleaved && can_stop) MarkInterleavedSources(node);
     runs_on_demand_ |= is_interleaved;
     for (LockRows::Target& target : locks.targets) {
       target.follows_update =
