@@ -1,6 +1,5 @@
 """A slow whole transaction that writes a row, takes a busy advisory lock and then reads never commits.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G16, G28

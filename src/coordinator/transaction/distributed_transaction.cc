@@ -233,7 +233,19 @@ Status DistributedTransaction::CheckAlive() {
   return attempt_.fatal_status;
 }
 
+void DistributedTransaction::ReleaseRetryReservations() {
+  if (retry_count_ > 0) reservations_.Release();
+  locks_.ReleaseReservedLocks();
+}
+
+void DistributedTransaction::SetIdle(bool is_idle) {
+  if (is_idle) ReleaseRetryReservations();
+  locks_.SetIdle(is_idle);
+}
+
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
+  // A transaction is no longer whole once it reports an error or waits for its client.
+  if (!context_.is_whole) ReleaseRetryReservations();
   RETURN_IF_ERROR(attempt_.fatal_status);
   early_prepares_.WithdrawAll();
   locks_.RollBackToCommand(command_id);
@@ -252,7 +264,7 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   return {};
 }
 
-// The holder of a global lock may need a reserved row, so each of these waits gives them up.
+// The holder of a global lock may need a reserved row, so a wait for one gives them up.
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
   const ScopedValue is_waiting(is_waiting_for_tables_, true);
@@ -269,7 +281,6 @@ Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesse
 }
 
 Task<Status> DistributedTransaction::AcquireTransactionLock(GlobalLockRequest request) {
-  reservations_.Release();
   return locks_.AcquireTransactionLock(std::move(request), StartCommand());
 }
 
@@ -441,10 +452,11 @@ bool DistributedTransaction::CanRetry(const Status& error) const {
 Task<Status> DistributedTransaction::Retry() {
   CHECK(!is_id_exposed_ && state_ != State::kDeciding);
   // The victim of a deadlock must release its locks.
-  const bool reserves_rows = (attempt_.HasOutdatedRead() || attempt_.has_outdated_catalog) &&
-                             !attempt_.contended_row && !locks_.WasAbortedByTableLock() &&
-                             !attempt_.loss_backoff;
+  const bool reserves_rows =
+      (attempt_.HasOutdatedRead() || attempt_.has_outdated_catalog || locks_.NeedsReservedRows()) &&
+      !attempt_.contended_row && !locks_.WasAbortedByTableLock() && !attempt_.loss_backoff;
   if (!reserves_rows) reservations_.Release();
+  if (reserves_rows && context_.is_whole) co_await locks_.ReserveLocksThatPrecedeRows();
   AbortAttempt(reserves_rows);
   if (attempt_.loss_backoff)
     co_await Sleep(cluster_.loop, std::min(*attempt_.loss_backoff, kMaxLossBackoff));
@@ -457,9 +469,13 @@ Task<Status> DistributedTransaction::Retry() {
     const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
   }
+  locks_.RecordRetryStart();
   ++retry_count_;
   retry_counter.Increment();
-  co_return co_await BeginNextAttempt();
+  CO_RETURN_IF_ERROR(co_await BeginNextAttempt());
+  if (!locks_.HasPendingReservations()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await locks_.AcquirePendingReservations());
+  co_return co_await ConfirmSnapshot();
 }
 
 ConflictHistory DistributedTransaction::GetConflictHistory() const {

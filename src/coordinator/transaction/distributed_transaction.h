@@ -65,7 +65,7 @@ class DistributedTransaction final : public Transaction {
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
   void RecordSessionLocks(uint32_t client_id) override { locks_.RecordSessionLocks(client_id); }
-  void SetIdle(bool is_idle) override { locks_.SetIdle(is_idle); }
+  void SetIdle(bool is_idle) override;
   std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const override {
     return locks_.ListGlobalLocks(client_id);
   }
@@ -116,6 +116,8 @@ class DistributedTransaction final : public Transaction {
   // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
   Task<Status> PrepareParticipants();
+  // Releases what Retry() has reserved. The rows of a client's retry have their own timeout.
+  void ReleaseRetryReservations();
   void AbortAttempt(bool reserves_rows);
   void SendDecision(data_protocol::Decide decision);
   Task<Status> BeginNextAttempt();
@@ -132,7 +134,7 @@ class DistributedTransaction final : public Transaction {
   bool is_id_exposed_ = false;
   uint32_t retry_count_ = 0;
   CommandId last_command_id_ = 0;
-  TransactionLocks locks_{cluster_, attempt_, context_};
+  TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};

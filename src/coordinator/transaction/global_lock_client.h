@@ -35,6 +35,7 @@ class GlobalLockClient {
     void MarkUnused() { client_.Send(session_protocol::MarkLockUnused{id_}); }
     // kQueued until the manager has answered, and kRefused after the expiry of the session.
     session_protocol::LockStatus GetStatus() const;
+    bool IsAnswered() const { return client_.last_applied_id_ >= id_; }
     const session_protocol::AcquireLock& GetLock() const { return lock_; }
 
     // Called on that expiry, before any transaction can begin under the next session, and also

@@ -17,6 +17,9 @@ constexpr Duration kBackoffPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
 // It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
 constexpr Duration kFirstDrainTimeout = std::chrono::seconds(2);
+// A table lock that is not granted in this time may await a writer that waits for a reserved row.
+constexpr Duration kRowReservationTimeout = std::chrono::milliseconds(250);
+constexpr Duration kMinLockReservationTimeout = std::chrono::milliseconds(50);
 
 Histogram wait_histogram("coordinator_global_lock_wait_seconds",
                          "Time for which a statement waited for a table lock or an advisory lock.");
@@ -136,9 +139,9 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   status = CheckAccessesAreCurrent(accesses);
   if (!status.IsOk() && HasExplicitLocks() &&
       explicit_->any_change_version > attempt_.GetSnapshotVersion()) {
-    // A reservation would reverse the order of earlier row locks, or end at the same ROLLBACK TO.
-    const bool reserves_locks =
-        context_.is_whole && attempt_.participants.empty() && !explicit_->has_rolled_back_lock;
+    // A reservation would end at the same ROLLBACK TO.
+    const bool reserves_locks = context_.is_whole && !explicit_->has_rolled_back_lock;
+    if (reserves_locks && has_missed_holder_ && !has_any_rolled_back_lock_) ExtendReservations();
     CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));
   }
   co_return status;
@@ -234,7 +237,8 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
   if (request.keys.empty()) co_return Status();
   for (const GlobalLockKey& key : request.keys)
     explicit_->held_keys.emplace(LockName(key, request.mode), request.protects_all_reads);
-  explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request)});
+  explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request),
+                              context_.lock_timeout, attempt_.participants.empty()});
   co_return Status();
 }
 
@@ -297,6 +301,9 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   }
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
   explicit_->confirmation_time = start_time;
+  const Duration row_wait_time = context_.wait_times.lock - earlier_row_wait_time_;
+  explicit_->time_to_last_request =
+      std::max(start_time - retry_start_time_ - row_wait_time, Duration::zero());
   if (parameters.requires_current_snapshot && !status.changed_keys.empty()) {
     CO_RETURN_IF_ERROR(co_await HandleMissedHolder(
         /*reserves_locks=*/true, {.parameters = parameters, .request = std::move(request)}));
@@ -348,8 +355,12 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
     drain_timeout *= 2;
     replace_request();
   });
+  const auto row_release_timer = cluster_.loop.CreateTimer([this] { row_reservations_.Release(); });
+  if (IsTableLock(lock.request)) row_release_timer->Start(kRowReservationTimeout);
   const auto is_done = [&] {
     const LockState state = request->GetStatus().state;
+    // The holder may need a reserved row.
+    if (state == LockState::kQueued && request->IsAnswered()) row_reservations_.Release();
     if (state == LockState::kDraining && !is_draining) drain_timer->Start(drain_timeout);
     is_draining = state == LockState::kDraining;
     return state >= LockState::kGranted;
@@ -358,17 +369,79 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
   co_return request;
 }
 
+bool TransactionLocks::HasTableLock() const {
+  return std::ranges::any_of(explicit_->locks, IsTableLock, &HeldLock::parameters);
+}
+
+void TransactionLocks::ReserveLock(const GlobalLockRequest& parameters) {
+  std::unique_ptr<Request>& request = reserved_locks_[{parameters.keys[0], parameters.mode}];
+  if (request == nullptr)
+    request = std::make_unique<Request>(cluster_.locks, AcquireLock{parameters});
+}
+
+Task<> TransactionLocks::ReserveLocksThatPrecedeRows() {
+  if (!HasExplicitLocks() || !explicit_->locks[0].precedes_row_locks || HasTableLock() ||
+      explicit_->has_rolled_back_lock || holder_.has_lost_locks) {
+    co_return;
+  }
+  for (const HeldLock& lock : explicit_->locks) {
+    if (lock.precedes_row_locks) ReserveLock(lock.parameters);
+  }
+  // The reservations must precede the abort, which would grant the locks to their waiters.
+  const Request barrier(cluster_.locks, {});
+  bool is_timed_out = false;
+  const auto timer = cluster_.loop.CreateTimer([&] {
+    is_timed_out = true;
+    context_.progress.NotifyAll();
+  });
+  timer->Start(kMaxBackoff);
+  std::ignore = co_await WaitUntil(
+      {}, [&] { return barrier.IsAnswered() || is_timed_out; }, WaitKind::kAfterAbort);
+}
+
+void TransactionLocks::ExtendReservations() {
+  const bool has_row_locks = !attempt_.participants.empty();
+  if (HasTableLock() && !has_row_locks) {
+    pending_reservations_.clear();
+    for (const HeldLock& lock : explicit_->locks)
+      pending_reservations_.push_back(
+          {.parameters = lock.parameters, .lock_timeout = lock.lock_timeout});
+  } else if (!HasTableLock() && has_row_locks) {
+    explicit_->needs_reserved_rows = true;
+    // The next attempt may wait for another row, whose holder waits for a reserved lock.
+    reservation_timer_ = cluster_.loop.CreateTimer([this] { ReleaseReservedLocks(); });
+    reservation_timer_->Start(kMinLockReservationTimeout + 2 * explicit_->time_to_last_request);
+  }
+}
+
+Task<Status> TransactionLocks::AcquirePendingReservations() {
+  ReleaseReservedLocks();
+  std::vector<HeldLock> locks = std::exchange(pending_reservations_, {});
+  for (HeldLock& lock : locks) {
+    lock.parameters.protects_all_reads = false;  // Its release must not outdate any snapshot.
+    const ScopedValue lock_timeout(context_.lock_timeout, lock.lock_timeout);
+    AcquireLock message{.request = lock.parameters,
+                        .transaction_id = attempt_.start.id,
+                        .snapshot_version = attempt_.GetSnapshotVersion(),
+                        .obeys_queue_order = true};
+    CO_ASSIGN_OR_RETURN(auto request, co_await SendRequest(std::move(message)));
+    // The attempt's own request reports a refusal or a deadlock.
+    if (request->GetStatus().state != LockState::kGranted) {
+      ReleaseReservedLocks();
+      break;
+    }
+    reserved_locks_[{lock.parameters.keys[0], lock.parameters.mode}] = std::move(request);
+  }
+  co_return Status();
+}
+
 Task<Status> TransactionLocks::HandleMissedHolder(bool reserves_locks, HeldLock last_lock) {
-  const auto reserve_lock = [&](const GlobalLockRequest& lock) {
-    reserved_locks_.try_emplace({lock.keys[0], lock.mode}, cluster_.locks, AcquireLock{lock});
-  };
   // An attempt that waits for rows while it holds later locks can abort the rows' holders, so that
   // is only the remedy for a repeated failure.
   const bool is_repeated = std::exchange(has_missed_holder_, true);
-  if (reserves_locks && (attempt_.participants.empty() || is_repeated) &&
-      std::ranges::none_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
-    for (const HeldLock& lock : explicit_->locks) reserve_lock(lock.parameters);
-    if (last_lock.request != nullptr) reserve_lock(last_lock.parameters);
+  if (reserves_locks && (attempt_.participants.empty() || is_repeated) && !HasTableLock()) {
+    for (const HeldLock& lock : explicit_->locks) ReserveLock(lock.parameters);
+    if (last_lock.request != nullptr) ReserveLock(last_lock.parameters);
   }
   // These must precede the abort, which would record the attempt as a holder.
   for (const HeldLock& lock : explicit_->locks) lock.request->MarkUnused();
@@ -431,20 +504,21 @@ std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t cl
 }
 
 void TransactionLocks::RollBackToCommand(CommandId command_id) {
-  // A transaction is no longer whole once it reports an error or waits for its client.
-  if (!context_.is_whole) reserved_locks_.clear();
   while (HasExplicitLocks() && explicit_->locks.back().command_id >= command_id) {
     const GlobalLockRequest& parameters = explicit_->locks.back().parameters;
     for (const GlobalLockKey& key : parameters.keys)
       explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
     explicit_->locks.pop_back();
-    explicit_->has_rolled_back_lock = true;
+    explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
   }
 }
 
 void TransactionLocks::ReleaseAll() {
   implicit_locks_.Release(holder_);
   explicit_.reset();
+  std::erase_if(reserved_locks_, [](const auto& entry) {
+    return entry.second->GetLock().transaction_id != kInvalidTransactionId;
+  });
   excluding_release_version_ = 0;
 }
 

@@ -11,6 +11,7 @@
 
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/global_lock_client.h"
+#include "coordinator/transaction/row_reservations.h"
 
 namespace snapshard::coordinator {
 
@@ -19,11 +20,13 @@ namespace snapshard::coordinator {
 // `fatal_status`.
 class TransactionLocks {
  public:
-  TransactionLocks(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context)
+  TransactionLocks(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context,
+                   RowReservations& row_reservations)
       : cluster_(cluster),
         implicit_locks_(cluster.locks.GetImplicitLocks()),
         attempt_(attempt),
-        context_(context) {}
+        context_(context),
+        row_reservations_(row_reservations) {}
   ~TransactionLocks() { ReleaseAll(); }
 
   const TableAccessSet& GetTableAccesses() const { return holder_.accesses; }
@@ -49,10 +52,25 @@ class TransactionLocks {
   void RollBackToCommand(CommandId command_id);
   // Requires: the attempt has ended.
   void ReleaseAll();
+  void RecordRetryStart() {
+    retry_start_time_ = cluster_.loop.GetTime();
+    earlier_row_wait_time_ = context_.wait_times.lock;
+  }
   // After the attempt has ended: waits for the table locks because of which it was aborted.
   bool WasAbortedByTableLock() const { return blocked_accesses_ != nullptr; }
   Task<Status> WaitForBlockingTableLocks();
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
+  void ReleaseReservedLocks() { reserved_locks_.clear(); }
+  // Whether the attempt has locked rows before its reserved locks. The next attempt would reverse
+  // that order unless it inherits the rows too.
+  bool NeedsReservedRows() const { return explicit_ != nullptr && explicit_->needs_reserved_rows; }
+  // Precedes an abort that reserves rows. The next attempt inherits the advisory locks that were
+  // taken before any row lock, because a wait for one would release those rows.
+  Task<> ReserveLocksThatPrecedeRows();
+  // A table lock excludes the writes of every other ID, so it cannot be inherited. The next attempt
+  // acquires it before its first statement instead, and then needs a new snapshot.
+  bool HasPendingReservations() const { return !pending_reservations_.empty(); }
+  Task<Status> AcquirePendingReservations();
 
  private:
   enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
@@ -64,6 +82,8 @@ class TransactionLocks {
     CommandId command_id = 0;
     GlobalLockRequest parameters;
     std::unique_ptr<Request> request;
+    std::chrono::milliseconds lock_timeout{0};
+    bool precedes_row_locks = false;
   };
 
   struct ExplicitLocks {
@@ -71,7 +91,10 @@ class TransactionLocks {
     std::set<std::pair<LockName, bool>> held_keys;  // With their `protects_all_reads`.
     // When the last granted request was sent. The manager session was live after that time.
     TimePoint confirmation_time;
+    // From RecordRetryStart() until that request, without the waits for row locks.
+    Duration time_to_last_request{0};
     bool has_rolled_back_lock = false;
+    bool needs_reserved_rows = false;
     session_protocol::KeyVersions changed_tables;
     SnapshotVersion any_change_version = 0;
   };
@@ -99,6 +122,10 @@ class TransactionLocks {
                      const session_protocol::KeyVersions& changed_keys);
   // Returns the request once it is granted or refused.
   Task<Result<std::unique_ptr<Request>>> SendRequest(session_protocol::AcquireLock lock);
+  bool HasTableLock() const;
+  void ReserveLock(const GlobalLockRequest& parameters);
+  // Precedes the second and each later HandleMissedHolder() for a read of a whole transaction.
+  void ExtendReservations();
   // For an attempt that fails because its snapshot misses a previous holder. Its locks fail no
   // later holder. With `reserves_locks`, the next attempt inherits them, and `last_lock`, which it
   // has not used yet.
@@ -112,12 +139,19 @@ class TransactionLocks {
   ImplicitLocks& implicit_locks_;
   Attempt& attempt_;
   WaitContext& context_;
+  RowReservations& row_reservations_;
   ImplicitLocks::Holder holder_;
   SnapshotVersion excluding_release_version_ = 0;
   std::optional<uint32_t> session_lock_client_id_;
-  std::unique_ptr<ExplicitLocks> explicit_;     // Null until the attempt's first request.
-  std::map<LockName, Request> reserved_locks_;  // Until an attempt requests another lock.
-  bool has_missed_holder_ = false;              // In any attempt.
+  std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.
+  // Until an attempt requests another lock.
+  std::map<LockName, std::unique_ptr<Request>> reserved_locks_;
+  std::unique_ptr<Timer> reservation_timer_;    // Releases locks that were reserved with rows.
+  std::vector<HeldLock> pending_reservations_;  // Without requests.
+  TimePoint retry_start_time_ = cluster_.loop.GetTime();
+  Duration earlier_row_wait_time_{0};      // Before `retry_start_time_`.
+  bool has_missed_holder_ = false;         // In any attempt.
+  bool has_any_rolled_back_lock_ = false;  // In any attempt.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   // The table lock that the attempt was requesting when it was aborted.
   std::unique_ptr<GlobalLockRequest> aborted_request_;
