@@ -16,6 +16,6 @@ on the group, or any row from its third failure on (`NewRowReservations`). Young
 transaction ends, even if its condition excludes the row; insertions do not wait. A row that was already locked can cause a third pass.
 
 A table lock would also stop insertions, and wait for idle transactions that hold none of the rows. `NOWAIT` and `SKIP LOCKED` ignore this
-reservation, because they would otherwise skip rows that nobody locks. Workers that claim new rows in that way can therefore still outdate each pass.
+reservation, because they would otherwise skip rows that nobody locks. Workers that claim new rows in that way need [a further rule](residual_skip_locked_workers_starve_whole_table_update.md).
 
 Test: `tests/regressions/commit_whole_table_update_starves_beside_inserts.py`.

@@ -27,8 +27,9 @@ void NewRowReservations::RecordRowLock(LocalTransaction& transaction, std::strin
 void NewRowReservations::ReserveNewRows(LocalTransaction& holder,
                                         size_t earlier_reservation_count) {
   for (const auto& [storage_id, lock_count] : holder.row_lock_counts) {
-    if (lock_count < kMinLockCount && earlier_reservation_count < kMinEarlierReservationCount)
-      continue;
+    const bool is_large = lock_count >= kMinLockCount;
+    const bool is_repeated = earlier_reservation_count >= kMinEarlierReservationCount;
+    if (!is_large && !is_repeated) continue;
     // The third field distinguishes it from the keys of SpilledCommandLocks.
     std::string lock_key(kLockMarkerPrefix);
     Encoder encoder(lock_key);
@@ -36,7 +37,7 @@ void NewRowReservations::ReserveNewRows(LocalTransaction& holder,
     encoder.Write(CommandId{0});
     encoder.Write(storage_id);
     locks_.Restore(lock_key, holder.owner, LockMode::kUpdate);
-    entries_.push_back({&holder, storage_id, std::move(lock_key)});
+    entries_.push_back({&holder, storage_id, std::move(lock_key), is_large && is_repeated});
   }
 }
 
@@ -45,11 +46,12 @@ void NewRowReservations::RemoveHolder(const LocalTransaction& holder) {
 }
 
 std::string NewRowReservations::FindBlockingKey(std::string_view row_key,
-                                                TransactionId key_writer_id,
+                                                std::optional<TransactionId> key_writer_id,
                                                 TransactionId age) const {
-  for (const auto& [holder, storage_id, lock_key] : entries_) {
+  for (const auto& [holder, storage_id, lock_key, blocks_insertions] : entries_) {
     if (storage_id == DecodeStorageId(row_key) && holder->owner.age < age &&
-        !holder->first_lock_snapshot.IsVisible(key_writer_id)) {
+        (key_writer_id ? !holder->first_lock_snapshot.IsVisible(*key_writer_id)
+                       : blocks_insertions)) {
       return lock_key;
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,7 +12,8 @@ namespace snapshard::datanode {
 // The locks of an outdated attempt do not cover the rows that were inserted since its snapshot. The
 // next attempt sees those, and is outdated too if one of them changes before its scan gets there.
 // So they are reserved as a set for each storage: a younger transaction that needs one waits for a
-// lock whose key is not that of a row. Insertions never wait.
+// lock whose key is not that of a row. NOWAIT and SKIP LOCKED ignore it, so after repeated failures
+// insertions wait for it too.
 class NewRowReservations {
  public:
   explicit NewRowReservations(LockTable& locks) : locks_(locks) {}
@@ -27,8 +29,8 @@ class NewRowReservations {
 
   bool IsEmpty() const { return entries_.empty(); }
   // Returns the key whose lock a transaction of `age` must await before it locks `row_key`, or an
-  // empty string. `key_writer_id` is that of the row's newest version.
-  std::string FindBlockingKey(std::string_view row_key, TransactionId key_writer_id,
+  // empty string. `key_writer_id` is that of the row's newest version, or empty if there is no row.
+  std::string FindBlockingKey(std::string_view row_key, std::optional<TransactionId> key_writer_id,
                               TransactionId age) const;
 
  private:
@@ -36,6 +38,7 @@ class NewRowReservations {
     const LocalTransaction* holder;
     StorageId storage_id;
     std::string lock_key;
+    bool blocks_insertions;
   };
 
   LockTable& locks_;

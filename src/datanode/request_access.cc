@@ -184,9 +184,10 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
                            CopyValue(write->row.value, buffer), write->command_id};
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
-    if (newest.value && !newest.undecided_command_id && RespectsNewRowReservations(mode, policy)) {
+    if (!newest.undecided_command_id && RespectsNewRowReservations(mode, policy)) {
       awaited_key = context_.transactions.GetNewRowReservations().FindBlockingKey(
-          key, newest.key_writer_id, transaction.owner.age);
+          key, newest.value ? std::optional(newest.key_writer_id) : std::nullopt,
+          transaction.owner.age);
       if (!awaited_key.empty()) {
         ReleaseNewLock();
         continue;

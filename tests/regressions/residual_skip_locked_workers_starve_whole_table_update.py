@@ -1,6 +1,5 @@
 """An UPDATE of a whole table fails with 40001 after 20 s while workers claim newly inserted rows with SKIP LOCKED.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use
 Promise: G21
