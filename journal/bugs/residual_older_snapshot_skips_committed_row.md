@@ -11,6 +11,9 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
   the data node's mirror. A request with an older snapshot does not advance the mirror, and here it is read before the decision.
 - Repeats: 4 of 4 runs; control 0 of 2.
 
-Fix: none yet.
+Fix: a statement with NOWAIT or SKIP LOCKED that is not its transaction's first query takes a latest snapshot, as does each later
+fetch of its portal. Its requests start only once the data node's mirror has that version, so they wait for the decision of a
+holder that has finished. The cost is one round trip to the manager per such statement or fetch. Asking from the data node at each
+prepared holder was rejected: a busy job queue would pay for it in every transaction.
 
 Test: `tests/regressions/residual_older_snapshot_skips_committed_row.py`.

@@ -5,6 +5,7 @@
 #include "common/scoped_value.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
+#include "sql/executor/request_pattern.h"
 #include "sql/executor/row_events.h"
 
 namespace snapshard::sql {
@@ -29,7 +30,8 @@ class StatementExecution final : public Execution {
                      .only_group = arguments.only_group,
                      .command_id = arguments.transaction.StartCommand(),
                      .uses_latest_snapshot = arguments.is_row_work},
-        is_row_work_(arguments.is_row_work) {
+        is_row_work_(arguments.is_row_work),
+        has_current_snapshot_(arguments.has_current_snapshot) {
     if (arguments.pending_checks != nullptr) {
       const auto is_deferrable = [](const DeferredStep& step) {
         return step.deferrable_check.has_value();
@@ -82,6 +84,10 @@ class StatementExecution final : public Execution {
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
+  // A commit can be acknowledged before a data node has its decision. NOWAIT and SKIP LOCKED must
+  // not take its rows for locked.
+  bool NeedsFinishedHolders() const { return plan_->acquires_locks && HasNonWaitingLock(*plan_); }
+
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
       if (!is_row_work_) {
@@ -93,9 +99,13 @@ class StatementExecution final : public Execution {
         for (const TableAccess& access : accesses.GetAccesses())
           transaction.RecordTableAccess(access);
       }
+      if (!has_current_snapshot_ && NeedsFinishedHolders())
+        CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
       if (!plan_->initial_steps.empty())
         CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false));
       root_ = CreateOperator(plan_->root, state_);
+    } else if (root_ && NeedsFinishedHolders()) {
+      CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
     }
     if (stored_rows_) co_return ReadStoredRows(batch);
     do {
@@ -328,6 +338,7 @@ class StatementExecution final : public Execution {
   std::list<RowEvents> event_queue_;  // In the order of the modifications.
   PendingChecks* pending_checks_ = nullptr;
   bool is_row_work_;
+  bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;
   bool is_finished_ = false;
