@@ -14,34 +14,49 @@ sql::AccessContext MakeAccessContext(SessionState& session, std::string_view rol
   return {.role = std::string(role), .is_administrator = role == session.GetAdministratorName()};
 }
 
-Status AuthorizeSetRole(SessionState& session, std::string_view role) {
-  const std::string& superuser_name = session.host.GetOptions().superuser_name;
-  const std::string& user = session.identity.user;
+Status AuthorizeSetRole(SessionState& session, const sql::Catalog& catalog, std::string_view role) {
   if (role == "none") return {};
-  const sql::RoleDefinition* definition = session.GetCatalog().FindRole(role);
-  if (role != superuser_name && definition == nullptr) {
+  if (role != session.GetAdministratorName() && catalog.FindRole(role) == nullptr) {
     return MakeError(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
   }
-  if (sql::HasRole(session.GetCatalog(), {.role = user, .is_administrator = user == superuser_name},
-                   role)) {
-    if (definition != nullptr) session.roles.RecordSetRole(*definition);
-    return {};
-  }
+  if (sql::HasRole(catalog, MakeAccessContext(session, session.identity.user), role)) return {};
   return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set role "{}")",
                    role);
 }
 
-Status CheckPrivilegedChange(SessionState& session, std::string_view name, std::string_view text) {
-  if (name == "role") return AuthorizeSetRole(session, text);
+Status CheckPrivilegedChange(SessionState& session, const sql::Catalog& catalog,
+                             std::string_view name, std::string_view text) {
+  if (name == "role") return AuthorizeSetRole(session, catalog, text);
   if (name == "session_authorization") {
     if (text == session.identity.user) return {};
     return Error{.code = sql_state::kFeatureNotSupported,
                  .message = "SET SESSION AUTHORIZATION to another role is not supported",
                  .hint = "Use SET ROLE."};
   }
-  if (sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) return {};
+  if (sql::IsSuperuser(catalog, session.GetAccessContext())) return {};
   return MakeError(sql_state::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
                    name);
+}
+
+// The change can outlast the transaction, so the latest catalog must permit it too.
+Task<Status> AuthorizeChange(SessionState& session, std::string_view name, std::string_view text) {
+  if (session.block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, session.GetCatalog(), name, text));
+  TableAccessSet accesses;
+  accesses.Add({session.roles.GetLoginRoleId(), TableAccess::kRole});
+  if (session.block.NeedsLatestPrivileges(accesses)) {
+    // The reply brings the latest catalog.
+    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+        session.block.GetTransaction().TakeLatestSnapshot()));
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto latest,
+      co_await session.interrupter.RunInterruptibly(session.host.GetCatalogCache().LoadCatalog(
+          session.host.GetTransactionService().GetCachedCatalog())));
+  if (latest->GetVersion() == session.GetCatalog().GetVersion()) co_return Status();
+  sql::Catalog updated = session.GetCatalog();
+  CO_RETURN_IF_ERROR(updated.Apply(updated.ComputePrivilegeChange(*latest)));
+  co_return CheckPrivilegedChange(session, updated, name, text);
 }
 
 }  // namespace
@@ -88,15 +103,16 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
     co_return session.block.SetModes({.is_read_only = is_read_only});
   }
   if (text && IsPrivilegedVariable(name)) {
-    if (session.block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
-    CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, lower_case_name, *text));
+    CO_RETURN_IF_ERROR(co_await AuthorizeChange(session, lower_case_name, *text));
   }
   if (lower_case_name == "session_authorization") {
     co_return session.variables.Set("role", std::nullopt, is_local);
   }
   std::optional<bool> is_superuser;
-  if (lower_case_name == "role" && text && *text != "none")
+  if (lower_case_name == "role" && text && *text != "none") {
+    if (const auto* role = session.GetCatalog().FindRole(*text)) session.roles.RecordSetRole(*role);
     is_superuser = sql::IsSuperuser(session.GetCatalog(), MakeAccessContext(session, *text));
+  }
   co_return session.variables.Set(name, text, is_local, is_superuser);
 }
 
