@@ -92,6 +92,13 @@ bool CanIgnoreRowLimit(const PreparedStatement& prepared, int64_t row_limit) {
          !sql::HasOnDemandVariant(*prepared.plan->plan);
 }
 
+// The error that fails a transaction block closes portals that the client still considers open.
+Result<std::shared_ptr<Portal>> GetPortal(const SessionState& session, std::string_view name) {
+  auto portal = session.portals.Get(name, "portal");
+  if (portal.IsOk() || session.block.GetState() != TransactionBlock::State::kFailed) return portal;
+  return MakeFailedTransactionError();
+}
+
 bool IsTransactionalDdl(const ParsedStatement& statement) {
   const auto* ddl = statement.GetNode().GetIf<sql::ast::Ddl>();
   if (ddl == nullptr) return false;
@@ -214,7 +221,7 @@ Task<Status> Session::HandleDescribe(std::string_view body) {
   BeginStatement();
   CO_ASSIGN_OR_RETURN(const pgwire::TargetMessage message, pgwire::DecodeTarget(body));
   if (message.is_portal) {
-    CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.name, "portal"));
+    CO_ASSIGN_OR_RETURN(const auto portal, GetPortal(state_, message.name));
     WriteResultDescription(portal->result.get(), portal->result_formats, GetOutput());
     co_return Status();
   }
@@ -236,7 +243,7 @@ Task<Status> Session::HandleDescribe(std::string_view body) {
 Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   BeginStatement();
   CO_RETURN_IF_ERROR(state_.CheckCanceled());
-  CO_ASSIGN_OR_RETURN(const auto portal, state_.portals.Get(message.portal_name, "portal"));
+  CO_ASSIGN_OR_RETURN(const auto portal, GetPortal(state_, message.portal_name));
   const PreparedStatement& prepared = *portal->prepared;
   if (prepared.statement == nullptr) {
     pgwire::WriteEmptyMessage(GetOutput(), backend::kEmptyQueryResponse);

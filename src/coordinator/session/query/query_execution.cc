@@ -98,36 +98,13 @@ sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStat
   return prepared.plan != nullptr ? prepared.plan->time_zone.value_or(session_zone) : session_zone;
 }
 
-// As CatalogHost::FindNewerCatalog(), for a caller that is no computation.
-Task<CatalogCache::CatalogResult> LoadNewerCatalog(SessionState& session) {
-  const auto& image = session.host.GetTransactionService().GetCachedCatalog();
-  if (image->version == session.GetCatalog().GetVersion()) co_return nullptr;
-  CatalogCache& cache = session.host.GetCatalogCache();
-  CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
-  if (catalog != nullptr) co_return catalog;
-  if (session.is_starting_early) {
-    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                        "statement needs the latest catalog, and cannot start early");
-  }
-  co_return co_await session.interrupter.RunInterruptibly(cache.LoadCatalog(image));
-}
-
 // Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
 Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
   TableAccessSet accesses = sql::GetTableAccesses(*prepared.plan->plan);
   for (const ObjectId id : prepared.plan->view_ids) accesses.Add({id, TableAccess::kRead});
   // The validation of the commit suffices for a write that reads nothing.
   if (prepared.plan->result == nullptr && !accesses.HasRead()) co_return Status();
-  if (session.block.NeedsLatestPrivileges(accesses)) {
-    if (session.is_starting_early) {
-      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                          "statement needs the latest privileges, and cannot start early");
-    }
-    // The reply brings the latest catalog.
-    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
-        session.block.GetTransaction().TakeLatestSnapshot()));
-  }
-  CO_ASSIGN_OR_RETURN(const auto latest, co_await LoadNewerCatalog(session));
+  CO_ASSIGN_OR_RETURN(const auto latest, co_await session.LoadNewerCatalog(accesses));
   session.block.RecordPrivilegeCheck(accesses);
   if (latest == nullptr) co_return Status();
   const CatalogChange change = session.GetCatalog().ComputePrivilegeChange(*latest);
@@ -180,6 +157,10 @@ Status CheckTransactionIsUsable(const SessionState& session, const ParsedStateme
                              control->kind == Kind::kRollbackTo)) {
     return {};
   }
+  return MakeFailedTransactionError();
+}
+
+Error MakeFailedTransactionError() {
   return MakeError(
       sql_state::kInFailedSqlTransaction,
       "current transaction is aborted, commands ignored until end of transaction block");
@@ -278,17 +259,18 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
     transaction.RecordCatalogRead();
   const bool has_current_snapshot = !session.block.HasRunQueryOrDdl() && !options.is_deferred;
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
-  co_return sql::Execution::Start(plan.plan,
-                                  {.transaction = transaction,
-                                   .virtual_tables = session,
-                                   .context = session.GetEvaluationContext(options.parameters),
-                                   .row_source = options.row_source,
-                                   .is_last_statement = options.is_last_statement,
-                                   .collects_statistics = options.collects_statistics,
-                                   .memory_budget_bytes = variables.work_memory_bytes,
-                                   .only_group = options.only_group,
-                                   .has_current_snapshot = has_current_snapshot,
-                                   .pending_checks = &session.block.GetPendingChecks()});
+  co_return sql::Execution::Start(
+      plan.plan,
+      {.transaction = transaction,
+       .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
+       .context = session.GetEvaluationContext(options.parameters),
+       .row_source = options.row_source,
+       .is_last_statement = options.is_last_statement,
+       .collects_statistics = options.collects_statistics,
+       .memory_budget_bytes = variables.work_memory_bytes,
+       .only_group = options.only_group,
+       .has_current_snapshot = has_current_snapshot,
+       .pending_checks = &session.block.GetPendingChecks()});
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
@@ -315,11 +297,15 @@ Task<bool> MustWaitBeforeFirstQuery(SessionState& session, PreparedStatement& pr
 }
 
 Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
-                        const ExecutionOptions& options) {
+                        ExecutionOptions options) {
   CO_RETURN_IF_ERROR(co_await FinishParameters(session, portal, prepared));
+  CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
+  auto virtual_tables =
+      prepared.plan->plan->reads_system_tables ? session.PinSystemCatalogs() : nullptr;
+  options.virtual_tables = virtual_tables.get();
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
-  portal.rows =
-      std::make_shared<PortalRows>(std::move(execution), GetLockTiming(*prepared.plan->plan));
+  portal.rows = std::make_shared<PortalRows>(
+      std::move(execution), GetLockTiming(*prepared.plan->plan), std::move(virtual_tables));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows

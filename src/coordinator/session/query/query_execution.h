@@ -37,6 +37,7 @@ Error MakeReadOnlyError(std::string_view command);
 
 // Fails with 25P02 in a failed block, unless `statement` can end it.
 Status CheckTransactionIsUsable(const SessionState& session, const ParsedStatement& statement);
+Error MakeFailedTransactionError();
 
 // Plans the statement if it has a query, which takes the transaction's snapshot: only that catalog
 // is known to be current. Parameters without a declared type are inferred.
@@ -51,7 +52,8 @@ struct ExecutionOptions {
   bool collects_statistics = false;
   sql::RowSource* row_source = nullptr;
   std::optional<GroupId> only_group;
-  bool is_deferred = false;  // As in StatementPosition.
+  bool is_deferred = false;                           // As in StatementPosition.
+  sql::VirtualTableSource* virtual_tables = nullptr;  // Null for the session itself.
 };
 
 // Plans the query again if the catalog, the role or the search path has changed. This and the next
@@ -69,7 +71,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                                              const ExecutionOptions& options);
 // Makes `portal` return the rows and the command tag of that query.
 Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement& prepared,
-                        const ExecutionOptions& options);
+                        ExecutionOptions options);
 
 // Any query waits for table locks when it runs. A transaction's first one does so beforehand, and
 // then gets a new snapshot and plan, so that it survives the DDL for which it has waited.

@@ -15,8 +15,10 @@ class PortalRows {
   // When an execution locks or writes the rows that it returns.
   enum class LockTiming : uint8_t { kNever, kAtStart, kOnDemand };
 
-  PortalRows(std::unique_ptr<sql::Execution> execution, LockTiming lock_timing)
-      : execution_(std::move(execution)),
+  PortalRows(std::unique_ptr<sql::Execution> execution, LockTiming lock_timing,
+             std::shared_ptr<sql::VirtualTableSource> virtual_tables)
+      : virtual_tables_(std::move(virtual_tables)),
+        execution_(std::move(execution)),
         locked_row_count_(lock_timing == LockTiming::kAtStart ? UINT64_MAX : 0),
         acquires_locks_(lock_timing != LockTiming::kNever) {}
   explicit PortalRows(sql::RowBatch rows) : batch_(std::move(rows)) {}
@@ -66,6 +68,7 @@ class PortalRows {
   Status FinishRead(Status status);
   Status LoadStoredRow();
 
+  std::shared_ptr<sql::VirtualTableSource> virtual_tables_;  // Of `execution_`, or null.
   std::unique_ptr<sql::Execution> execution_;
   std::unique_ptr<StartedRefill> started_refill_;
   sql::RowBatch batch_;

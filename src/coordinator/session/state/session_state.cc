@@ -59,6 +59,28 @@ Result<std::shared_ptr<const sql::Catalog>> SessionState::FindNewerCatalog() {
   return host.GetCatalogCache().ComputeCatalog(CatalogImage(image));
 }
 
+Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAccessSet& accesses) {
+  if (block.NeedsLatestPrivileges(accesses)) {
+    if (is_starting_early) {
+      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                          "statement needs the latest privileges, and cannot start early");
+    }
+    // The reply brings the latest catalog.
+    CO_RETURN_IF_ERROR(
+        co_await interrupter.RunInterruptibly(block.GetTransaction().TakeLatestSnapshot()));
+  }
+  const auto& image = host.GetTransactionService().GetCachedCatalog();
+  if (image->version == GetCatalog().GetVersion()) co_return nullptr;
+  CatalogCache& cache = host.GetCatalogCache();
+  CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
+  if (catalog != nullptr) co_return catalog;
+  if (is_starting_early) {
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                        "statement needs the latest catalog, and cannot start early");
+  }
+  co_return co_await interrupter.RunInterruptibly(cache.LoadCatalog(image));
+}
+
 const sql::AccessContext& SessionState::GetAccessContext() {
   if (access_source_ != variables.GetState().current) [[unlikely]] {
     access_source_ = variables.GetState().current;
@@ -72,9 +94,23 @@ const sql::AccessContext& SessionState::GetAccessContext() {
 
 std::string_view SessionState::GetAdministratorName() { return host.GetOptions().superuser_name; }
 
-Task<Result<std::vector<sql::Row>>> SessionState::ReadVirtualTable(std::string_view name) {
+std::shared_ptr<sql::VirtualTableSource> SessionState::PinSystemCatalogs() {
+  struct PinnedSource final : sql::VirtualTableSource {
+    explicit PinnedSource(SessionState& session) : session(session) {}
+    Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override {
+      return session.ReadView(catalog, name);
+    }
+
+    SessionState& session;
+    std::shared_ptr<const sql::Catalog> catalog = session.block.GetCatalog();
+  };
+  return std::make_shared<PinnedSource>(*this);
+}
+
+Task<Result<std::vector<sql::Row>>> SessionState::ReadView(
+    std::shared_ptr<const sql::Catalog> catalog, std::string_view name) {
   block.GetTransaction().RecordCatalogRead();
-  return read_view_(*this, name);
+  return read_view_(*this, std::move(catalog), name);
 }
 
 void SessionState::BeginStatement() {

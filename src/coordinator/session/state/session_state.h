@@ -30,8 +30,8 @@ class SessionState final : public sql::FunctionHost,
                            public sql::SystemCatalogHost,
                            public sql::VirtualTableSource {
  public:
-  using ViewReader = Task<Result<std::vector<sql::Row>>> (*)(SessionState& session,
-                                                             std::string_view name);
+  using ViewReader = Task<Result<std::vector<sql::Row>>> (*)(
+      SessionState& session, std::shared_ptr<const sql::Catalog> catalog, std::string_view name);
 
   // `on_close` asks the owner to destroy the session, later in the turn.
   SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
@@ -44,7 +44,14 @@ class SessionState final : public sql::FunctionHost,
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
   std::string_view GetAdministratorName() override;
   std::string_view GetDatabaseName() override { return identity.database; }
-  Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override;
+  Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override {
+    return ReadView(block.GetCatalog(), name);
+  }
+  // Returns a source whose system catalogs ignore the transaction's later DDL.
+  std::shared_ptr<sql::VirtualTableSource> PinSystemCatalogs();
+  // As FindNewerCatalog(), for a check of the privileges that `accesses` need. It first asks the
+  // manager if block.NeedsLatestPrivileges(accesses).
+  Task<CatalogCache::CatalogResult> LoadNewerCatalog(const TableAccessSet& accesses);
 
   uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {
@@ -112,6 +119,8 @@ class SessionState final : public sql::FunctionHost,
   bool is_starting_early = false;
 
  private:
+  Task<Result<std::vector<sql::Row>>> ReadView(std::shared_ptr<const sql::Catalog> catalog,
+                                               std::string_view name);
   Task<Status> WaitForClient(Task<> wait);
   void HandleClientTimeout();
   void InterruptStatement(const Status& reason);

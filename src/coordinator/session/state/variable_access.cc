@@ -44,16 +44,8 @@ Task<Status> AuthorizeChange(SessionState& session, std::string_view name, std::
   CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, session.GetCatalog(), name, text));
   TableAccessSet accesses;
   accesses.Add({session.roles.GetLoginRoleId(), TableAccess::kRole});
-  if (session.block.NeedsLatestPrivileges(accesses)) {
-    // The reply brings the latest catalog.
-    CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
-        session.block.GetTransaction().TakeLatestSnapshot()));
-  }
-  CO_ASSIGN_OR_RETURN(
-      const auto latest,
-      co_await session.interrupter.RunInterruptibly(session.host.GetCatalogCache().LoadCatalog(
-          session.host.GetTransactionService().GetCachedCatalog())));
-  if (latest->GetVersion() == session.GetCatalog().GetVersion()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto latest, co_await session.LoadNewerCatalog(accesses));
+  if (latest == nullptr) co_return Status();
   sql::Catalog updated = session.GetCatalog();
   CO_RETURN_IF_ERROR(updated.Apply(updated.ComputePrivilegeChange(*latest)));
   co_return CheckPrivilegedChange(session, updated, name, text);

@@ -14,6 +14,24 @@ using sql::TypeId;
 using sql::Value;
 using Rows = std::vector<sql::Row>;
 
+// A session with the catalog that it had at the start of an execution.
+class PinnedCatalogHost final : public sql::SystemCatalogHost {
+ public:
+  PinnedCatalogHost(SessionState& session, const sql::Catalog& catalog)
+      : session_(session), catalog_(catalog) {}
+
+  const sql::Catalog& GetCatalog() override { return catalog_; }
+  const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
+  sql::SequenceState& GetSequenceState() override { return session_.GetSequenceState(); }
+  bool IsReadOnly() override { return session_.IsReadOnly(); }
+  std::string_view GetAdministratorName() override { return session_.GetAdministratorName(); }
+  std::string_view GetDatabaseName() override { return session_.GetDatabaseName(); }
+
+ private:
+  SessionState& session_;
+  const sql::Catalog& catalog_;
+};
+
 template <typename Integer>
 Value MakeNullableInteger(std::optional<Integer> value) {
   return value ? Value::FromInteger(static_cast<int64_t>(*value)) : Value();
@@ -155,12 +173,13 @@ void RegisterSystemViews() {
   sql::RegisterSystemCatalog();
 }
 
-Task<Result<Rows>> ReadSystemView(SessionState& session, std::string_view name) {
+Task<Result<Rows>> ReadSystemView(SessionState& session,
+                                  std::shared_ptr<const sql::Catalog> catalog,
+                                  std::string_view name) {
   const auto view = std::ranges::find(GetSystemViews(), name, &SystemView::name);
   if (view != GetSystemViews().end()) co_return co_await view->read_rows(session);
-  // Keeps the definitions allocated while the reader is preempted.
-  const std::shared_ptr<const void> retained_catalog = session.block.GetCatalog();
-  co_return sql::ReadSystemTable(session, session.GetSettings(), name);
+  PinnedCatalogHost host(session, *catalog);
+  co_return sql::ReadSystemTable(host, session.GetSettings(), name);
 }
 
 }  // namespace snapshard

@@ -24,6 +24,8 @@ inline sql::Value MakeNullableText(std::string_view text) {
 // Idempotent and thread-safe.
 void RegisterSystemViews();
 
-Task<Result<std::vector<sql::Row>>> ReadSystemView(SessionState& session, std::string_view name);
+Task<Result<std::vector<sql::Row>>> ReadSystemView(SessionState& session,
+                                                   std::shared_ptr<const sql::Catalog> catalog,
+                                                   std::string_view name);
 
 }  // namespace snapshard
