@@ -73,14 +73,16 @@ class PlanBuilder final : public PlanAssembler {
   void AddSubqueries(Subplan& plan, ExpressionPtr& expression) override;
   // In these, `guard` is true for the rows that evaluate the expression, or is null. A returned
   // expression replaces the given one.
-  ExpressionPtr AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+  ExpressionPtr AddGuardedSubqueries(Subplan& plan, ExpressionPtr expression,
                                      const ExpressionPtr& guard);
   ExpressionPtr AddConditionalSubqueries(Subplan& plan, const ExpressionPtr& expression,
                                          const ExpressionPtr& guard);
   ExpressionPtr AddGuardedColumn(Subplan& plan, const ExpressionPtr& value,
                                  const ExpressionPtr& guard);
-  void AddSharedSubqueries(Subplan& plan, const Expression& expression, const ExpressionPtr& guard);
-  void AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard);
+  ExpressionPtr AddSharedSubqueries(Subplan& plan, ExpressionPtr expression,
+                                    const ExpressionPtr& guard);
+  // Returns the column of the result, which is a new one if `guard` skips rows.
+  ColumnId AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard);
   // Whether `expression` has a subquery that needs an Apply, and `plan` lacks its result.
   bool HasPendingApply(const Subplan& plan, const Expression& expression);
   Subplan BuildSubquery(const Subquery& subquery);
@@ -103,6 +105,7 @@ class PlanBuilder final : public PlanAssembler {
   size_t node_count_ = 0;
   std::map<ColumnId, ColumnId> row_key_columns_;  // By the first column of the reference.
   std::map<ColumnId, uint32_t> subquery_parameters_;
+  // Decides only whether several uses share one run. Look-ups can copy a use later.
   std::map<ColumnId, size_t> subquery_use_counts_;
   std::vector<std::pair<ExpressionPtr, uint32_t>> conditional_parameters_;
   bool has_lazy_subquery_ = false;

@@ -108,10 +108,12 @@ std::optional<Subplan> PlanBuilder::BuildWithConditionalKeys(const PlanNode& nod
   return plan;
 }
 
-void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const ExpressionPtr& guard) {
-  if (plan.HasColumn(subquery.result)) return;
+ColumnId PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery,
+                                  const ExpressionPtr& guard) {
+  if (plan.HasColumn(subquery.result)) return subquery.result;
   // An uncorrelated subquery runs before the statement, unless that could be needless.
-  if (!GetAnalysis().NeedsApply(subquery) && (!guard || plan.site == Site::kDataNodes)) return;
+  if (!GetAnalysis().NeedsApply(subquery) && (!guard || plan.site == Site::kDataNodes))
+    return subquery.result;
   AddCorrelatedSubquery(*this, plan, subquery, guard, [&](Subplan& left) {
     AddApply(left, physical::ApplyKind::kLeft, guard, [&] { return BuildSubquery(subquery); });
     auto* apply = std::get_if<physical::Apply>(&left.node.operation);
@@ -120,24 +122,34 @@ void PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery, const Exp
     apply->splits_batch_at_first_run = true;
     apply->avoids_read_ahead = CanAcquireLocks(left.node.children[0]);
   });
+  if (!guard) return subquery.result;
+  // The result is NULL in the rows that fail `guard`, so no other use of the subquery may find it.
+  const PlanColumn result = GetAnalysis().GetStatement().columns[subquery.result];
+  const ColumnId guarded_result = AddColumn(result.name, result.type);
+  std::ranges::replace(plan.node.columns, subquery.result, guarded_result);
+  return guarded_result;
 }
 
 // Adds the subqueries, such as an operand of BETWEEN, for which `expression` is the smallest part
 // that has all of several uses.
-void PlanBuilder::AddSharedSubqueries(Subplan& plan, const Expression& expression,
-                                      const ExpressionPtr& guard) {
-  if (expression.arguments.size() < 2 || expression.node_count > kMaxSearchedNodeCount) return;
+ExpressionPtr PlanBuilder::AddSharedSubqueries(Subplan& plan, ExpressionPtr expression,
+                                               const ExpressionPtr& guard) {
+  if (expression->arguments.size() < 2 || expression->node_count > kMaxSearchedNodeCount)
+    return expression;
   std::map<ColumnId, std::vector<size_t>> argument_indexes;  // Of each use.
-  for (size_t index = 0; index < expression.arguments.size(); ++index) {
-    VisitExpression(*expression.arguments[index], [&](const Expression& part) {
+  for (size_t index = 0; index < expression->arguments.size(); ++index) {
+    VisitExpression(*expression->arguments[index], [&](const Expression& part) {
       if (part.kind == ExpressionKind::kColumn && subquery_use_counts_.contains(part.index))
         argument_indexes[part.index].push_back(index);
     });
   }
   for (const auto& [column, indexes] : argument_indexes) {
-    if (indexes.size() == subquery_use_counts_[column] && indexes.front() != indexes.back())
-      AddSubquery(plan, *GetAnalysis().FindSubquery(column), guard);
+    if (indexes.size() != subquery_use_counts_[column] || indexes.front() == indexes.back())
+      continue;
+    const ColumnId result = AddSubquery(plan, *GetAnalysis().FindSubquery(column), guard);
+    if (result != column) expression = RenameColumns(expression, {&column, 1}, {&result, 1});
   }
+  return expression;
 }
 
 ExpressionPtr PlanBuilder::AddGuardedColumn(Subplan& plan, const ExpressionPtr& value,
@@ -150,15 +162,17 @@ ExpressionPtr PlanBuilder::AddGuardedColumn(Subplan& plan, const ExpressionPtr& 
   return MakeColumn(column, value->type);
 }
 
-ExpressionPtr PlanBuilder::AddGuardedSubqueries(Subplan& plan, const ExpressionPtr& expression,
+ExpressionPtr PlanBuilder::AddGuardedSubqueries(Subplan& plan, ExpressionPtr expression,
                                                 const ExpressionPtr& guard) {
   if (!expression->Has(Expression::kUsesColumns)) return expression;
   if (expression->kind == ExpressionKind::kColumn) {
-    if (const Subquery* subquery = GetAnalysis().FindSubquery(expression->index))
-      AddSubquery(plan, *subquery, subquery_use_counts_[subquery->result] == 1 ? guard : nullptr);
-    return expression;
+    const Subquery* subquery = GetAnalysis().FindSubquery(expression->index);
+    if (subquery == nullptr) return expression;
+    const ColumnId result =
+        AddSubquery(plan, *subquery, subquery_use_counts_[subquery->result] == 1 ? guard : nullptr);
+    return result == subquery->result ? expression : MakeColumn(result, expression->type);
   }
-  if (guard) AddSharedSubqueries(plan, *expression, guard);
+  if (guard) expression = AddSharedSubqueries(plan, std::move(expression), guard);
   if (IsConditional(*expression)) return AddConditionalSubqueries(plan, expression, guard);
   std::vector<ExpressionPtr> arguments = expression->arguments;
   if (expression->kind == ExpressionKind::kLet && !arguments[0]->Has(Expression::kUsesLetValue) &&
