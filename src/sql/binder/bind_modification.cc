@@ -184,6 +184,12 @@ Result<std::vector<Assignment>> StatementBinder::BindAssignments(
     }
   }
   RETURN_IF_ERROR(AddGeneratedAssignments(target, assignments));
+  // After a change of its type, a generated column can differ from the result of its expression.
+  std::erase_if(assignments, [&](const Assignment& assignment) {
+    return !is_assigned[assignment.position] &&
+           !UsesAnyColumn(table.columns[assignment.position].default_value,
+                          [&](ColumnPosition input) -> bool { return is_assigned[input]; });
+  });
   return assignments;
 }
 

@@ -300,7 +300,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     co_return true;
   }
 
-  // Every update recomputes a generated column, which counts only if one of its inputs is assigned.
+  // A generated column counts only if one of its inputs is assigned.
   bool AssignsColumn(ColumnPosition position) const {
     const auto has_value = [&](ColumnPosition target) {
       return std::ranges::count(operation_.values, target, &ColumnSource::table_column) > 0;

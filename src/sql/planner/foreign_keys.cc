@@ -5,6 +5,7 @@
 #include "common/scoped_value.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/format.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/deferrable_keys.h"
 
@@ -520,13 +521,18 @@ std::vector<Assignment> ForeignKeyPlanner::MakeAssignments(const Step& step,
     }
     assignments.push_back({step.key.columns[index], std::move(value)});
   }
+  const auto is_assigned = [&](ColumnPosition input) {
+    return std::ranges::count(step.key.columns, input) > 0;
+  };
   const auto get_new_value = [&](const Expression& column) {
     const auto assigned = std::ranges::find(assignments, column.index, &Assignment::position);
     return assigned == assignments.end() ? MakeColumn(child.columns[column.index], column.type)
                                          : assigned->value;
   };
   for (ColumnPosition position = 0; position < columns.size(); ++position) {
-    if (!columns[position].is_generated || columns[position].is_dropped) continue;
+    if (!columns[position].is_generated || columns[position].is_dropped ||
+        !UsesAnyColumn(columns[position].default_value, is_assigned))
+      continue;
     assignments.push_back(
         {position, ReplaceColumns(columns[position].default_value, get_new_value)});
   }
