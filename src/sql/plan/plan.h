@@ -314,6 +314,9 @@ struct PlanNode {
       operation;
   std::vector<PlanNode> children;
   bool is_optimized = false;  // Set by the planner, so that it visits a subtree once.
+  // Set by the planner if the conditions above may have copies of a column that is computed only
+  // from this node's rows.
+  bool guards_outer_conditions = false;
 };
 
 enum class SubqueryKind : uint8_t {

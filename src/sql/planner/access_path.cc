@@ -252,14 +252,15 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
       (*disjunction)->Has(Expression::kVolatile)) {
     return {};
   }
-  Conjuncts shared = conjuncts;
-  std::erase(shared, *disjunction);
+  // Each scan keeps the written order, in which a conjunct can guard the later ones.
+  Conjuncts earlier_conjuncts(conjuncts.begin(), disjunction);
   std::vector<Conjuncts> scans;
   for (const ExpressionPtr& branch : (*disjunction)->arguments) {
-    Conjuncts& scan = scans.emplace_back(SplitConjuncts(branch));
-    scan.insert(scan.end(), shared.begin(), shared.end());
+    Conjuncts& scan = scans.emplace_back(earlier_conjuncts);
+    std::ranges::move(SplitConjuncts(branch), std::back_inserter(scan));
+    scan.insert(scan.end(), disjunction + 1, conjuncts.end());
     if (ChooseAccessPath(source, scan, {}, analysis).scan.prefix.empty()) return {};
-    shared.push_back(MakeNot(MakeBooleanTest(branch, true)));
+    earlier_conjuncts.push_back(MakeNot(MakeBooleanTest(branch, true)));
   }
   return scans;
 }

@@ -90,7 +90,9 @@ class JoinOrderer {
 
   PlanNode Run(PlanNode node, Conjuncts conjuncts) {
     columns_ = GetDefinedColumns(node);
-    Flatten(std::move(node), conjuncts);
+    Conjuncts guards;
+    Flatten(std::move(node), conjuncts, guards);
+    conjuncts.insert(conjuncts.begin(), guards.begin(), guards.end());
     Conjuncts derived;
     DeriveConstantConditions(conjuncts, conjuncts, columns_, analysis_, derived);
     for (ExpressionPtr& conjunct : derived) {
@@ -128,14 +130,17 @@ class JoinOrderer {
     return result;
   }
 
-  void Flatten(PlanNode node, Conjuncts& conjuncts) {
+  // `guards` receives the conditions that must precede those from above `node`.
+  void Flatten(PlanNode node, Conjuncts& conjuncts, Conjuncts& guards) {
     const auto* join = std::get_if<Join>(&node.operation);
     const auto* filter = std::get_if<Filter>(&node.operation);
     if ((join != nullptr && join->kind == JoinKind::kInner) ||
         (filter != nullptr && !filter->condition->Has(Expression::kVolatile))) {
-      for (PlanNode& child : node.children) Flatten(std::move(child), conjuncts);
-      std::ranges::move(SplitConjuncts(join != nullptr ? join->condition : filter->condition),
-                        std::back_inserter(conjuncts));
+      for (PlanNode& child : node.children) Flatten(std::move(child), conjuncts, guards);
+      std::ranges::move(
+          SplitConjuncts(join != nullptr ? join->condition : filter->condition),
+          std::back_inserter(node.guards_outer_conditions || node.is_optimized ? guards
+                                                                               : conjuncts));
       return;
     }
     relations_.push_back({.columns = GetDefinedColumns(node),

@@ -122,13 +122,17 @@ class EvaluationDelayer {
     if (!can_defer) {
       AddProjection(node, std::exchange(deferred, {}));
     } else if (auto* project = std::get_if<Project>(&node.operation)) {
-      std::erase_if(project->columns, [&](const ComputedColumn& column) {
-        const Expression& value = *column.expression;
-        if (!CanFail(value) || !CanCopy(value) || ReadsLargeValue(value) || CanBeLarge(value.type))
-          return false;
-        deferred.push_back(column);
-        return true;
-      });
+      const size_t deferred_count =
+          std::erase_if(project->columns, [&](const ComputedColumn& column) {
+            const Expression& value = *column.expression;
+            if (!CanFail(value) || !CanCopy(value) || ReadsLargeValue(value) ||
+                CanBeLarge(value.type))
+              return false;
+            deferred.push_back(column);
+            return true;
+          });
+      if (deferred_count > 0)
+        VisitNodes(node, [](PlanNode& part) { part.guards_outer_conditions = true; });
     }
     return deferred;
   }
