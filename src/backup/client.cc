@@ -9,11 +9,14 @@ constexpr Duration kConnectTimeout = std::chrono::seconds(30);
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
+bool IsUnavailable(const Error& error) {
+  return error.code.GetText().starts_with("08") || error.code.GetText().starts_with("57P");
+}
+
 }  // namespace
 
-Result<Client> Client::Connect(const Options& options, size_t index, Duration timeout) {
-  ASSIGN_OR_RETURN(auto url,
-                   pgclient::ConnectionUrl::Parse(options.urls[index % options.urls.size()]));
+Result<Client> Client::Connect(const std::string& url_text, Duration timeout) {
+  ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(url_text));
   Client client;
   pgclient::Connector connector(*client.loop_, std::move(url));
   ASSIGN_OR_RETURN(client.connection_,
@@ -44,9 +47,17 @@ Result<std::vector<std::vector<std::string>>> Client::ReadRows(std::string_view 
 
 Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout) {
   std::vector<Client> clients;
-  for (size_t index = 0; index < options.job_count; ++index) {
-    ASSIGN_OR_RETURN(Client client, Client::Connect(options, index, timeout));
-    clients.push_back(std::move(client));
+  std::vector<std::string> urls = options.urls;
+  while (clients.size() < options.job_count) {
+    const std::string url = urls[clients.size() % urls.size()];
+    Result<Client> client = Client::Connect(url, timeout);
+    if (client.IsOk()) {
+      clients.push_back(*std::move(client));
+      continue;
+    }
+    std::erase(urls, url);
+    if (urls.empty() || !IsUnavailable(client.GetStatus().GetError())) return client.GetStatus();
+    fmt::print(stderr, "skipping a coordinator: {}\n", client.GetStatus().GetError().message);
   }
   return clients;
 }

@@ -13,9 +13,8 @@ namespace snapshard::backup {
 // A blocking connection with its own event loop, so that each job can have its own thread.
 class Client {
  public:
-  // Connects to options.urls[index], modulo their number. A request fails after `timeout` without
-  // any progress.
-  static Result<Client> Connect(const Options& options, size_t index, Duration timeout);
+  // A request fails after `timeout` without any progress.
+  static Result<Client> Connect(const std::string& url_text, Duration timeout);
 
   void SetTimeout(Duration timeout) { connection_->SetTimeout(timeout); }
   // Returns the number of affected rows.
