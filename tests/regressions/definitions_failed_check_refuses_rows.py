@@ -33,6 +33,10 @@ def run_failing_alteration(url):
     return [execute_statement(connection, statement) for statement in (ADD_CHECK, "INSERT INTO fees (fee) VALUES (-1)")]
 
 
+def is_check_enforced(connection):
+    return execute_statement(connection, "INSERT INTO fees (fee) VALUES (-1); ROLLBACK") == "ERROR 23514"
+
+
 def reproduce(is_control):
     with support.start_cluster(group_count=1) as cluster:
         connection = support.connect(cluster.urls[0])
@@ -40,8 +44,7 @@ def reproduce(is_control):
         for _ in range(ROUND_COUNT):
             with ThreadPoolExecutor(DDL_CLIENT_COUNT + 1) as pool:
                 alteration = pool.submit(run_failing_alteration, cluster.urls[0])
-                assert support.wait_until(lambda: alteration.done() or support.fetch_value(
-                    connection, "SELECT count(*) FROM pg_constraint WHERE conname = 'positive'"))
+                assert support.wait_until(lambda: alteration.done() or is_check_enforced(connection))
                 list(pool.map(run_ddl_loop, [] if is_control else cluster.urls * (DDL_CLIENT_COUNT // 2)))
             if alteration.result() != ["ERROR 23514", "INSERT 0 1"]:
                 return [f"ADD CHECK and the INSERT gave {alteration.result()}"]

@@ -10,17 +10,12 @@ Cause: FormatViewQuery() (src/sql/binder/view_format.cc) replaces the table by a
 Repeats: 4 of 4 runs; control 0 of 1.
 """
 
-import contextlib
-import os
-import shutil
 import subprocess
-import tempfile
-from pathlib import Path
 
 import operator_support
 import support
+from operations_support import start_postgresql
 
-PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 QUERIES = [
     "SELECT *, to_jsonb(t) AS document FROM accounts t",
     "SELECT public.accounts.*, to_jsonb(accounts.*) FROM ONLY accounts",
@@ -29,24 +24,6 @@ QUERIES = [
     "SELECT number, to_jsonb(cards) FROM cards ORDER BY number",
     "SELECT t.*, count(*) FROM accounts t WHERE EXISTS (SELECT * FROM cards) GROUP BY t.id"]
 ALTERATIONS = ["ALTER TABLE accounts ADD COLUMN currency text DEFAULT 'EUR'", "ALTER TABLE cards RENAME number TO digits"]
-
-
-@contextlib.contextmanager
-def start_postgresql(port):
-    """Yields the URL of a server that listens only on a socket in its private directory."""
-    user = "postgres" if os.geteuid() == 0 else None  # PostgreSQL refuses to run as root.
-    with tempfile.TemporaryDirectory() as directory:
-        def run_program(program, *options):
-            subprocess.run([PROGRAM_DIRECTORY / program, "--pgdata=data", *options], user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-
-        if user:
-            shutil.chown(directory, user)
-        run_program("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync")
-        run_program("pg_ctl", "start", "--log=server.log", "-o", f"-h '' -p {port} -k {directory} -c fsync=off")
-        try:
-            yield f"postgresql://postgres@/postgres?host={directory}&port={port}"
-        finally:
-            run_program("pg_ctl", "stop", "--mode=immediate")
 
 
 def read_views(url):

@@ -161,6 +161,7 @@ void WriteKeyConstraint(RowWriter& writer, const TableDefinition& table,
 }
 
 void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefinition& check) {
+  if (check.builder_id != kInvalidTransactionId) return;  // Its statement may yet fail.
   std::vector<ColumnPosition> positions;
   VisitExpression(*check.condition, [&](const Expression& node) {
     if (node.kind == ExpressionKind::kColumn && std::ranges::count(positions, node.index) == 0)
@@ -178,6 +179,7 @@ void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefi
 
 void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
                      const ForeignKeyDefinition& key) {
+  if (key.builder_id != kInvalidTransactionId) return;
   const auto get_letter = [](ReferentialAction action) {
     return std::string_view("arcnd").substr(static_cast<size_t>(action), 1);
   };
@@ -206,25 +208,28 @@ void WriteClasses(RowWriter& writer) {
     const OwnedObject& object = relation.GetOwnedObject();
     const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
     const std::string_view kind = GetKindLetter(relation);
-    writer.AddRow({{"oid", relation.GetId()},
-                   {"relname", relation.GetName()},
-                   {"relnamespace", object.schema_id},
-                   {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-                   {"relam", kind == "i"   ? kBtreeMethodId
-                             : kind == "r" ? kHeapMethodId
-                                           : 0},
-                   {"relhasindex", table != nullptr && !table->indexes.empty()},
-                   {"relkind", kind},
-                   {"relhasrules", relation.view != nullptr},
-                   {"relnatts", ListColumns(relation).size()},
-                   {"relchecks", table != nullptr ? table->checks.size() : 0},
-                   // psql looks for foreign keys only if a table has triggers.
-                   {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() &&
-                                                            table->incoming_foreign_keys.empty())},
-                   {"relacl", kind == "i" ? Value()
-                                          : FormatAccessList(writer.GetHost(), object,
-                                                             kind == "S" ? kAllSequencePrivileges
-                                                                         : kAllTablePrivileges)}});
+    writer.AddRow(
+        {{"oid", relation.GetId()},
+         {"relname", relation.GetName()},
+         {"relnamespace", object.schema_id},
+         {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
+         {"relam", kind == "i"   ? kBtreeMethodId
+                   : kind == "r" ? kHeapMethodId
+                                 : 0},
+         {"relhasindex", table != nullptr && !table->indexes.empty()},
+         {"relkind", kind},
+         {"relhasrules", relation.view != nullptr},
+         {"relnatts", ListColumns(relation).size()},
+         {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
+                                                             &CheckDefinition::builder_id)
+                                        : 0},
+         // psql looks for foreign keys only if a table has triggers.
+         {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() &&
+                                                  table->incoming_foreign_keys.empty())},
+         {"relacl", kind == "i" ? Value()
+                                : FormatAccessList(writer.GetHost(), object,
+                                                   kind == "S" ? kAllSequencePrivileges
+                                                               : kAllTablePrivileges)}});
   }
 }
 
