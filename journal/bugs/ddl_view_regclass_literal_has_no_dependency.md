@@ -12,7 +12,7 @@ Found by the model-run tests of the area `ddl`. Line numbers are those of the te
 - Repeats: 3 of 3 runs; control 0 of 2.
 
 Fix: `RemoveObject()` finds the views whose `regclass` literals denote the relation, including those of earlier releases. Each dropped
-relation costs a text search in all views, and the binding of those that contain its name. `pg_depend` does not list this dependency.
+relation costs a text search in all views, and the binding of those that contain its name.
 `tests/sql/cases/object_dependencies.sql` has further cases.
 
 Test: `tests/regressions/ddl_view_regclass_literal_has_no_dependency.py`.

@@ -139,11 +139,14 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
     view_uses_.ranges[range.position - 1].has_whole_row = true;
   Expressions fields;
   std::vector<std::string> names;
+  const size_t first_reference = references_.size();
   for (const NamedExpression& column : range.row_fields ? *range.row_fields : range.columns) {
     RecordUse(column.expression, position_);
     fields.push_back(column.expression);
     names.push_back(column.name);
   }
+  for (ColumnUse& use : std::span(references_).subspan(first_reference))
+    use.is_in_whole_row = range.position != 0;
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
   if (range.row_fields)

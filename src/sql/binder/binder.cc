@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
@@ -25,6 +26,13 @@ Clause GetClause(StoredExpressionKind kind) {
       "check constraints", "DEFAULT expressions", "column generation expressions",
       "index expressions", "index predicates",    "transform expressions"};
   return {kNames[static_cast<size_t>(kind)], 0};
+}
+
+// Returns an empty string unless `column` is a plain column of a table or a view.
+std::string FindCollation(const Catalog& catalog, const ResultColumn& column) {
+  const Relation origin = catalog.FindRelation(column.table_id);
+  if (origin.IsTable()) return origin.table->columns[column.column_number - 1].collation;
+  return origin.view != nullptr ? origin.view->columns[column.column_number - 1].collation : "";
 }
 
 }  // namespace
@@ -103,13 +111,15 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   std::vector<std::pair<ViewReference, NamedExpressions>> references;
   const ScopedValue recording(recorded_references_, &references);
   is_view_definition_ = true;
+  checks_view_owners_ = false;  // Each query of the view does.
   ASSIGN_OR_RETURN(const BindResult bound, BindStatement(*view.query));
 
   HashSet<ColumnId> used_columns;
   for (const ColumnUse& use : references_) used_columns.insert(use.column);
   BoundView result;
   for (const ResultColumn& column : bound.columns) {
-    result.columns.push_back({column.name, column.type, column.domain_id});
+    result.columns.push_back(
+        {column.name, column.type, column.domain_id, FindCollation(catalog_, column)});
   }
   for (auto& [reference, columns] : references) {
     reference.text_offset -= view.query_position;
@@ -134,7 +144,11 @@ Status StatementBinder::CheckStoredView(const Relation& view) {
 
 ViewUses StatementBinder::ListRangeUses(const ViewDefinition& view) {
   tracked_view_ = &view;
-  if (!CheckStoredView({.view = &view}).IsOk()) view_uses_.has_unexpandable_star = true;
+  view_uses_.is_complete = CheckStoredView({.view = &view}).IsOk();
+  for (const ColumnUse& use : references_) {
+    const ColumnInfo& info = columns_[use.column];
+    if (!use.is_in_whole_row) view_uses_.named_columns.emplace(info.table_id, info.column_number);
+  }
   return std::move(view_uses_);
 }
 
@@ -257,6 +271,37 @@ Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
     if (literal.converted != nullptr) literals[literal.position - 1] = literal.converted;
   }
   return literals;
+}
+
+std::vector<ObjectId> ListLiteralRelations(const ViewDefinition& view, const BindContext& context) {
+  std::vector<ObjectId> ids;
+  const auto literals = ListViewLiterals({.view = &view}, context);
+  if (!literals.IsOk()) return ids;
+  for (const auto& [offset, literal] : *literals) {
+    if (!literal->type.Is(TypeId::kRegclass) || literal->value.IsNull()) continue;
+    const Result<ExpressionPtr> id =
+        FoldObjectName(context.catalog, context.access,
+                       *ExpressionResolver().Coerce(MakeConstant(literal->value, TypeId::kText),
+                                                    TypeId::kRegclass, CoercionContext::kExplicit));
+    if (id.IsOk()) ids.push_back(static_cast<ObjectId>((*id)->value.AsInteger()));
+  }
+  return ids;
+}
+
+std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindContext& context) {
+  return StatementBinder(context).ListRangeUses(view).grouped_table_ids;
+}
+
+bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
+                              ColumnPosition position, const BindContext& context) {
+  // Another view can select a field of such a column.
+  const auto is_record = [](const NamedColumn& column) {
+    return column.type.id == TypeId::kRecord;
+  };
+  const ViewUses uses = StatementBinder(context).ListRangeUses(view);
+  return uses.is_complete && !uses.has_field_selection &&
+         !uses.named_columns.contains({table_id, position + 1}) &&
+         std::ranges::none_of(view.columns, is_record);
 }
 
 bool HasUngroupedColumn(const Relation& view, const BindContext& context) {

@@ -62,5 +62,12 @@ bool HasUngroupedColumn(const Relation& view, const BindContext& context);
 // constant of regclass or a similar type is the object's name as text.
 Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
                                                            const BindContext& context);
+// The relations that the regclass literals of `view` denote.
+std::vector<ObjectId> ListLiteralRelations(const ViewDefinition& view, const BindContext& context);
+// The tables on whose primary keys a GROUP BY in the query of `view` relies.
+std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindContext& context);
+// Whether the query of `view` stays valid without that column of a table, or with another type.
+bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
+                              ColumnPosition position, const BindContext& context);
 
 }  // namespace snapshard::sql

@@ -105,6 +105,10 @@ struct ViewUses {
   std::map<uint32_t, std::vector<StarColumn>> stars;  // By offset.
   bool has_unexpandable_star = false;                 // No references denote its columns.
   bool has_field_selection = false;                   // From a record, rather than from a Range.
+  // The relation and number of each column that has a use outside a whole-row reference.
+  std::set<std::pair<ObjectId, int>> named_columns;
+  std::set<ObjectId> grouped_table_ids;  // GROUP BY relies on their primary keys.
+  bool is_complete = false;              // False if the query is invalid.
 };
 
 struct CommonTableEntry {

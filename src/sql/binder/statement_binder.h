@@ -23,7 +23,6 @@ class StatementBinder {
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
   Status CheckStoredView(const Relation& view);
-  // The result is incomplete if the query is invalid.
   ViewUses ListRangeUses(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
@@ -61,6 +60,7 @@ class StatementBinder {
     ColumnId column = 0;
     ast::Position position = 0;
     bool is_aggregated = false;
+    bool is_in_whole_row = false;  // Of a table or a view.
   };
 
   // The sizes of `references_` and `columns_` before an expression was bound.

@@ -67,10 +67,11 @@ bool CanExpandStars(const ViewUses& uses, const ColumnSyntax& syntax) {
   const auto is_unambiguous = [&](const StarColumn& column) {
     return !column.range_name.empty() || syntax.unqualified_names.contains(column.name);
   };
-  return !uses.has_unexpandable_star && std::ranges::all_of(uses.stars, [&](const auto& star) {
-    return syntax.replaceable_star_offsets.contains(star.first) && !star.second.empty() &&
-           std::ranges::all_of(star.second, is_unambiguous);
-  });
+  return uses.is_complete && !uses.has_unexpandable_star &&
+         std::ranges::all_of(uses.stars, [&](const auto& star) {
+           return syntax.replaceable_star_offsets.contains(star.first) && !star.second.empty() &&
+                  std::ranges::all_of(star.second, is_unambiguous);
+         });
 }
 
 // Returns the column aliases that give the columns their original names, and the later columns

@@ -259,10 +259,12 @@ struct TableDefinition : OwnedObject {
 struct NamedColumn {
   std::string name;
   Type type;
-  ObjectId domain_id = 0;  // As in ColumnDefinition.
+  // As in ColumnDefinition.
+  ObjectId domain_id = 0;
+  std::string collation;
 
   SNAPSHARD_FIELDS(name, type)
-  SNAPSHARD_ADDED_FIELDS(domain_id)
+  SNAPSHARD_ADDED_FIELDS(domain_id, collation)
 };
 
 // What a relation name in a view's query meant when the view was created. It keeps the meaning of

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "common/computation.h"
-#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
@@ -45,14 +44,6 @@ std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog,
                                            const Relation& relation) {
   const AccessContext access{session_access.search_path, session_access.role,
                              /*is_administrator=*/true};
-  const auto names_relation = [&](const auto& entry) {
-    if (!entry.second->type.Is(TypeId::kRegclass)) return false;
-    const Result<ExpressionPtr> id = FoldObjectName(
-        catalog, access,
-        *ExpressionResolver().Coerce(MakeConstant(entry.second->value, TypeId::kText),
-                                     TypeId::kRegclass, CoercionContext::kExplicit));
-    return id.IsOk() && (*id)->value.AsInteger() == relation.GetId();
-  };
   // Only a view whose text has the name is bound. Quoting leaves this prefix unchanged.
   const std::string prefix = absl::AsciiStrToLower(
       relation.GetName().substr(0, relation.GetName().find_first_of(R"("'\)")));
@@ -60,8 +51,8 @@ std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog,
   for (const auto* view : catalog.List<ViewDefinition>()) {
     AddWork(view->query_text.size());
     if (absl::AsciiStrToLower(view->query_text).find(prefix) == std::string::npos) continue;
-    const auto literals = ListViewLiterals({.view = view}, {catalog, access});
-    if (literals.IsOk() && std::ranges::any_of(*literals, names_relation)) ids.push_back(view->id);
+    if (std::ranges::count(ListLiteralRelations(*view, {catalog, access}), relation.GetId()) > 0)
+      ids.push_back(view->id);
   }
   return ids;
 }
@@ -266,7 +257,9 @@ std::vector<ObjectId> DdlEditor::ListDependentViews(ObjectId relation_id,
   };
   std::vector<ObjectId> ids;
   for (const ViewDefinition* view : catalog_->ListDependents<ViewDefinition>(relation_id)) {
-    if (std::ranges::any_of(view->references, is_use)) ids.push_back(view->id);
+    if (std::ranges::none_of(view->references, is_use)) continue;
+    if (!position || !UsesColumnOnlyInWholeRow(*view, relation_id, *position, GetBindContext()))
+      ids.push_back(view->id);
   }
   return ids;
 }

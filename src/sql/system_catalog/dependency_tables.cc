@@ -3,6 +3,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
@@ -67,16 +68,22 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
 void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
-  // GROUP BY can rely on a primary key, which the definition does not record. A superfluous
-  // dependency only makes pg_dump define the view later.
-  const bool may_group = boost::icontains(view.query_text, "group");
   for (const ViewReference& reference : view.references) {
     const Relation relation = writer.GetCatalog().FindRelation(reference.relation_id);
     AddDependency(writer, rule,
                   {relation.Exists() ? kClassTableId : kTypeTableId, reference.relation_id});
-    if (!may_group || !relation.IsTable()) continue;
-    if (const IndexDefinition* key = relation.table->FindPrimaryKey())
-      AddDependency(writer, rule, {kConstraintTableId, key->constraint_id});
+  }
+  // The definition records neither of the following. The tests of its text only avoid binding it.
+  const AccessContext access{.is_administrator = true};
+  const BindContext context{writer.GetCatalog(), access};
+  if (view.query_text.find_first_of("'$") != std::string::npos) {
+    for (const ObjectId id : ListLiteralRelations(view, context))
+      AddDependency(writer, rule, {kClassTableId, id});
+  }
+  if (!boost::icontains(view.query_text, "group")) return;
+  for (const ObjectId id : ListGroupedTables(view, context)) {
+    const IndexDefinition* key = context.catalog.GetTable(id)->FindPrimaryKey();
+    AddDependency(writer, rule, {kConstraintTableId, key->constraint_id});
   }
 }
 

@@ -63,10 +63,11 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
             {"is_called", TypeId::kBool, true}};
   }
   std::vector<ColumnDefinition> columns;
-  for (const auto& [name, type, domain_id] :
+  for (const auto& [name, type, domain_id, collation] :
        relation.view != nullptr ? relation.view->columns : relation.virtual_table->columns) {
     if (relation.view != nullptr || name != kTableOidColumn)
-      columns.push_back({.name = name, .type = type, .domain_id = domain_id});
+      columns.push_back(
+          {.name = name, .type = type, .domain_id = domain_id, .collation = collation});
   }
   return columns;
 }

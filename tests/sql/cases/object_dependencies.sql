@@ -101,3 +101,19 @@ DROP VIEW next_ticket;
 DROP SEQUENCE renamed_tickets;
 DROP TABLE named_table CASCADE;
 TABLE next_id;
+
+-- A whole-row reference depends on no column, unlike a name, a star and a field.
+CREATE TABLE documented (id int PRIMARY KEY, a int, b int, c int, d int, e int);
+INSERT INTO documented VALUES (1, 2, 3, 4, 5, 6);
+CREATE VIEW documents AS SELECT to_jsonb(t), count(*) FROM documented t WHERE b > 0 GROUP BY id;
+CREATE VIEW joined_documents AS SELECT t::text FROM documented t JOIN documented u USING (e);
+ALTER TABLE documented DROP a;
+ALTER TABLE documented DROP b;
+ALTER TABLE documented DROP e;
+ALTER TABLE documented ALTER c TYPE text;
+SELECT * FROM documents, joined_documents;
+CREATE VIEW document_fields AS SELECT (r).c FROM (SELECT t AS r FROM documented t) s;
+ALTER TABLE documented DROP c;
+DROP VIEW document_fields;
+CREATE VIEW document_copies AS SELECT to_jsonb(s) FROM (SELECT * FROM documented) s;
+ALTER TABLE documented DROP d;
