@@ -10,6 +10,8 @@ Recorded in `journal/dumps-and-frameworks.md`, and reproduced by a model.
 - Cause: each job truncates and loads a table in one transaction, and CatalogState::Validate() rejects
   a commit with DDL after any other DDL.
 
-Fix: none yet.
+Fix: within a transaction, `TRUNCATE` of one empty table without indexes or foreign keys only locks it, so a job's transaction has
+no DDL. It costs a scan for one row, which needs every group. Transactions with other DDL still abort each other.
+`tests/cluster/test_schema_changes.py` has further cases.
 
 Test: `tests/regressions/tools_parallel_pg_restore_fails.py`.

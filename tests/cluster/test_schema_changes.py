@@ -251,3 +251,24 @@ def test_concurrent_ddl_statements_are_retried(cluster, connection):
     for index, number in itertools.product(range(4), range(10)):
         statement = f"INSERT INTO t_{index}_{number} (v) VALUES (1), (1)"
         assert get_sqlstate(connection, statement) == "23505"
+
+
+def test_truncate_without_a_catalog_change_leaves_no_row(cluster, connection):
+    other = cluster.connect(1)
+    connection.execute("CREATE TABLE staged (id int)")
+    count_query = "SELECT count(*) FROM staged"
+    for writer in (None, connection, other):
+        with connection.transaction():
+            if writer:
+                writer.execute("INSERT INTO staged VALUES (1)")
+            connection.execute("TRUNCATE staged")
+            assert connection.execute(count_query).fetchone() == (0,)
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                other.execute("SET LOCAL lock_timeout = 100; INSERT INTO staged VALUES (2)")
+        assert other.execute(count_query).fetchone() == (0,)
+    for statement in ("INSERT INTO staged VALUES (3)", "DELETE FROM staged",
+                      "ALTER TABLE staged RENAME TO old_staged; CREATE TABLE staged AS SELECT 4"):
+        with pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+            connection.execute(count_query)
+            other.execute(statement)
+            connection.execute("TRUNCATE staged")

@@ -13,6 +13,37 @@ bool OnlyValidatesConstraints(const ast::Ddl& statement) {
          });
 }
 
+// Each job of pg_restore truncates a new table without indexes, and loads it in that transaction.
+// With a catalog change, those transactions would abort each other. `trial` has its table's lock.
+Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlContext& context,
+                                       const DdlEditor& trial) {
+  const auto* truncate = std::get_if<ast::Truncate>(&statement.node);
+  if (truncate == nullptr || truncate->is_restart_identity || context.is_only_statement ||
+      context.catalog->HasUncommittedChange() || trial.GetAffectedTableIds().size() != 1) {
+    co_return false;
+  }
+  const ObjectId table_id = *trial.GetAffectedTableIds().begin();
+  TableAccessSet reads;
+  reads.Add({table_id, TableAccess::kRead});
+  const auto table = context.catalog->GetTable(table_id);
+  if (!table->indexes.empty() || !table->foreign_keys.empty() ||
+      !context.transaction.CanAccessTables(reads)) {
+    co_return false;
+  }
+  const Result<uint64_t> check = co_await RunRowWork(PlanEmptinessCheck(context.catalog, table_id),
+                                                     context.transaction, context);
+  if (check.GetStatus().HasCode(sql_state::kCardinalityViolation)) co_return false;
+  CO_RETURN_IF_ERROR(check.GetStatus());
+  // The manager will not validate the statement, so it must denote that table in the newest
+  // catalog.
+  CO_ASSIGN_OR_RETURN(
+      const CatalogPointer catalog,
+      co_await GetNewestCatalog(context.service, context.transaction, context.catalog));
+  const Result<DdlEditor> editor =
+      co_await EditCatalog(statement, context, catalog, kInvalidTransactionId);
+  co_return editor.IsOk() && editor->GetAffectedTableIds() == trial.GetAffectedTableIds();
+}
+
 Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
                               DdlResult& result) {
   using enum GlobalLockMode;
@@ -22,6 +53,9 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
   CO_ASSIGN_OR_RETURN(DdlEditor trial,
                       co_await LockAffectedTables(statement, context, context.transaction, mode,
                                                   kInvalidTransactionId));
+  CO_ASSIGN_OR_RETURN(const bool is_redundant,
+                      co_await IsRedundantTruncate(statement, context, trial));
+  if (is_redundant) co_return Status();
   const std::set<ObjectId> table_ids = trial.GetAffectedTableIds();
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));

@@ -165,6 +165,16 @@ RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId ta
                          AddDomainChecks(domain, MakeColumn(position, type)));
 }
 
+RowWork PlanEmptinessCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_id) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  AddParent(work.statement.root, MakeLimitOne());
+  work.make_error = [](RowView, const SessionSettings&) {
+    return MakeError(sql_state::kCardinalityViolation, "the table is not empty");
+  };
+  return work;
+}
+
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
                     std::shared_ptr<const TableDefinition> old_table,
                     std::span<const ExpressionPtr> values) {

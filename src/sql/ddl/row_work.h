@@ -30,6 +30,9 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
                              ColumnPosition position, const UserTypeDefinition& domain);
 
+// Fails with 21000 if the table has a row.
+RowWork PlanEmptinessCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_id);
+
 // Copies the rows of `old_table` to its definition in `catalog`. `values` has one expression per
 // new column, over the old positions.
 RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
