@@ -85,6 +85,7 @@ struct Attempt {
   // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
   // they hold under a later snapshot if the tables stay unused.
   session_protocol::TableIds stable_table_ids;
+  bool allows_stable_reads = true;  // False once such a table was used during an earlier attempt.
   // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
   // needs it.
   SnapshotVersion required_version = 0;

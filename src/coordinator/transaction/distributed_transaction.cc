@@ -210,12 +210,14 @@ Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& sna
   return attempt_.fatal_status = MakeConcurrentSchemaChangeError();
 }
 
+bool DistributedTransaction::AreStableTablesUnused() const {
+  return std::ranges::all_of(attempt_.stable_table_ids, [&](ObjectId table_id) {
+    return cluster_.proxy.GetTableUses().IsUnusedSince(table_id, attempt_.GetSnapshotVersion());
+  });
+}
+
 Status DistributedTransaction::CheckReads() {
-  const SnapshotVersion version = attempt_.GetSnapshotVersion();
-  for (const ObjectId table_id : attempt_.stable_table_ids) {
-    if (!cluster_.proxy.GetTableUses().IsUnusedSince(table_id, version))
-      attempt_.RecordUnlockedRead(version);
-  }
+  if (!AreStableTablesUnused()) attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
   if (!attempt_.HasOutdatedRead()) return {};
   return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
 }
@@ -503,7 +505,8 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
   early_prepares_.Clear();
   attempt_ = {.start = *std::move(start),
               .age = attempt_.age,
-              .keeps_locks = attempt_.has_outdated_catalog};
+              .keeps_locks = attempt_.has_outdated_catalog,
+              .allows_stable_reads = attempt_.allows_stable_reads && AreStableTablesUnused()};
   context_.is_whole = false;
   state_ = State::kActive;
   last_command_id_ = 0;

@@ -107,6 +107,7 @@ class DistributedTransaction final : public Transaction {
   Status CheckAlive();
   // Fails the attempt if a new snapshot is needed, and could change what it has read.
   Status CheckReads();
+  bool AreStableTablesUnused() const;
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
   Task<Status> MoveSnapshot(bool keeps_catalog);

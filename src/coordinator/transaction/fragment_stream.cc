@@ -135,7 +135,7 @@ bool FragmentStream::RecordStableRead() {
     return proxy_.GetTableUses().IsRarelyUsed(table_id) &&
            proxy_.GetTableUses().IsUnusedSince(table_id, shared_snapshot_->snapshot.GetVersion());
   };
-  if (!locks_first_ || !context_.is_whole || table_ids.empty() ||
+  if (!locks_first_ || !context_.is_whole || !attempt_.allows_stable_reads || table_ids.empty() ||
       !std::ranges::all_of(table_ids, is_stable))
     return false;
   for (const ObjectId table_id : table_ids) {
