@@ -365,6 +365,19 @@ def test_copy_conversion_error_names_the_line(open_wire):
     assert (fields["C"], fields["W"]) == ("22P05", "COPY accounts, line 3")
 
 
+def test_copy_domain_error_names_the_column(connection):
+    connection.execute("CREATE DOMAIN positive AS int CHECK (VALUE > 0)")
+    connection.execute("CREATE TABLE fees (amount positive, tax positive)")
+    with pytest.raises(psycopg.errors.CheckViolation) as copy_error:
+        with connection.cursor().copy("COPY fees FROM STDIN") as copy:
+            copy.write("1\t1\n1\t0\n")
+    assert copy_error.value.diag.context == "COPY fees, line 2, column tax"
+    with pytest.raises(psycopg.errors.CheckViolation) as insert_error:
+        connection.execute("INSERT INTO fees VALUES (1, 0)")
+    assert copy_error.value.diag.column_name is insert_error.value.diag.column_name is None
+    connection.execute("DROP TABLE fees; DROP DOMAIN positive")
+
+
 def test_slow_statement_is_logged_without_values(cluster, connection):
     connection.execute("SET log_min_duration_statement = 0")
     connection.execute("SELECT 'card-4111', 987654, $$card$$, E'\\' card' AS marker -- card")

@@ -7,11 +7,12 @@
 namespace snapshard::sql {
 namespace {
 
-// A data node reports the failed row of a batch as the position of the error.
-Status RemovePosition(const Status& status) {
-  if (status.GetError().position == 0) return status;
+// A data node reports the failed row of a batch as the position of the error, and the column of a
+// failed domain check as a `column_name` without a table. Only COPY uses that column.
+Status RemoveRowLocation(const Status& status, const CoordinatorState& coordinator) {
   Error error = status.GetError();
   error.position = 0;
+  if (error.table_name.empty() && coordinator.row_source == nullptr) error.column_name.clear();
   return error;
 }
 
@@ -113,7 +114,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {
-  if (!chunk.IsOk()) return RemovePosition(chunk.GetStatus());
+  if (!chunk.IsOk()) return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
   if (chunk->is_last) stream_.reset();
   if (!is_used_) return ResultChunk();
   state.affected_row_count += chunk->affected_row_count;
@@ -188,7 +189,7 @@ Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count)
     if (!chunk.IsOk()) {
       const uint32_t position = chunk.GetStatus().GetError().position;
       if (position > 0) coordinator.failed_row_index = write.first_row_index + position - 1;
-      co_return RemovePosition(chunk.GetStatus());
+      co_return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
     }
     if (write.is_counted) state.affected_row_count += chunk->affected_row_count;
     if (!chunk->is_last) continue;

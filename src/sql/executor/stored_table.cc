@@ -104,8 +104,13 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
                              absl::FunctionRef<bool(ColumnPosition)> is_assigned) const {
   const TableDefinition& table = GetDefinition();
   for (const ExpressionPtr& check : table.domain_checks) {
-    if (is_assigned(GetCheckedColumn(*check)))
-      RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
+    const ColumnPosition position = GetCheckedColumn(*check);
+    if (!is_assigned(position)) continue;
+    const Result<Value> result = Evaluate(*check, row, context);
+    if (result.IsOk()) continue;
+    Error error = result.GetStatus().GetError();
+    if (position < table.columns.size()) error.column_name = table.columns[position].name;
+    return error;
   }
   for (size_t position = 0; position < row.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];

@@ -82,7 +82,14 @@ class CopyInput final : public sql::RowSource {
     const auto later =
         std::ranges::upper_bound(line_offsets_, row_index, {}, &LineOffset::first_row_index);
     if (later == line_offsets_.begin()) return status;
-    return AddErrorContext(status, DescribeLine(row_index + std::prev(later)->offset));
+    std::string context = DescribeLine(row_index + std::prev(later)->offset);
+    Error error = status.GetError();
+    if (error.table_name.empty()) {
+      const std::string domain_column = std::exchange(error.column_name, "");
+      if (std::ranges::count(format_.columns, domain_column, &CopyFormat::Column::name) > 0)
+        context += ", column " + domain_column;
+    }
+    return AddErrorContext(error, context);
   }
 
  private:
