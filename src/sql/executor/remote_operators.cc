@@ -172,7 +172,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     CoordinatorState& coordinator = *state_.coordinator;
     const size_t group_count = coordinator.transaction.GetGroupCount();
     const size_t row_count =
-        coordinator.plan->has_interleaved_rows && row_count_hint < kBatchRowCount
+        coordinator.plan->has_interleaved_rows
             ? row_count_hint
             : std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));

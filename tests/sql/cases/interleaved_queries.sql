@@ -26,3 +26,9 @@ truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; wit
   ${reader};
 truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer})
   ${reader}; table jobs;
+
+-- The LIMIT exceeds one batch.
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4000) n;
+with w as (delete from jobs where id % 3 > 0 returning id), last as (update jobs set amount = 9)
+select count(*) from (table w limit 1500) first_rows;
+select count(*), sum(id) from jobs;
