@@ -19,5 +19,6 @@ Interleaving also beside joins left 5, but made some differ that had agreed. Sca
 table whose primary key is global stores its rows by row ID. [The remaining
 forms](statements_with_query_beside_cascade_runs_whole.md) keep the static order. `tests/sql/cases/interleaved_queries.sql` has
 further cases.
+Of 6,000 other random statements, 2 newly differ from PostgreSQL with index scans disabled. Its own result for them depends on its plan.
 
 Test: `tests/regressions/cascades_with_query_runs_before_its_first_read.py`.
