@@ -15,8 +15,11 @@ them (src/coordinator/session/statement/utility_statements.cc:217), and FETCH do
 - Repeats: 3 of 3 runs; control, which cancels the payout before the cursor opens, 0 of 1.
 
 Fix: a fetch reads under the portal's first command ID, and [its lock omits a row that was written
-since](visibility_locking_portal_sees_writes_since_bind.md). DECLARE still locks all rows, as documented, and then starts a second
-execution for FETCH. Such a cursor therefore reads its rows twice, and each FETCH takes a round trip to the data groups. [Some
+since](visibility_locking_portal_sees_writes_since_bind.md). DECLARE still locks all rows, as documented, and stores them with
+their keys. So does a portal that cannot lock on demand. After any other query, each fetch locks its rows again, which omits the changed ones
+and takes a round trip to the data groups. Under LIMIT, the scan stays open to replace omitted rows, so a sort without an index keeps all rows. Without that,
+remainders_for_update_locks_unreturned_rows got too few.
+A first fix ran the query twice, which excluded SKIP LOCKED and volatile functions. [Some
 forms remain](visibility_eagerly_locking_cursor_returns_changed_rows.md).
 
 Test: `tests/regressions/connectors_locking_cursor_returns_row_changed_by_own_transaction.py`.

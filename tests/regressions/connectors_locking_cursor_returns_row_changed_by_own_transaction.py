@@ -14,12 +14,19 @@ Repeats: 3 of 3 runs; control, which cancels the payout before the cursor opens,
 """
 
 import asyncio
+import itertools
 
 import asyncpg
 
 import support
 
 QUERY = "SELECT id, invoice FROM payouts WHERE state = 'pending' ORDER BY id FOR UPDATE"
+QUERIES = [f"{QUERY} {suffix}" for suffix in ["", "NOWAIT", "SKIP LOCKED", "LIMIT 10", "SKIP LOCKED LIMIT 10"]] + [
+    QUERY.replace("UPDATE", "SHARE"),
+    QUERY.replace("invoice", "invoice, random()"),
+    QUERY.replace("invoice", "invoice, (SELECT count(*) FROM payouts other WHERE other.invoice = payouts.invoice)"),
+    QUERY.replace("WHERE", "JOIN (SELECT id FROM payouts) other USING (id) WHERE"),
+]
 CANCEL_DUPLICATES = "UPDATE payouts SET state = 'canceled' WHERE invoice = $1 AND id > $2"
 
 
@@ -43,11 +50,15 @@ async def pay_pending_payouts(url, query, uses_declare, is_control):
 
 def check_server(url, is_control):
     violations = []
-    for query, uses_declare in [(QUERY, False), (f"{QUERY} SKIP LOCKED", False), (QUERY, True)]:
+    for query, uses_declare in itertools.product(QUERIES, [False, True]):
         paid_ids = asyncio.run(pay_pending_payouts(url, query, uses_declare, is_control))
         if paid_ids != [1, 2]:
             violations.append(f"{query}, {uses_declare=}: expected the paid IDs [1, 2], got {paid_ids}")
-    return violations
+    connection = support.connect(url)
+    connection.execute("BEGIN; DECLARE first_two CURSOR FOR SELECT id FROM payouts ORDER BY id LIMIT 2 FOR UPDATE")
+    connection.execute(f"UPDATE payouts SET state = 'pending' WHERE id = {3 if is_control else 2}")
+    rows = connection.execute("FETCH ALL first_two").fetchall()
+    return violations + ([] if rows == [(1,), (2 if is_control else 3,)] else [f"a cursor with LIMIT 2 returned {rows}"])
 
 
 def reproduce(is_control):

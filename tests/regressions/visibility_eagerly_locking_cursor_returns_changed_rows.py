@@ -1,19 +1,19 @@
-"""A locking cursor with LIMIT, or a declared one with SKIP LOCKED, NOWAIT or a volatile function, returns rows that its transaction has changed since.
+"""A cursor that locks in a WITH query, or has both LIMIT and a subquery in its select list, returns rows that its transaction has changed since.
 
 Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1
 Expected: no row that the transaction has updated or deleted since the Bind or DECLARE, as in PostgreSQL 15.
-Got: the rows at the time of the first Execute, or of DECLARE.
-Cause: these cursors lock and store all rows at once. A plan without ExecutablePlan::can_lock_on_demand cannot replace a row that
-  it omits, and DECLARE cannot run a plan twice unless sql::CanRepeatLocks().
+Got: the rows at the time of the first Execute, or of DECLARE. The same holds for locks in a subquery, WITH TIES, a LIMIT that is
+  volatile or has a subquery, and LIMIT with OFFSET above a volatile select list.
+Cause: these cursors lock and store all rows at once, and CanRecheckRows() (src/sql/planner/planner.cc) excludes them.
 """
 
 import support
 
-QUERIES = ["SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE", "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED",
-           "SELECT id, random() FROM jobs ORDER BY id FOR UPDATE"]
+QUERIES = ["SELECT id, (SELECT count(*) FROM jobs other WHERE other.id < jobs.id) FROM jobs ORDER BY id LIMIT 2 FOR UPDATE",
+           "WITH locked AS MATERIALIZED (SELECT id FROM jobs ORDER BY id FOR UPDATE) SELECT id FROM locked"]
 
 
 def reproduce(is_control):

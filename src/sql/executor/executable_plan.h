@@ -77,6 +77,9 @@ struct ExecutablePlan {
   bool may_lock_unread_rows = false;  // A request both finds and locks several rows.
   // If it is set, it runs instead under a row limit.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;
+  // Set if an initial step locks and stores the whole result. While this parameter is true, the
+  // root locks each row again, which omits those that the transaction has written since.
+  std::optional<uint32_t> recheck_parameter;
   bool reads_system_tables = false;
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.

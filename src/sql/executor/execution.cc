@@ -64,13 +64,17 @@ class StatementExecution final : public Execution {
 
   Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
     const bool has_row_limit = needed_row_count <= INT32_MAX;
-    if (has_row_limit && !is_started_ && plan_->on_demand_variant)
+    // The last statement needs no recheck, because no write follows it.
+    if (has_row_limit && !is_started_ && plan_->on_demand_variant &&
+        (plan_->can_lock_on_demand || !coordinator_.is_last_statement))
       ReplacePlan(plan_->on_demand_variant);
-    withholds_rows_ = plan_->acquires_locks && !(plan_->can_lock_on_demand && has_row_limit);
+    withholds_rows_ = plan_->acquires_locks && !plan_->recheck_parameter &&
+                      !(plan_->can_lock_on_demand && has_row_limit);
     if (plan_->can_lock_on_demand) {
       coordinator_.is_last_statement &= withholds_rows_;
       if (root_) coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
     }
+    if (root_ && plan_->recheck_parameter) StartRecheckCommand();
     const size_t row_count_hint =
         withholds_rows_ ? kBatchRowCount : std::min<uint64_t>(needed_row_count, kBatchRowCount);
     return coordinator_.transaction.RunComputation(ComputeBatch(batch, row_count_hint));
@@ -87,6 +91,14 @@ class StatementExecution final : public Execution {
   // A commit can be acknowledged before a data node has its decision. NOWAIT and SKIP LOCKED must
   // not take its rows for locked.
   bool NeedsFinishedHolders() const { return plan_->acquires_locks && HasNonWaitingLock(*plan_); }
+
+  void StartRecheckCommand() {
+    const CommandId previous_id = coordinator_.lock_command_id.value_or(coordinator_.command_id);
+    coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
+    // Only the command of another statement can have written a row.
+    if (*coordinator_.lock_command_id != previous_id + 1)
+      state_.parameters[*plan_->recheck_parameter] = Value::FromBool(true);
+  }
 
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
     if (!std::exchange(is_started_, true)) {
@@ -108,6 +120,7 @@ class StatementExecution final : public Execution {
       CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
     }
     if (stored_rows_) co_return ReadStoredRows(batch);
+    if (row_count_hint == 0) co_return {};
     do {
       state_.StartSlice();
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));

@@ -86,7 +86,8 @@ class Execution {
   // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
   // later, unless it has `can_lock_on_demand` and `needed_row_count` is a row limit. Requires:
   // !IsFinished(), and no earlier error. The coordinator evaluates the select list and volatile
-  // conditions for at most `needed_row_count` rows, which is positive.
+  // conditions for at most `needed_row_count` rows. That is positive, except in the first call for
+  // a locking cursor, where 0 asks only for the locks and `batch` starts empty.
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // Whether all rows have been returned. It can become true with the last rows.

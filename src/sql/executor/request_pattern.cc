@@ -65,14 +65,6 @@ bool WaitsForAllLocks(const PhysicalNode& node) {
          std::ranges::all_of(node.children, WaitsForAllLocks);
 }
 
-bool HasNoVolatileExpression(const PhysicalNode& node) {
-  bool is_volatile = false;
-  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
-    is_volatile |= expression != nullptr && expression->Has(Expression::kVolatile);
-  });
-  return !is_volatile && std::ranges::all_of(node.children, HasNoVolatileExpression);
-}
-
 bool TestAllRoots(const ExecutablePlan& plan, bool (*predicate)(const PhysicalNode&)) {
   return predicate(plan.root) &&
          std::ranges::all_of(plan.initial_steps, predicate, &InitialStep::node) &&
@@ -91,11 +83,6 @@ bool LocksAllReads(const ExecutablePlan& plan) {
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
 
 bool CanLockOnDemand(const ExecutablePlan& plan) { return plan.can_lock_on_demand; }
-
-bool CanRepeatLocks(const ExecutablePlan& plan) {
-  return plan.can_lock_on_demand && !HasNonWaitingLock(plan) &&
-         TestAllRoots(plan, HasNoVolatileExpression);
-}
 
 bool HasOnDemandVariant(const ExecutablePlan& plan) { return plan.on_demand_variant != nullptr; }
 

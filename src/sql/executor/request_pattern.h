@@ -29,9 +29,6 @@ bool HasNonWaitingLock(const ExecutablePlan& plan);
 // As ExecutablePlan::can_lock_on_demand.
 bool CanLockOnDemand(const ExecutablePlan& plan);
 
-// Whether a second run of a plan that locks on demand needs no further lock, and has no effect.
-bool CanRepeatLocks(const ExecutablePlan& plan);
-
 // Whether another plan runs under a row limit, whose pattern is kOther.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
 

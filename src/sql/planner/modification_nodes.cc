@@ -2,6 +2,7 @@
 
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
+#include "sql/planner/lock_recheck.h"
 #include "sql/planner/row_changes.h"
 
 namespace snapshard::sql {
@@ -9,15 +10,6 @@ namespace {
 
 using physical::ApplyKind;
 using physical::LockAction;
-
-// Returns the scanned row of `target`, and adds the columns that locate it to `columns`.
-RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns) {
-  const RowImage row{target.columns, builder.GetRowKeyColumn(target)};
-  columns.insert(*row.key);
-  if (!target.table->IsReplicated())
-    columns.insert(row.columns[*target.table->distribution_column]);
-  return row;
-}
 
 // Defines the requested ones of `targets` as copies of `sources`.
 void YieldColumns(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& targets,
@@ -498,14 +490,15 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   Request child_request = request;
+  const bool rechecks_rows = builder.GetPlan().recheck_parameter && request.limit;
   std::vector<RowImage> rows;
   for (const LockRows::Target& target : operation.targets) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
-    if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
+    if (target.policy == LockWaitPolicy::kSkip || rechecks_rows) child_request.limit.reset();
   }
   Subplan plan = builder.Build(node.children[0], child_request);
   // If the consumer can stop early, only the coordinator knows which rows are needed.
-  if ((request.preference.has_limit && !plan.IsOnOneNode()) ||
+  if (rechecks_rows || (request.preference.has_limit && !plan.IsOnOneNode()) ||
       ((operation.SkipsLockedRows() || operation.is_partly_read) && plan.row_count > 1)) {
     builder.KeepColumns(plan, child_request.columns);
     if (child_request.limit)
@@ -531,6 +524,8 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
     AddLock(builder, plan, GetRowRoute(builder, table, rows[index]), lock);
   }
+  if (rechecks_rows)
+    return BuildRecheckBelowLimit(builder, std::move(plan), operation, *request.limit);
   return plan;
 }
 

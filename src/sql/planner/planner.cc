@@ -5,6 +5,7 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
+#include "sql/planner/lock_recheck.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
@@ -39,26 +40,52 @@ bool EvaluatesSubquery(const PlanNode& node, const BoundStatement& statement) {
 }
 
 // Whether the only locks are those of the locking clause of the outermost query.
-bool CanLockOnDemand(const BoundStatement& statement) {
-  const PlanNode* node = &statement.root;
-  bool has_limit = false;
-  while (std::holds_alternative<Project>(node->operation) ||
-         std::holds_alternative<Limit>(node->operation)) {
-    has_limit |= std::holds_alternative<Limit>(node->operation);
-    node = &node->children[0];
-  }
-  const auto* locks = std::get_if<LockRows>(&node->operation);
-  // Without SKIP LOCKED the scan ends at the LIMIT, so it cannot replace a row that is deleted
-  // later.
-  if (locks == nullptr || (has_limit && !locks->SkipsLockedRows())) return false;
-  // The operator of a subquery reads ahead, and a ROLLBACK TO would unlock the rows that it
-  // buffers.
-  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
-    if (EvaluatesSubquery(*parent, statement)) return false;
-  }
-  return !HasSideEffects(node->children[0]) &&
+bool HasOnlyOutermostLocks(const BoundStatement& statement) {
+  const PlanNode* node = FindOutermostLocks(statement.root);
+  return node != nullptr && !HasSideEffects(node->children[0]) &&
          std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
          std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
+}
+
+bool CanLockOnDemand(const BoundStatement& statement) {
+  if (!HasOnlyOutermostLocks(statement)) return false;
+  const PlanNode* node = FindOutermostLocks(statement.root);
+  const bool skips_locked_rows = std::get<LockRows>(node->operation).SkipsLockedRows();
+  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
+    // Without SKIP LOCKED the scan ends at the LIMIT, so it cannot replace a row that is deleted
+    // later.
+    if (std::holds_alternative<Limit>(parent->operation) && !skips_locked_rows) return false;
+    // The operator of a subquery reads ahead, and a ROLLBACK TO would unlock the rows that it
+    // buffers.
+    if (EvaluatesSubquery(*parent, statement)) return false;
+  }
+  return true;
+}
+
+bool CanRecheckRows(const BoundStatement& statement) {
+  if (!HasOnlyOutermostLocks(statement)) return false;
+  if (!HasLimitAboveLocks(statement.root)) return true;
+  const PlanNode* node = FindOutermostLocks(statement.root);
+  bool is_eligible = true;
+  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
+    is_eligible &= !EvaluatesSubquery(*parent, statement);
+    // The LockRows node must get the limit in its Request.
+    if (const auto* limit = std::get_if<Limit>(&parent->operation)) {
+      is_eligible &= !IsOuterLimit(*parent) && limit->tie_keys.empty();
+      VisitExpressions(*parent, [&](const ExpressionPtr& expression) {
+        is_eligible &= CanRunOnDataNode(*expression);
+      });
+    }
+  }
+  return is_eligible;
+}
+
+bool IsLimitedToOneRow(const PlanNode& node) {
+  if (std::holds_alternative<Project>(node.operation)) return IsLimitedToOneRow(node.children[0]);
+  const auto* limit = std::get_if<Limit>(&node.operation);
+  return limit != nullptr && limit->tie_keys.empty() && limit->count != nullptr &&
+         limit->count->kind == ExpressionKind::kConstant &&
+         limit->count->value == Value::FromInteger(1);
 }
 
 // Sets LockRows::is_partly_read within `node`, and adds the WITH queries that it may read in part
@@ -82,7 +109,8 @@ void MarkPartlyReadLocks(BoundStatement& statement, bool has_row_limit) {
   }
 }
 
-Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog) {
+Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog,
+                                 bool rechecks_rows = false) {
   StatementAnalysis analysis(statement);
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
@@ -97,31 +125,48 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, PlanBuilder(analysis, catalog).BuildStatement());
+  PlanBuilder builder(analysis, catalog);
+  if (rechecks_rows) builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
+  ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
   plan.has_interleaved_rows = statement.has_interleaved_rows;
-  plan.can_lock_on_demand = CanLockOnDemand(statement);
+  plan.can_lock_on_demand = !rechecks_rows && CanLockOnDemand(statement);
+  return plan;
+}
+
+Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog,
+                                             bool rechecks_rows) {
+  std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, rechecks_rows));
+  if (variant) {
+    auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
+    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog, rechecks_rows));
+    plan.fallback = std::move(fallback);
+  }
   return plan;
 }
 
 }  // namespace
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog) {
+                                                            const Catalog& catalog,
+                                                            bool is_cursor) {
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
   std::optional<BoundStatement> limited_statement;
-  if (CanLockOnDemand(statement)) limited_statement = statement;
-  std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog));
-  if (variant) {
-    auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
-    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
-    plan.fallback = std::move(fallback);
-  }
-  if (limited_statement && plan.may_lock_unread_rows) {
-    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/true);
-    ASSIGN_OR_RETURN(ExecutablePlan limited_plan, BuildPlan(*limited_statement, catalog));
+  const bool can_recheck_rows = CanRecheckRows(statement);
+  const bool can_lock_on_demand = CanLockOnDemand(statement);
+  if (!is_cursor &&
+      (can_lock_on_demand || (can_recheck_rows && !IsLimitedToOneRow(statement.root))))
+    limited_statement = statement;
+  ASSIGN_OR_RETURN(ExecutablePlan plan,
+                   BuildPlanWithFallback(statement, catalog, is_cursor && can_recheck_rows));
+  if (limited_statement && (plan.may_lock_unread_rows || !can_lock_on_demand)) {
+    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/can_lock_on_demand);
+    ASSIGN_OR_RETURN(ExecutablePlan limited_plan,
+                     can_lock_on_demand ? BuildPlan(*limited_statement, catalog)
+                                        : BuildPlanWithFallback(*limited_statement, catalog,
+                                                                /*rechecks_rows=*/true));
     plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(limited_plan));
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));

@@ -120,6 +120,14 @@ void RunOnGroups(PlanBuilder& builder, Subplan& plan, const Route& route,
   });
 }
 
+RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns) {
+  const RowImage row{target.columns, builder.GetRowKeyColumn(target)};
+  columns.insert(*row.key);
+  if (!target.table->IsReplicated())
+    columns.insert(row.columns[*target.table->distribution_column]);
+  return row;
+}
+
 Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, const RowImage& row,
                   const IndexDefinition* index) {
   if (table.IsReplicated()) return {.kind = RouteKind::kEveryReplica};

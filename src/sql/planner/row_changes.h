@@ -84,4 +84,7 @@ ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& c
 ExpressionPtr MakeTextChangeCondition(const PlanBuilder& builder, const RowChange& change,
                                       std::span<const ColumnPosition> positions);
 
+// Returns the scanned row of `target`, and adds the columns that locate it to `columns`.
+RowImage RequestTargetRow(PlanBuilder& builder, const TableReference& target, ColumnSet& columns);
+
 }  // namespace snapshard::sql

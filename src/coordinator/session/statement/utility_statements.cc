@@ -218,13 +218,7 @@ class UtilityRunner {
                             "DECLARE CURSOR WITH HOLD ... FOR UPDATE is not supported");
       }
       // Locks must be taken under this statement's command ID, not within a later savepoint.
-      CO_RETURN_IF_ERROR(co_await cursor->rows->Refill());
-      // A second execution reads at each FETCH, and omits the rows that the transaction has
-      // changed.
-      if (sql::CanRepeatLocks(*portal_.prepared->plan->plan)) {
-        CO_RETURN_IF_ERROR(co_await StartQuery(session_, *cursor, *portal_.prepared,
-                                               {.parameters = cursor->parameters}));
-      }
+      CO_RETURN_IF_ERROR(co_await cursor->rows->Refill(/*needed_row_count=*/0));
     }
     co_return session_.portals.Add(statement.name, std::move(cursor));
   }
