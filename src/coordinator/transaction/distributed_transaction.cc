@@ -185,6 +185,8 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
   CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
   CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot,
                       co_await cluster_.proxy.TakeSnapshot(&context_.interrupt));
+  // As in Execute(), a transaction that has only read outlives its manager session.
+  if (attempt_.participants.empty() && !locks_.HasExplicitLocks()) co_return attempt_.fatal_status;
   co_return CheckAlive();
 }
 
