@@ -166,9 +166,10 @@ void Primary::RecordHistoryPosition(HistoryPosition position) {
 }
 
 void Primary::RecordReportedAbort(TransactionId transaction_id) {
+  if (state_.GetWriteIndex(transaction_id) == 0) return;
+  // A write of an earlier release has the empty position, which every history contains.
   const HistoryPosition position = state_.FindHistoryPosition(transaction_id);
-  if (position.history_id != 0)
-    log_writer_.AppendLazily(ReportedAbortRecord{{transaction_id, position}});
+  log_writer_.AppendLazily(ReportedAbortRecord{{transaction_id, position}});
 }
 
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
