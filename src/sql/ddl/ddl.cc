@@ -55,8 +55,12 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
                                                   kInvalidTransactionId));
   CO_ASSIGN_OR_RETURN(const bool is_redundant,
                       co_await IsRedundantTruncate(statement, context, trial));
-  if (is_redundant) co_return Status();
   const std::set<ObjectId> table_ids = trial.GetAffectedTableIds();
+  if (is_redundant) {
+    // No new definition shows this holder to the next one, so it needs the lock of LOCK TABLE.
+    co_return co_await LockTables(table_ids, mode, context.transaction, context,
+                                  /*has_deadlock_priority=*/false, /*protects_all_reads=*/true);
+  }
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));
   // The commit follows at once, and would otherwise abort the running writers.

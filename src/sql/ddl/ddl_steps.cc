@@ -87,9 +87,11 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
 
 Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
                         Transaction& transaction, const DdlContext& context,
-                        bool has_deadlock_priority) {
-  GlobalLockRequest request{
-      .mode = mode, .client_id = context.client_id, .has_deadlock_priority = has_deadlock_priority};
+                        bool has_deadlock_priority, bool protects_all_reads) {
+  GlobalLockRequest request{.mode = mode,
+                            .client_id = context.client_id,
+                            .protects_all_reads = protects_all_reads,
+                            .has_deadlock_priority = has_deadlock_priority};
   for (const ObjectId id : table_ids) request.keys.push_back(GlobalLockKey::ForTable(id));
   transaction.SetLockTimeout(context.lock_timeout);
   const Status status = co_await transaction.AcquireTransactionLock(std::move(request));

@@ -23,7 +23,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
 
 Task<Status> LockTables(const std::set<ObjectId>& table_ids, GlobalLockMode mode,
                         Transaction& transaction, const DdlContext& context,
-                        bool has_deadlock_priority = false);
+                        bool has_deadlock_priority = false, bool protects_all_reads = false);
 
 // Locks the tables that `statement` affects in `transaction`, and returns its trial on
 // the catalog that `context` has afterwards. Fails with 40001 if the statement skips work because
