@@ -61,8 +61,15 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
 Task<Status> TransactionBlock::LoadCatalog() {
   CatalogCache& cache = host_.GetCatalogCache();
   auto catalog = cache.FindCatalog(*transaction_->GetCatalog());
-  if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
-    catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
+  if (catalog.IsOk() && *catalog == nullptr) [[unlikely]] {
+    auto load = cache.LoadCatalog(transaction_->GetCatalog());
+    // Savepoints survive an interrupt, and then need the catalog of the confirmed snapshot.
+    if (HasSavepoints()) {
+      catalog = co_await std::move(load);
+    } else {
+      catalog = co_await interrupter_.RunInterruptibly(std::move(load));
+    }
+  }
   catalog_.reset();
   if (!catalog.IsOk()) co_return catalog.GetStatus();
   CO_RETURN_IF_ERROR(roles_.CheckRolesExist(**catalog, variables_));
