@@ -10,7 +10,7 @@ Found by a model's review of the fix for `remainders_two_crashes_abort_long_repo
 - Cause: `PrimaryLosses` only delayed the next attempt. Crashes after 30 s or more of the read's run were not even counted.
 
 Fix: a plain limit on the count would fail a report under frequent unrelated crashes. So the delay after the fifth loss, 60 s or twice the run time, serves as a control
-experiment. Crashes that are frequent enough to interrupt every run also occur during the delay. The read fails with 40001 only if the group has lost no primary for three quarters
+experiment. Crashes that are frequent enough to interrupt every run also occur during the delay. The read fails with 40001 only if the group has had a primary without a loss for three quarters
 of the delay, and then loses one under the read. Losses after similar run times (within 25%) now count as consecutive, however long those are. A returned row resets the count.
 
 Cost: a report that returns no row between five evenly spaced crashes waits for twice their interval. Six irregular crashes can still look like its own. Two crashing reads whose

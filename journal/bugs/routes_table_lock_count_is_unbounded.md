@@ -11,5 +11,6 @@ Found by a model's reading of the code.
 
 Fix: the requests of one loop name at most 262,144 tables. A further table lock fails with 53200. That is about 1 MB of a `LockView`.
 The view has the `SHARE` and stronger locks of all loops, so over 200 loops that are all at the limit could still exceed a message's size.
+The implicit locks that a waiting transaction reports count toward the limit, but are not refused by it.
 
 Test: `tests/regressions/routes_table_lock_count_is_unbounded.py`.

@@ -68,7 +68,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   MemoryCharge memory_charge_;     // For the arguments, `chunks_` and `partial_chunk_`.
   session_protocol::Route route_;  // Of the primary that got the request.
   TimePoint send_time_;
-  Duration stable_time_{};  // From the group's last lost primary to `send_time_`.
+  Duration stable_time_{};  // From GroupClient::GetLossTime() to `send_time_`.
   std::unique_ptr<Timer> resend_timer_;
   std::unique_ptr<Timer> replica_check_timer_;
   Function<GroupClient&()> choose_replica_;

@@ -104,7 +104,7 @@ void GroupClient::Disconnect() {
   copy_tracker_.RecordCopies(copy_tracker_.GetVoteIndex());  // No notice can arrive any more.
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
-  if (!HasSteppedDown(opened_term_)) loss_time_ = outage_start_time_;
+  if (!HasSteppedDown(opened_term_)) recovery_time_.reset();
   timer_->Start(kMinReconnectDelay);
   delta_feed_.Reset();
   sent_fragment_ids_.clear();
@@ -139,6 +139,7 @@ void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
   copy_tracker_.SetStandbyWait(std::chrono::milliseconds(opened.second_standby_wait_ms));
   is_open_ = true;
   opened_term_ = route_.term;
+  if (!recovery_time_) recovery_time_ = environment_.loop.GetTime();
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
   while (!queued_calls_.empty()) {

@@ -75,8 +75,8 @@ class GroupClient final : private LinkHandler {
   uint64_t GetLinkEpoch() const { return link_epoch_; }
   // Whether the primary of `term` has reported its demotion, and so has neither crashed nor hung.
   bool HasSteppedDown(Term term) const { return demoted_term_ == term; }
-  // When an open link last closed without the demotion of its primary.
-  TimePoint GetLossTime() const { return loss_time_; }
+  // When the link reopened after its last loss without a demotion. Requires: IsOpen().
+  TimePoint GetLossTime() const { return *recovery_time_; }
   EventLoop& GetLoop() const { return environment_.loop; }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
@@ -111,7 +111,7 @@ class GroupClient final : private LinkHandler {
   uint64_t link_epoch_ = 0;
   Term opened_term_ = 0;
   Term demoted_term_ = 0;
-  TimePoint loss_time_;
+  std::optional<TimePoint> recovery_time_;
   CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
