@@ -27,15 +27,18 @@ replication, caused an election under `pause:data_host_relays`; `RoutingTest.Lin
 That passed only 7 of 16 runs. A packet trace by type of connection then showed what fills the link. Of 900 to 1,500 packets/s, about 200 belonged to the six
 trunks between relays. The rest were handshakes, heartbeats and retransmissions of the connections that each event loop opened for itself: to random forwarders, from the
 forwarders to the destinations, and for identity queries. An identity query that takes over a second uses a channel, whose search connected to further
-random nodes, which started identity queries of their own. This also sustains itself without a rate limit if the CPUs are overloaded. `cluster wait` then
-fails after 120 s, which is how the script exited with 2.
+random nodes, which started identity queries of their own. The script exits with 2 when `cluster wait` fails after 120 s, on overloaded CPUs.
+On two busy cores, a start now takes 9 to 13 s of CPU time instead of 17 to 29 s. With half a core, less than the idle cluster uses, it still fails.
 
 Now a forwarded route runs along the relays of all three hosts, and needs no connection of its own. That alone passed 6 of 8 runs: in one failure, the eight loops still opened 96 direct
 trunks. So a loop's searches now open one direct trunk in 2 s. If both relays of a host fail, up to three fallback forwarders carry all channels of the loop, and it connects to each once in 5 s.
-An outage now causes about 30 connections, and a peak of 400 to 600 packets/s.
+
+That passed 5 of 5 runs on an overloaded machine, whose slowness lowers the packet rate, but only 7 of 11 on a faster one: the fallback trunks alone sustained the congestion.
+Congested relays still deliver something, and paused ones nothing. So a congested path gets no direct or fallback probe while its shared routes have delivered within 0.3 s,
+or 1.3 s after repeated late answers. In 13 of 13 traced runs the rate then fell below the limit within about 5 s of an outage.
 
 Cost: a forwarded link has two more hops within hosts. While both relays of a host are paused, a loop's links move from the forwarder to direct trunks at one per 2 s.
-If a fallback forwarder is down as well and there is no other third host, the next one is chosen after up to 5 s.
+If they pause just after repeated congestion, links leave them after 1.5 s instead of 0.5 s. A fallback forwarder that is silent is replaced after up to 5 s.
 
 The script has a second outage, of 3 s, because the first does not start the collapse in every run.
 

@@ -74,6 +74,7 @@ void Channel::Tick() {
   acknowledged_size_at_tick_ += acknowledged_size;
   const uint64_t received_size = window_.GetReceivedSize() - received_size_at_tick_;
   received_size_at_tick_ += received_size;
+  if (acknowledged_size + received_size > 0 && route_.IsShared()) network_.RecordSharedInput(peer_);
   const bool was_bulk = remaining_bulk_tick_count_ > 0;
   remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
                                    ? kBulkTickCount
@@ -129,10 +130,9 @@ void Channel::HandleOpened(const Circuit& circuit) {
   if (!search_timer_) return refusal_timer_.reset();  // The connector will select a route.
   std::optional<Probe> probe = TakeProbe(circuit);
   if (!probe) return;
-  if (!IsProgressing()) {
-    if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
-    return SelectRoute(*std::move(probe));
-  }
+  if (probe->route.IsShared()) network_.RecordSharedInput(peer_);
+  if (probe->tick_count >= kStalledTickLimit) network_.RecordLateAnswer(peer_);
+  if (!IsProgressing()) return SelectRoute(*std::move(probe));
   const bool is_relayed = !probe->route.relays.empty();
   if (!IsPreferredToCurrentRoute(probe->route.kind)) {
     const bool is_faster = stalled_tick_count_ >= kSlowTickLimit && probe->tick_count == 0 &&
@@ -262,10 +262,7 @@ void Channel::ProbeSharedForwarders() {
   const int waited_tick_count =
       circuit_ || probes_.empty() ? stalled_tick_count_ : probes_.front().tick_count;
   int exempt_count = generation_ > 0 ? waited_tick_count / kStalledTickLimit : 0;
-  const RoutingEnvironment& environment = network_.environment_;
-  for (Route& route : environment.get_topology()->GetForwardedRoutes(
-           environment.node_id, peer_, network_.GetSharedForwarderSeed(),
-           /*includes_members=*/false)) {
+  for (Route& route : network_.GetSharedForwardedRoutes(peer_)) {
     if (exempt_count-- > 0 || refusal_timer_ ||
         network_.AdmitProbeUnderCongestion({route.relays, peer_}))
       StartProbe(std::move(route));
@@ -276,9 +273,10 @@ void Channel::ProbeForwardedRoutes() {
   if (!allows_forwarding_) return;
   ProbeSharedForwarders();
   const RoutingEnvironment& environment = network_.environment_;
-  for (Route& route : environment.get_topology()->GetForwardedRoutes(
-           environment.node_id, peer_, environment.loop.GenerateRandom(),
-           /*includes_members=*/true)) {
+  const auto topology = environment.get_topology();
+  const std::vector<NodeId> forwarders = topology->ChooseForwarders(
+      environment.node_id, peer_, environment.loop.GenerateRandom(), /*includes_members=*/true);
+  for (Route& route : topology->GetForwardedRoutes(environment.node_id, peer_, forwarders)) {
     StartLimitedProbe(std::move(route));
   }
   // One more with each search. The first search of a new channel is too early to show a failure.

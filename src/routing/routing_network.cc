@@ -12,7 +12,15 @@ constexpr int kProbeBurstCount = 12;
 constexpr int kMaxPendingTrunksPerHost = 2;
 constexpr Duration kMinCongestionDuration = std::chrono::seconds(3);
 constexpr Duration kMaxCongestionDuration = std::chrono::seconds(8);
+// Late answers within this time have one cause, such as the end of a pause.
+constexpr Duration kMinLateAnswerGap = std::chrono::milliseconds(500);
+constexpr Duration kMaxSilenceAfterLateAnswer = std::chrono::milliseconds(300);
+constexpr Duration kMaxCongestedSilence = std::chrono::milliseconds(1300);
 constexpr Duration kSharedForwarderInterval = std::chrono::seconds(2);
+constexpr Duration kRelayedForwarderInterval = std::chrono::milliseconds(450);
+// A trunk that has closed sooner was refused or reset.
+constexpr Duration kMinTrunkTimeout =
+    StreamNetwork::kHeartbeatInterval * StreamNetwork::kSilentIntervalLimit;
 constexpr Duration kFallbackForwarderInterval = std::chrono::seconds(5);
 constexpr Duration kDirectProbeInterval = std::chrono::seconds(2);
 
@@ -69,7 +77,10 @@ void RoutingNetwork::Tick() {
     if (const auto forwarder = channel->GetForwarder())
       forwarders_[channel->GetPeer()] = *forwarder;
   }
-  if (std::exchange(has_late_answer_, false)) trunks_.CloseAbandonedTrunks();
+  if (std::exchange(has_late_answer_, false)) {
+    trunks_.CloseAbandonedTrunks();
+    for (auto& [candidate, attempt] : fallback_.attempts) attempt.second.reset();
+  }
   forwarded_peer_gauge.Add(static_cast<double>(forwarders_.size()) - previous_count);
   is_ticking_ = !channels_.empty();
   if (is_ticking_) tick_timer_->Start(Channel::kTickInterval);
@@ -98,6 +109,22 @@ void RoutingNetwork::RecordLateAnswer(NodeId peer) {
   has_late_answer_ = true;
 }
 
+void RoutingNetwork::RecordSharedInput(NodeId peer) {
+  congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)].shared_input_time =
+      environment_.loop.GetTime();
+}
+
+bool RoutingNetwork::AreSharedRoutesSlow(NodeId peer) {
+  const TimePoint now = environment_.loop.GetTime();
+  const Congestion& congestion =
+      congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
+  const bool is_repeated =
+      congestion.end_time - congestion.start_time > kMinCongestionDuration + kMinLateAnswerGap;
+  return now < congestion.end_time &&
+         now - congestion.shared_input_time <
+             (is_repeated ? kMaxCongestedSilence : kMaxSilenceAfterLateAnswer);
+}
+
 bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
   const TimePoint now = environment_.loop.GetTime();
   const NodeId host = environment_.get_topology()->GetFirstNodeOfHost(destination.node);
@@ -118,15 +145,29 @@ bool RoutingNetwork::AdmitProbe(const Destination& destination, bool is_urgent) 
   return true;
 }
 
-uint64_t RoutingNetwork::GetSharedForwarderSeed() {
+std::vector<Route> RoutingNetwork::GetSharedForwardedRoutes(NodeId peer) {
+  const auto topology = environment_.get_topology();
+  const NodeId source = environment_.node_id;
   if (const TimePoint now = environment_.loop.GetTime(); now >= next_seed_time_) {
-    next_seed_time_ = now + kSharedForwarderInterval;
-    shared_forwarder_seed_ = environment_.loop.GenerateRandom();
+    // Through a relay of this host, a further forwarder needs no connection of this loop.
+    next_seed_time_ =
+        now + (topology->HasRelays(source) ? kRelayedForwarderInterval : kSharedForwarderInterval);
+    shared_forwarder_seed_ = shared_forwarder_seed_ == 0
+                                 ? environment_.loop.GenerateRandom()
+                                 : shared_forwarder_seed_ + Topology::kRandomForwarderCount;
   }
-  return shared_forwarder_seed_;
+  std::vector<NodeId> forwarders =
+      topology->ChooseForwarders(source, peer, shared_forwarder_seed_, /*includes_members=*/false);
+  for (const auto& [other_peer, forwarder] : forwarders_) {
+    if (!topology->IsOnThirdHost(forwarder, source, peer)) continue;
+    forwarders.push_back(forwarder);
+    break;
+  }
+  return topology->GetForwardedRoutes(source, peer, forwarders);
 }
 
 bool RoutingNetwork::AdmitDirectProbe(NodeId peer, bool is_urgent) {
+  if (AreSharedRoutesSlow(peer)) return false;
   const Destination destination{.node = peer};
   if (trunks_.HasRemoteTrunk(destination)) return true;
   if (GetRoutes(peer).size() == 1 || ListFallbackForwarders(peer).empty())
@@ -143,17 +184,31 @@ std::vector<NodeId> RoutingNetwork::ListFallbackForwarders(NodeId peer) const {
 }
 
 std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidate_count) {
+  if (AreSharedRoutesSlow(peer)) return {};
   const TimePoint now = environment_.loop.GetTime();
-  if (candidate_count > 0 && now >= fallback_.end_time)
-    fallback_ = {now + kFallbackForwarderInterval, environment_.loop.GenerateRandom()};
+  if (candidate_count > 0 && now >= fallback_.end_time) {
+    fallback_ = {now + kFallbackForwarderInterval, environment_.loop.GenerateRandom(),
+                 fallback_.interval_count + 1};
+  }
+  const auto topology = environment_.get_topology();
   std::vector<Route> routes;
-  for (const NodeId forwarder : ListFallbackForwarders(peer)) {
-    const Destination destination{{forwarder}, peer};
+  for (const NodeId candidate : ListFallbackForwarders(peer)) {
+    // The other forwarded routes cover the host's first two nodes, unless an end's relays fail too.
+    const NodeId first_choice =
+        fallback_.interval_count % 3 == 0 ? candidate : topology->SkipRelaysOfHost(candidate);
+    auto& [forwarder, connect_time] =
+        fallback_.attempts.try_emplace(candidate, first_choice, std::nullopt).first->second;
     const bool may_connect = candidate_count-- > 0;
-    if (trunks_.HasRemoteTrunk(destination) ||
-        (may_connect && fallback_.connected_forwarders.insert(forwarder).second)) {
-      routes.push_back({RouteKind::kForwarded, destination.relays});
+    if (!trunks_.HasRemoteTrunk({{forwarder}, peer})) {
+      if (!may_connect) continue;
+      if (connect_time) {
+        const Duration age = now - *connect_time;
+        if (age < kRelayedForwarderInterval || age >= kMinTrunkTimeout) continue;
+        forwarder = topology->GetNextNodeOfHost(forwarder);
+      }
+      connect_time = now;
     }
+    routes.push_back({RouteKind::kForwarded, {forwarder}});
   }
   return routes;
 }

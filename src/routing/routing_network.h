@@ -2,7 +2,7 @@
 
 #include <map>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 
 #include "routing/trunk_pool.h"
@@ -32,12 +32,15 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   struct Congestion {
     TimePoint start_time;
     TimePoint end_time;
+    TimePoint shared_input_time;
   };
 
   struct FallbackForwarders {
     TimePoint end_time;
     uint64_t seed = 0;
-    std::set<NodeId> connected_forwarders;
+    uint64_t interval_count = 0;
+    // For each node that `seed` selects, the forwarder on its host and when the loop connected.
+    std::map<NodeId, std::pair<NodeId, std::optional<TimePoint>>> attempts;
   };
 
   void Register(uint64_t channel_id, Channel& channel);
@@ -49,19 +52,24 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   // A route to the host of `peer` has answered after a timeout. So that path is congested and has
   // not failed, and further connections would displace its packets.
   void RecordLateAnswer(NodeId peer);
+  // Input has arrived from `peer` on a shared route.
+  void RecordSharedInput(NodeId peer);
+  // Whether the path to the host of `peer` is congested, but its shared routes still deliver.
+  bool AreSharedRoutesSlow(NodeId peer);
   // Returns false if the probe needs a connection that the congestion of the path forbids.
   bool AdmitProbeUnderCongestion(const Destination& destination);
   // Limits the rate of the connections that probes open. Half of a burst is reserved for urgent
   // ones.
   bool AdmitProbe(const Destination& destination, bool is_urgent);
-  // Selects the forwarders that all channels probe for a while, over the same few trunks.
-  uint64_t GetSharedForwarderSeed();
+  // Returns the routes that all channels probe for a while: through a few hosts, which rotate
+  // through all hosts, and through that of a forwarder in use.
+  std::vector<Route> GetSharedForwardedRoutes(NodeId peer);
   // For a search. If the hosts have relays and a fallback forwarder, whose trunks serve all peers
   // at once, it is stricter than AdmitProbe().
   bool AdmitDirectProbe(NodeId peer, bool is_urgent);
   std::vector<NodeId> ListFallbackForwarders(NodeId peer) const;
   // Returns forwarded routes that bypass the relays of both ends. It may connect to the first
-  // `candidate_count` forwarders, to each at most once per interval.
+  // `candidate_count` forwarders, to each at most once per interval. One that refuses is replaced.
   std::vector<Route> AdmitFallbackRoutes(NodeId peer, int candidate_count);
 
   // For incoming circuits that no channel has selected.

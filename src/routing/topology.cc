@@ -7,7 +7,6 @@
 namespace snapshard::routing {
 namespace {
 
-constexpr size_t kRandomForwarderCount = 3;
 constexpr std::array kRelayKinds = {RouteKind::kFirstRelays, RouteKind::kSecondRelays};
 
 }  // namespace
@@ -47,10 +46,10 @@ std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const 
   return routes;
 }
 
-std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
-                                                bool includes_members) const {
+std::vector<Route> Topology::GetForwardedRoutes(NodeId source, NodeId destination,
+                                                const std::vector<NodeId>& forwarders) const {
   std::vector<Route> routes;
-  for (const NodeId forwarder : ChooseForwarders(source, destination, random, includes_members)) {
+  for (const NodeId forwarder : forwarders) {
     for (const RouteKind kind : kRelayKinds) {
       Route route{RouteKind::kForwarded};
       AppendRelay(source, kind, route);
@@ -84,15 +83,31 @@ std::vector<NodeId> Topology::ChooseForwarders(NodeId source, NodeId destination
   return forwarders;
 }
 
+NodeId Topology::GetNextNodeOfHost(NodeId node) const {
+  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  const auto next = std::ranges::upper_bound(nodes, node);
+  return next == nodes.end() ? nodes.front() : *next;
+}
+
+NodeId Topology::SkipRelaysOfHost(NodeId node) const {
+  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  return nodes.size() > kRelayKinds.size() ? std::max(node, nodes[kRelayKinds.size()]) : node;
+}
+
 NodeId Topology::GetRelay(NodeId node, RouteKind kind) const {
   const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
   return nodes[std::min(static_cast<size_t>(kind), nodes.size() - 1)];
 }
 
 void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
+  if (HasRelays(end)) route.relays.push_back(GetRelay(end, kind));
+}
+
+bool Topology::HasRelays(NodeId node) const {
   // A host with a single event loop has nothing to share.
-  if (nodes_by_host_[host_indexes_.at(end)].size() > 1 || end.role == NodeRole::kCoordinator)
-    route.relays.push_back(GetRelay(end, kind));
+  const auto entry = host_indexes_.find(node);
+  return entry != host_indexes_.end() &&
+         (nodes_by_host_[entry->second].size() > 1 || node.role == NodeRole::kCoordinator);
 }
 
 }  // namespace snapshard::routing

@@ -22,6 +22,8 @@ struct Route {
   RouteKind kind = RouteKind::kDirect;
   std::vector<NodeId> relays;
 
+  // False for the direct and the fallback routes, which need a connection of the event loop.
+  bool IsShared() const { return relays.size() > (kind == RouteKind::kForwarded ? 1 : 0); }
   bool operator==(const Route&) const = default;
   SNAPSHARD_FIELDS(kind, relays)
 };
@@ -29,6 +31,8 @@ struct Route {
 // Which nodes share a host, and the routes that follow from that. Immutable.
 class Topology {
  public:
+  static constexpr size_t kRandomForwarderCount = 3;
+
   explicit Topology(const std::map<NodeId, std::string>& hosts);
 
   // False also if one of the nodes is unknown.
@@ -37,19 +41,26 @@ class Topology {
     return AreOnDifferentHosts(node, source) && AreOnDifferentHosts(node, destination);
   }
 
+  // Whether the routes of `node` use the relays of its host.
+  bool HasRelays(NodeId node) const;
+
   // Identifies the host of `node`. An unknown node is returned itself.
   NodeId GetFirstNodeOfHost(NodeId node) const;
 
   // Returns distinct routes in the order of preference; the last one is direct.
   std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
-  // Returns a few nodes on third hosts, which `random` selects. With `includes_members`, the other
-  // members of both nodes' groups come first.
+  // Returns one node of each of kRandomForwarderCount consecutive third hosts, from the index
+  // `random`. With `includes_members`, the other members of both nodes' groups come first.
   std::vector<NodeId> ChooseForwarders(NodeId source, NodeId destination, uint64_t random,
                                        bool includes_members) const;
-  // Returns the routes through the hosts of those nodes: along the first relays of all three hosts,
-  // and along their second relays.
-  std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination, uint64_t random,
-                                        bool includes_members) const;
+  // Returns the routes through the hosts of `forwarders`: along the first relays of all three
+  // hosts, and along their second relays.
+  std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination,
+                                        const std::vector<NodeId>& forwarders) const;
+  // Returns the node after `node` on its host, in cyclic order.
+  NodeId GetNextNodeOfHost(NodeId node) const;
+  // Returns `node`, or the third node of its host if it is one of the first two.
+  NodeId SkipRelaysOfHost(NodeId node) const;
 
  private:
   // `kind` selects the first or the second relay of the node's host.

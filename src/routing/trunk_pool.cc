@@ -62,8 +62,7 @@ int TrunkPool::CountPendingTrunks(const Destination& destination) const {
 void TrunkPool::CloseAbandonedTrunks() {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = *position++;
-    if (entry.is_outgoing && entry.key.second == Service::kChannel && entry.trunk.IsRemote() &&
-        !entry.trunk.HasCircuits())
+    if (entry.is_outgoing && entry.trunk.IsRemote() && !entry.trunk.HasCircuits())
       HandleClose(entry.trunk);
   }
 }

@@ -35,7 +35,7 @@ class TrunkPool final : private TrunkHandler {
   }
   // Counts the unanswered trunks to the host of the first hop of `destination`.
   int CountPendingTrunks(const Destination& destination) const;
-  // Closes the direct trunks to other hosts that have no circuits. Must not be called from a
+  // Closes the trunks to other hosts that have no circuits. Must not be called from a
   // trunk's callback.
   void CloseAbandonedTrunks();
 
