@@ -19,6 +19,7 @@ since](visibility_locking_portal_sees_writes_since_bind.md). DECLARE still locks
 their keys. So does a portal that cannot lock on demand. After any other query, each fetch locks its rows again, which omits the changed ones
 and takes a round trip to the data groups. Under LIMIT, the scan stays open to replace omitted rows, so a sort without an index keeps all rows. Without that,
 remainders_for_update_locks_unreturned_rows got too few.
+ROLLBACK TO treats such a fetch as a locking statement: the rows stay locked, but a later write of a row that another transaction has locked since the snapshot gets 40001.
 A first fix ran the query twice, which excluded SKIP LOCKED and volatile functions. [Some
 forms remain](visibility_eagerly_locking_cursor_returns_changed_rows.md).
 

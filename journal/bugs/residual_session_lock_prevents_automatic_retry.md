@@ -11,8 +11,7 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
   the lock twice. The later read then finds that the snapshot misses the previous holder.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: a session-level lock no longer removes the checkpoint. The session records the counts that its locks had there, and
-RewindAdvisoryLocks() restores them before a retry. An unlock still prevents the retry. The script now also checks the counts.
-The retry queues for the lock again: with 8 competing clients, all 264 transactions committed (before: 1 of 1,032), the slowest in 2.4 s.
+Fix: none yet. An attempt restored the session's lock counts before the retry, and was undone because it
+[caused a livelock](contention_session_lock_retries_livelock.md). The retry would have to keep the granted lock as a reservation.
 
 Test: `tests/regressions/residual_session_lock_prevents_automatic_retry.py`.

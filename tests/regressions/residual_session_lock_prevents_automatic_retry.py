@@ -1,5 +1,6 @@
 """A whole transaction that runs a query, waits for a session-level advisory lock, and then reads, gets 40001 without a retry.
 
+Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: G16, G17 (the exceptions in docs/clients.md do not include session-level locks)
@@ -22,17 +23,11 @@ def reproduce(is_control):
         connection.execute("CREATE TABLE entries (amount int)")
         holder = open_transaction(cluster.urls[0], "SELECT pg_advisory_xact_lock(1); INSERT INTO entries VALUES (1)")
         function_name = "pg_advisory_xact_lock" if is_control else "pg_advisory_lock"
-        client.execute("SELECT pg_advisory_lock(2)")
-        other_locks = "SELECT pg_advisory_lock(2), pg_advisory_lock(3)"
-        future = start_query_string(client, f"BEGIN; {other_locks}; {QUERY}; SELECT {function_name}(1); {QUERY}; COMMIT")
+        future = start_query_string(client, f"BEGIN; {QUERY}; SELECT {function_name}(1); {QUERY}; COMMIT")
         support.wait_until(lambda: support.fetch_value(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted"), 10)
         run_query_string(holder, "COMMIT")
         response = future.result()
-        if response.sqlstate:
-            return [f"the transaction failed with {response.sqlstate}: {response.message}"]
-        lock_counts = [sum(support.fetch_value(client, f"SELECT pg_advisory_unlock({key})") for _ in range(4)) for key in (1, 2, 3)]
-        expected = [0 if is_control else 1, 2, 1]
-        return [] if lock_counts == expected else [f"expected the session-level lock counts {expected}, got {lock_counts}"]
+        return [f"the transaction failed with {response.sqlstate}: {response.message}"] if response.sqlstate else []
 
 
 support.run_reproduction(reproduce)

@@ -17,14 +17,14 @@ def check_server(url, is_control):
     administrator = support.connect(url)
     administrator.execute("CREATE TABLE accounts (id int)")
     client = WireConnection(url)
-    client.send_bytes(encode_parse("SELECT * FROM accounts", "report") + SYNC)
+    client.send_bytes(encode_parse("SELECT * FROM accounts", "report") + encode_parse("EXECUTE report", "call") + SYNC)
     client.read_until()
     violations = []
     for change, sqlstate in [("ALTER TABLE accounts ADD fee int", "0A000"), ("DROP TABLE accounts", "42P01")]:
         administrator.execute("CREATE INDEX ON accounts (id)" if is_control else change)
-        client.send_bytes(encode_message(b"D", b"Sreport\0") + SYNC)
-        actual = list_sqlstates(client.read_until())
-        if actual != ([] if is_control else [sqlstate]):
+        client.send_bytes(encode_message(b"D", b"Sreport\0") + SYNC + encode_message(b"D", b"Scall\0") + SYNC)
+        actual = list_sqlstates(client.read_until() + client.read_until())
+        if actual != ([] if is_control else [sqlstate] * 2):
             violations.append(f"after {change}: expected {sqlstate}, got {actual}")
     return violations
 

@@ -99,6 +99,20 @@ Result<std::shared_ptr<Portal>> GetPortal(const SessionState& session, std::stri
   return MakeFailedTransactionError();
 }
 
+bool IsLockingFetchOrExecute(const Portal& portal) {
+  return portal.prepared->plan == nullptr && portal.HasReadableResult() &&
+         portal.rows->AcquiresLocks();
+}
+
+// Returns the statement whose plan has the result columns of `prepared`, or null.
+std::shared_ptr<PreparedStatement> FindDescribedQuery(const SessionState& session,
+                                                      std::shared_ptr<PreparedStatement> prepared) {
+  if (DescribeResult(session, *prepared) == nullptr) return nullptr;
+  if (const auto* execute = prepared->statement->GetNode().GetIf<sql::ast::Execute>())
+    return *session.prepared_statements.Find(execute->name);
+  return prepared->plan != nullptr ? std::move(prepared) : nullptr;
+}
+
 bool IsTransactionalDdl(const ParsedStatement& statement) {
   const auto* ddl = statement.GetNode().GetIf<sql::ast::Ddl>();
   if (ddl == nullptr) return false;
@@ -226,12 +240,12 @@ Task<Status> Session::HandleDescribe(std::string_view body) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const auto prepared, state_.prepared_statements.Get(message.name));
-  if (prepared->plan != nullptr && DescribeResult(state_, *prepared) != nullptr) {
-    CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *prepared->statement));
-    state_.SetStatementText(prepared->statement->GetText());
+  if (const auto query = FindDescribedQuery(state_, prepared)) {
+    CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *query->statement));
+    state_.SetStatementText(query->statement->GetText());
     if (!state_.block.HasSnapshot())
       CO_RETURN_IF_ERROR(co_await state_.block.TakeSnapshot(/*allows_provisional=*/true));
-    CO_RETURN_IF_ERROR(co_await RefreshPlan(state_, *prepared));
+    CO_RETURN_IF_ERROR(co_await RefreshPlan(state_, *query));
   }
   std::vector<uint32_t> type_oids;
   for (const sql::Type& type : prepared->parameter_types) type_oids.push_back(type.GetOid());
@@ -271,6 +285,13 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
         SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();
+    if (message.row_limit != 0 && IsLockingFetchOrExecute(*portal)) {
+      // The row limit only splits the result, which later writes must not change.
+      CO_ASSIGN_OR_RETURN(portal->rows,
+                          co_await portal->rows->ExtractRows(
+                              portal->remaining_row_limit, portal->result->types.size(),
+                              state_.variables.GetValues().work_memory_bytes));
+    }
   } else if (!portal->HasReadableResult()) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                         message.portal_name);

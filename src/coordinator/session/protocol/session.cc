@@ -4,7 +4,6 @@
 
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
-#include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
 
@@ -224,7 +223,6 @@ void Session::BeginStatement(size_t statement_index) {
     state_.connection.SetCheckpoint(message_position_);
     state_.prepared_statements.SetCheckpoint();
     state_.GetSequenceState().SetCheckpoint();
-    state_.checkpoint_lock_counts.clear();
     checkpoint_statement_index_ = statement_index;
     checkpoint_statement_position_ = state_.connection.GetInputPosition();
     executed_statement_count_ = 0;
@@ -254,7 +252,6 @@ void Session::UndoToCheckpoint() {
   state_.connection.RewindOutput();
   state_.prepared_statements.RewindToCheckpoint();
   state_.GetSequenceState().RewindToCheckpoint();
-  RewindAdvisoryLocks(state_);
 }
 
 bool Session::ShouldRetry(const Status& error) {

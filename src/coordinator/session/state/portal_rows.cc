@@ -72,6 +72,23 @@ Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_b
   co_return Status();
 }
 
+Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_count,
+                                                                  size_t column_count,
+                                                                  size_t memory_budget_bytes) {
+  auto result = std::make_shared<PortalRows>(nullptr, LockTiming::kAtStart, nullptr);
+  result->stored_rows_ = std::make_unique<sql::RowBuffer>(column_count, memory_budget_bytes);
+  while (row_count > 0 && (HasBufferedRow() || CanRefill())) {
+    if (HasBufferedRow()) {
+      if (Status status = result->stored_rows_->AddRow(TakeRow()); !status.IsOk())
+        co_return RecordFailure(std::move(status));
+      --row_count;
+    } else {
+      CO_RETURN_IF_ERROR(co_await Refill(row_count));
+    }
+  }
+  co_return result;
+}
+
 void PortalRows::RecordRequestedRows(uint64_t row_count) {
   const uint64_t total_count =
       taken_row_count_ + std::min(row_count, UINT64_MAX - taken_row_count_);
@@ -86,7 +103,10 @@ void PortalRows::RecordSavepoint(uint64_t serial_number) {
 
 void PortalRows::RollBackTo(uint64_t serial_number) {
   if (!acquires_locks_ || serial_number >= first_safe_serial_number_) return;
-  if (HasBufferedRow() || (execution_ != nullptr && taken_row_count_ < locked_row_count_))
+  const bool has_stored_row =
+      stored_rows_ != nullptr && next_stored_row_index_ < stored_rows_->GetRowCount();
+  if (HasBufferedRow() || has_stored_row ||
+      (execution_ != nullptr && taken_row_count_ < locked_row_count_))
     DiscardRows("a rollback to a savepoint has undone the locks or writes of its remaining rows");
 }
 

@@ -112,8 +112,6 @@ class SessionState final : public sql::FunctionHost,
   SessionLocks advisory_locks;
   // The part of their counts that the running statement has added.
   std::map<SessionLocks::key_type, uint64_t> statement_lock_counts;
-  // The counts at the checkpoint of those that were taken since. An unlock removes the checkpoint.
-  std::map<SessionLocks::key_type, uint64_t> checkpoint_lock_counts;
   TransactionBlock block;
   // Statements are being started before their turn, so planning fails instead of waiting.
   bool is_starting_early = false;

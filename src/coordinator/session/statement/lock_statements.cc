@@ -95,12 +95,11 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
                                   std::move(request), terminate));
   }
   CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());  // A retry would count it twice.
   CountedSessionLock& entry =
       session.advisory_locks.try_emplace(name, std::move(lock)).first->second;
   ++entry.count;
   ++session.statement_lock_counts[name];
-  if (session.connection.HasCheckpoint())
-    session.checkpoint_lock_counts.try_emplace(name, entry.count - 1);
   co_return Status();
 }
 
@@ -214,17 +213,6 @@ Task<Status> UnlockAllAdvisoryLocks(SessionState& session) {
   session.statement_lock_counts.clear();
   co_return co_await session.interrupter.RunInterruptibly(
       ReleaseSessionLocks(std::exchange(session.advisory_locks, {})));
-}
-
-void RewindAdvisoryLocks(SessionState& session) {
-  session.statement_lock_counts.clear();
-  for (const auto& [name, count] : std::exchange(session.checkpoint_lock_counts, {})) {
-    if (count == 0) {
-      session.advisory_locks.erase(name);
-    } else {
-      session.advisory_locks.at(name).count = count;
-    }
-  }
 }
 
 void RegisterAdvisoryLockFunctions() {

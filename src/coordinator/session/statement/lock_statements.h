@@ -12,9 +12,6 @@ Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& st
 // Releases the session-level advisory locks.
 Task<Status> UnlockAllAdvisoryLocks(SessionState& session);
 
-// Restores the session-level advisory locks of the checkpoint.
-void RewindAdvisoryLocks(SessionState& session);
-
 void RegisterAdvisoryLockFunctions();
 
 }  // namespace snapshard
