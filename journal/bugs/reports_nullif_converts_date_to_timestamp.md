@@ -10,7 +10,8 @@ Found by the model-run tests of the area `reports`. Line numbers are those of th
 - Cause: src/sql/expression/resolver.cc:277 converts the result, and not only the compared value, to the operand type of "=".
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: ResolveNullIf() converts a date or a timestamp only for the comparison. `tests/sql/cases/guarded_expressions.sql` has further
-cases.
+Fix: none yet. Converting the operand only for the comparison gave PostgreSQL's results, but was reverted: it broke stored views
+(`schemas_upgrade_breaks_view_with_nullif.md`). Views and backups of both releases are SQL text that relies on the wider type. A fix must
+add a cast to that text in an upgrade, and in a restore of an earlier release's backup. Casting the result of NULLIF avoids the bug.
 
 Test: `tests/regressions/reports_nullif_converts_date_to_timestamp.py`.

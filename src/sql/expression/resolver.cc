@@ -274,10 +274,7 @@ Result<ExpressionPtr> ExpressionResolver::ResolveNullIf(ExpressionPtr left, Expr
   // The result has the type in which the left operand is compared.
   const Type operand_types[] = {left->type, right->type};
   ASSIGN_OR_RETURN(const BoundFunction equality, SelectOperator("=", operand_types));
-  // PostgreSQL has an operator for each pair of date and timestamp types.
-  if (!left->type.Is(TypeId::kDate) && !left->type.Is(TypeId::kTimestamp)) {
-    ASSIGN_OR_RETURN(left, Coerce(std::move(left), equality.argument_types[0], kImplicit));
-  }
+  ASSIGN_OR_RETURN(left, Coerce(std::move(left), equality.argument_types[0], kImplicit));
   const Type type = left->type;
   const SharedOperand operand(std::move(left));
   ASSIGN_OR_RETURN(ExpressionPtr condition,

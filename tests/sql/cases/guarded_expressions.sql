@@ -30,9 +30,3 @@ select payments.id from accounts join payments on payer_id = accounts.id and fee
 -- The scans of an indexed OR keep the written order.
 select id from payments where amount <> 0 and (payer_id = 1 and fee / amount > 0.02 or payee_id = 1 and fee / amount > 0.01);
 select id from payments where payer_id = 1 and amount = 0 or payee_id = 1 and fee / amount > 0.01;
-
--- NULLIF has the type of its first operand.
-set time zone 'Asia/Tokyo';
--- let moment: date '2024-01-05' ; timestamp '2024-01-05' ; timestamptz '2024-01-05' ; timestamp '2024-01-06 12:00' ; date '2024-01-07'
-select nullif(${moment}, ${moment});
-select nullif(first_value + 1, ${moment}) from (values (date '2024-01-04'), ('5000000-01-01')) dates (first_value);
