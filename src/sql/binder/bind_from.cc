@@ -313,7 +313,10 @@ Status StatementBinder::BindDerivedTable(Scope& scope, const ast::DerivedTable& 
   const bool is_in_view = current_view_ != nullptr || is_view_definition_;
   if (const ast::Select* select = is_in_view ? MatchWholeRowSelect(*table.query) : nullptr) {
     RETURN_IF_ERROR(BindFromItem(scope, *select->from[0], plan));
-    return SelectRangeColumns(*select, scope.ranges.back());
+    Range& range = scope.ranges.back();
+    if (IsInTrackedView() && range.position != 0)
+      view_uses_.ranges[range.position - 1].is_in_whole_row_select = true;
+    return SelectRangeColumns(*select, range);
   }
   const auto query = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(BindQuery(&scope, *table.query, *query));

@@ -91,6 +91,8 @@ struct RangeUses {
   bool is_shadowed = false;  // Without its schema, one of them would not find that Range.
   std::string column_name;  // For a type in a cast instead: the select item that is named after it.
   bool has_whole_row = false;
+  // See kWholeRowAlias. That select list can name a dropped column, which no alias can supply.
+  bool is_in_whole_row_select = false;
 };
 
 // A reference that denotes one column of a star.

@@ -34,7 +34,10 @@ bool NeedsOriginalColumns(const std::vector<std::string>& current_names,
   const bool uses_all_columns =
       std::ssize(reference.used_columns) + std::ranges::count(original_names, "") ==
       std::ssize(original_names);
-  if (syntax.has_implicit_matching || (syntax.has_star && uses_all_columns)) return true;
+  if (syntax.has_implicit_matching || syntax.column_aliases.contains(reference.text_offset) ||
+      (syntax.has_star && uses_all_columns)) {
+    return true;
+  }
   for (ColumnPosition position = 0; position < current_names.size(); ++position) {
     const std::string original = position < original_names.size() ? original_names[position] : "";
     if (original != current_names[position] &&
@@ -74,13 +77,26 @@ bool CanExpandStars(const ViewUses& uses, const ColumnSyntax& syntax) {
          });
 }
 
-// Returns the column aliases that give the columns their original names, and the later columns
-// names that the query lacks. The result is empty if no name has to change.
+// Returns ViewReference::column_names, with the written column aliases applied.
+std::vector<std::string> ListAliasedNames(const ViewReference& reference,
+                                          const ColumnSyntax& syntax) {
+  std::vector<std::string> names = reference.column_names;
+  const auto aliases = syntax.column_aliases.find(reference.text_offset);
+  if (aliases == syntax.column_aliases.end()) return names;
+  auto alias = aliases->second.begin();
+  for (std::string& name : names) {
+    if (!name.empty() && alias != aliases->second.end()) name = *alias++;
+  }
+  return names;
+}
+
+// Returns the column aliases that give the columns their names in the query, and the later columns
+// names that the query lacks. The result is empty if none are written and no name has to change.
 std::string FormatColumnAliases(const std::vector<std::string>& current_names,
                                 const ViewReference& reference, const ColumnSyntax& syntax) {
-  const std::vector<std::string>& original_names = reference.column_names;
+  const std::vector<std::string> original_names = ListAliasedNames(reference, syntax);
   std::vector<std::string> aliases;
-  bool is_changed = false;
+  bool is_changed = syntax.column_aliases.contains(reference.text_offset);
   size_t number = 0;
   for (size_t index = 0; index < current_names.size(); ++index) {
     if (current_names[index].empty()) continue;
@@ -93,7 +109,7 @@ std::string FormatColumnAliases(const std::vector<std::string>& current_names,
     is_changed |= alias != current_names[index];
     aliases.push_back(QuoteIdentifier(alias));
   }
-  return is_changed ? fmt::format(" ({})", fmt::join(aliases, ", ")) : "";
+  return is_changed && !aliases.empty() ? fmt::format("({})", fmt::join(aliases, ", ")) : "";
 }
 
 std::map<uint32_t, std::string> FormatStars(const ViewUses& uses,
@@ -171,10 +187,10 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
     const std::vector<std::string> current_names = ListColumnNames(relation, reference);
     if (NeedsOriginalColumns(current_names, reference, syntax)) {
       // In PostgreSQL, a subquery has neither the relation's whole row nor its primary key.
-      if (allows_column_aliases &&
+      if (allows_column_aliases && !uses.is_in_whole_row_select &&
           (uses.has_whole_row || syntax.unqualified_names.contains("group"))) {
         replacement.column_aliases = FormatColumnAliases(current_names, reference, syntax);
-        replacement.is_name = replacement.column_aliases.empty();
+        replacement.is_name = replacement.column_aliases->empty();
         expands_stars = true;
       } else {
         replacement.text =

@@ -171,8 +171,13 @@ class QueryRewriter {
         text.insert(0, "SELECT * FROM ");
       }
     }
-    if (!replacement.column_aliases.empty())
-      suffixes_[FindAlias(last + 1).value_or(last)] = replacement.column_aliases;
+    if (replacement.column_aliases) {
+      if (const auto list = FindColumnAliases(replacement.offset)) {
+        edits_[list->first] = {list->second, *replacement.column_aliases};
+      } else if (!replacement.column_aliases->empty()) {
+        suffixes_[FindAlias(last + 1).value_or(last)] = " " + *replacement.column_aliases;
+      }
+    }
     edits_[first] = {last, std::move(text)};
     if (!replacement.item_alias.empty())
       suffixes_[FindEndOfSelectItem(last)] = " AS " + replacement.item_alias;
@@ -214,10 +219,12 @@ class QueryRewriter {
       openings.pop_back();
     }
     for (const uint32_t offset : relation_offsets) {
-      const auto [first, last] = FindName(offset);
-      const bool has_suffix = IsToken(last + 1, "*") || IsToken(first - 2, "only");
-      const std::optional<size_t> alias = FindAlias(has_suffix ? last + 2 : last + 1);
-      syntax.has_implicit_matching |= alias && IsToken(*alias + 1, "(");
+      const auto list = FindColumnAliases(offset);
+      if (!list) continue;
+      for (size_t index = list->first + 1; index < list->second; index += 2) {
+        syntax.has_implicit_matching |= IsToken(index + 1, "uescape");
+        syntax.column_aliases[offset].push_back(ParseName(index));
+      }
     }
     return syntax;
   }
@@ -299,6 +306,17 @@ class QueryRewriter {
     if (IsToken(index, "as")) ++index;
     if (index < tokens_.size() && tokens_[index].can_be_alias) return index;
     return std::nullopt;
+  }
+
+  // Returns the indexes of the parentheses around the column aliases of the relation at `offset`.
+  std::optional<std::pair<size_t, size_t>> FindColumnAliases(uint32_t offset) const {
+    const auto [first, last] = FindName(offset);
+    const bool has_suffix = IsToken(last + 1, "*") || IsToken(first - 2, "only");
+    const std::optional<size_t> alias = FindAlias(has_suffix ? last + 2 : last + 1);
+    if (!alias || !IsToken(*alias + 1, "(")) return std::nullopt;
+    size_t closing_index = *alias + 2;
+    while (closing_index + 1 < tokens_.size() && !IsToken(closing_index, ")")) ++closing_index;
+    return std::pair(*alias + 1, closing_index);
   }
 
   size_t GetEndOffset(size_t index) const {

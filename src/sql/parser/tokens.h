@@ -45,8 +45,8 @@ std::vector<std::string> ReadRelationNames(std::string_view query_text,
 struct ColumnSyntax {
   std::set<std::string> unqualified_names;  // Including keywords.
   bool has_star = false;                    // Or TABLE.
-  bool has_implicit_matching =
-      false;  // NATURAL, the alias of a join, or column aliases of a relation.
+  bool has_implicit_matching = false;  // NATURAL, a join's alias, or UESCAPE in column aliases.
+  std::map<uint32_t, std::vector<std::string>> column_aliases;  // By the offset of their relation.
   std::set<uint32_t> replaceable_star_offsets;  // A list can replace these. It errs towards fewer.
 };
 
@@ -63,7 +63,8 @@ struct RelationReplacement {
   std::string short_qualifier;           // Replaces `name` in them, unless it is empty.
   std::string
       item_alias;  // Unless it is empty, the select item that contains the name gets this alias.
-  std::string column_aliases;  // Follows the relation's alias, which is in `text` or in the query.
+  // Follows the relation's alias, which is in `text` or in the query, and replaces a written list.
+  std::optional<std::string> column_aliases;
 };
 
 // Replaces relation names in a query, and rewrites the syntax that would not accept the result:
