@@ -6,11 +6,20 @@
 namespace snapshard::sql {
 namespace {
 
+// The check needs every group, and the table's writers wait meanwhile.
+constexpr std::chrono::seconds kEmptinessCheckTimeout{2};
+
 bool OnlyValidatesConstraints(const ast::Ddl& statement) {
   const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
   return alter != nullptr && std::ranges::all_of(alter->actions, [](const auto& action) {
            return action.kind == ast::AlterTableAction::Kind::kValidateConstraint;
          });
+}
+
+Task<Status> CheckTableIsEmpty(ObjectId table_id, const DdlContext& context) {
+  const Result<uint64_t> result = co_await RunRowWork(PlanEmptinessCheck(context.catalog, table_id),
+                                                      context.transaction, context);
+  co_return result.GetStatus();
 }
 
 // Each job of pg_restore truncates a new table without indexes, and loads it in that transaction.
@@ -30,10 +39,11 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
       !context.transaction.CanAccessTables(reads)) {
     co_return false;
   }
-  const Result<uint64_t> check = co_await RunRowWork(PlanEmptinessCheck(context.catalog, table_id),
-                                                     context.transaction, context);
-  if (check.GetStatus().HasCode(sql_state::kCardinalityViolation)) co_return false;
-  CO_RETURN_IF_ERROR(check.GetStatus());
+  const Status check = co_await context.run_with_timeout(
+      CheckTableIsEmpty(table_id, context), kEmptinessCheckTimeout,
+      MakeError(sql_state::kCardinalityViolation, "the table may have rows"));
+  if (check.HasCode(sql_state::kCardinalityViolation)) co_return false;
+  CO_RETURN_IF_ERROR(check);
   // The manager will not validate the statement, so it must denote that table in the newest
   // catalog.
   CO_ASSIGN_OR_RETURN(

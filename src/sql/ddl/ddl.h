@@ -39,6 +39,10 @@ struct DdlContext {
   std::string_view session_user;
   std::string_view administrator_name;
   std::span<const Type> parameter_types;  // Of evaluation.parameters, for CREATE TABLE AS.
+  // Returns the result of `task`. After `timeout`, it destroys the task and returns `error`.
+  std::function<Task<Status>(Task<Status> task, std::chrono::milliseconds timeout, Error error)>
+      run_with_timeout =
+          [](Task<Status> task, std::chrono::milliseconds, const Error&) { return task; };
 };
 
 struct DdlResult {

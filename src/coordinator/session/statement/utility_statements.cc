@@ -51,6 +51,13 @@ Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
   return is_analyzed;
 }
 
+Task<Status> RunWithTimeout(EventLoop& loop, Task<Status> task, Duration timeout, Error error) {
+  Interrupter interrupter(loop);
+  const auto timer = loop.CreateTimer([&] { interrupter.Interrupt(error); });
+  timer->Start(timeout);
+  co_return co_await interrupter.RunInterruptibly(std::move(task));
+}
+
 // Has one Run() for each kind of statement.
 class UtilityRunner {
  public:
@@ -322,7 +329,8 @@ class UtilityRunner {
              access, session_, evaluation, is_only_statement, run_interruptibly,
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
-             session_.GetAdministratorName(), portal_.prepared->parameter_types}));
+             session_.GetAdministratorName(), portal_.prepared->parameter_types,
+             std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
