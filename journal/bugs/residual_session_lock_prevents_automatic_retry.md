@@ -14,4 +14,8 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 Fix: none yet. An attempt restored the session's lock counts before the retry, and was undone because it
 [caused a livelock](contention_session_lock_retries_livelock.md). The retry would have to keep the granted lock as a reservation.
 
+The tests of the area `contention` found another form: a whole transaction that takes a free session-level lock and then updates a hot row
+gets 40001 without a retry too. With the undone fix it starved for 20 s instead, because `DistributedTransaction::AcquireSessionLock()` releases
+the reserved rows even for a request that is granted at once. A fix must change that as well.
+
 Test: `tests/regressions/residual_session_lock_prevents_automatic_retry.py`.

@@ -450,7 +450,8 @@ void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding;
+  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding &&
+         !locks_.IsDeadlockedBySessionLock();
 }
 
 Task<Status> DistributedTransaction::Retry() {
@@ -477,6 +478,7 @@ Task<Status> DistributedTransaction::Retry() {
   ++retry_count_;
   retry_counter.Increment();
   CO_RETURN_IF_ERROR(co_await BeginNextAttempt());
+  co_await locks_.DetectSessionLockDeadlock();
   if (!locks_.HasPendingReservations()) co_return Status();
   CO_RETURN_IF_ERROR(co_await locks_.AcquirePendingReservations());
   co_return co_await ConfirmSnapshot();

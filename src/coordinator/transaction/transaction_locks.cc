@@ -32,6 +32,10 @@ Error MakePossibleDeadlockError() {
               "advisory lock."};
 }
 
+Error MakeLockTimeoutError() {
+  return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
 Error MakeOutdatedSnapshotError() {
   return {.code = sql_state::kSerializationFailure,
           .message =
@@ -169,17 +173,21 @@ Task<Status> TransactionLocks::WaitForTablesInQueue(const TableAccessSet& access
                   [&](const GlobalLockKey& key) { return IsHeld(key, lock); });
     requests.emplace_back(cluster_.locks, std::move(missing));
   }
-  const auto is_deadlocked = [&] {
-    return std::ranges::any_of(requests, [](const Request& request) {
+  const auto find_deadlocked_request = [&] {
+    return std::ranges::find_if(requests, [](const Request& request) {
       return request.GetStatus().state == LockState::kDeadlocked;
     });
   };
+  const auto is_deadlocked = [&] { return find_deadlocked_request() != requests.end(); };
   Status status = co_await WaitUntil(
       awaited_locks,
       [&] { return !implicit_locks_.IsBlocked(holder_, accesses) || is_deadlocked(); },
       WaitKind::kExplicitLock);
-  if (status.IsOk() && is_deadlocked())
+  if (status.IsOk() && is_deadlocked()) {
+    deadlocked_request_ =
+        std::make_unique<GlobalLockRequest>(find_deadlocked_request()->GetLock().request);
     status = attempt_.fatal_status = MakePossibleDeadlockError();
+  }
   if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
   co_return status;
 }
@@ -271,6 +279,11 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
       start_time - explicit_->confirmation_time < kConfirmationInterval) {
     co_return nullptr;
   }
+  if (!parameters.keys.empty() &&
+      timed_out_reservation_ == LockName(parameters.keys[0], parameters.mode)) {
+    timed_out_reservation_.reset();
+    co_return MakeLockTimeoutError();
+  }
   // Waiting with them could close a cycle with clients that lock in the same order.
   if (!parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode}))
     reserved_locks_.clear();
@@ -294,6 +307,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
                             cluster_.snapshots.GetLatest().IsVisible(transaction_id);
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
   if (status.state == LockState::kDeadlocked) {
+    deadlocked_request_ = std::make_unique<GlobalLockRequest>(parameters);
     co_return MakeError(sql_state::kDeadlockDetected, "deadlock detected");
   }
   if (status.state == LockState::kRefused) {
@@ -389,6 +403,22 @@ Task<> TransactionLocks::ReserveLocksThatPrecedeRows() {
   }
   // The reservations must precede the abort, which would grant the locks to their waiters.
   const Request barrier(cluster_.locks, {});
+  co_await WaitForAnswer(barrier);
+}
+
+Task<> TransactionLocks::DetectSessionLockDeadlock() {
+  const std::unique_ptr<GlobalLockRequest> parameters = std::move(deadlocked_request_);
+  has_session_lock_deadlock_ = false;
+  if (parameters == nullptr || !session_lock_client_id_ || HasReservedLocks()) co_return;
+  parameters->protects_all_reads = false;  // Its release must not outdate any snapshot.
+  const Request probe(
+      cluster_.locks,
+      {.request = *parameters, .transaction_id = attempt_.start.id, .obeys_queue_order = true});
+  co_await WaitForAnswer(probe);
+  has_session_lock_deadlock_ = probe.GetStatus().state == LockState::kDeadlocked;
+}
+
+Task<> TransactionLocks::WaitForAnswer(const Request& request) {
   bool is_timed_out = false;
   const auto timer = cluster_.loop.CreateTimer([&] {
     is_timed_out = true;
@@ -396,7 +426,7 @@ Task<> TransactionLocks::ReserveLocksThatPrecedeRows() {
   });
   timer->Start(kMaxBackoff);
   std::ignore = co_await WaitUntil(
-      {}, [&] { return barrier.IsAnswered() || is_timed_out; }, WaitKind::kAfterAbort);
+      {}, [&] { return request.IsAnswered() || is_timed_out; }, WaitKind::kAfterAbort);
 }
 
 void TransactionLocks::ExtendReservations() {
@@ -424,13 +454,19 @@ Task<Status> TransactionLocks::AcquirePendingReservations() {
                         .transaction_id = attempt_.start.id,
                         .snapshot_version = attempt_.GetSnapshotVersion(),
                         .obeys_queue_order = true};
-    CO_ASSIGN_OR_RETURN(auto request, co_await SendRequest(std::move(message)));
-    // The attempt's own request reports a refusal or a deadlock.
-    if (request->GetStatus().state != LockState::kGranted) {
-      ReleaseReservedLocks();
+    const LockName name(lock.parameters.keys[0], lock.parameters.mode);
+    Result<std::unique_ptr<Request>> request = co_await SendRequest(std::move(message));
+    if (request.GetStatus().HasCode(sql_state::kLockNotAvailable)) {
+      timed_out_reservation_ = name;
+    } else {
+      CO_RETURN_IF_ERROR(request.GetStatus());
+    }
+    // The attempt's own request reports a timeout, a refusal or a deadlock.
+    if (!request.IsOk() || (*request)->GetStatus().state != LockState::kGranted) {
+      reserved_locks_.clear();
       break;
     }
-    reserved_locks_[{lock.parameters.keys[0], lock.parameters.mode}] = std::move(request);
+    reserved_locks_[name] = *std::move(request);
   }
   co_return Status();
 }
@@ -469,9 +505,7 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
   if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
   do {
     CO_RETURN_IF_ERROR(context_.interrupt);
-    if (is_timed_out) {
-      co_return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-    }
+    if (is_timed_out) co_return MakeLockTimeoutError();
     if (is_active && waiter.is_blocking_row) {
       row_waiter_ids_ = std::move(waiter.row_waiter_ids);
       co_return attempt_.fatal_status = MakePossibleDeadlockError();
@@ -519,6 +553,7 @@ void TransactionLocks::ReleaseAll() {
   std::erase_if(reserved_locks_, [](const auto& entry) {
     return entry.second->GetLock().transaction_id != kInvalidTransactionId;
   });
+  timed_out_reservation_.reset();
   excluding_release_version_ = 0;
 }
 

@@ -60,7 +60,10 @@ class TransactionLocks {
   bool WasAbortedByTableLock() const { return blocked_accesses_ != nullptr; }
   Task<Status> WaitForBlockingTableLocks();
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
-  void ReleaseReservedLocks() { reserved_locks_.clear(); }
+  void ReleaseReservedLocks() {
+    reserved_locks_.clear();
+    timed_out_reservation_.reset();
+  }
   // Whether the attempt has locked rows before its reserved locks. The next attempt would reverse
   // that order unless it inherits the rows too.
   bool NeedsReservedRows() const { return explicit_ != nullptr && explicit_->needs_reserved_rows; }
@@ -71,6 +74,13 @@ class TransactionLocks {
   // acquires it before its first statement instead, and then needs a new snapshot.
   bool HasPendingReservations() const { return !pending_reservations_.empty(); }
   Task<Status> AcquirePendingReservations();
+  // Repeats the previous attempt's deadlocked request while the new one holds no lock. A cycle that
+  // remains goes through a session-level lock, which no retry releases.
+  Task<> DetectSessionLockDeadlock();
+  // Whether that found a cycle, and a request of this attempt has been deadlocked too.
+  bool IsDeadlockedBySessionLock() const {
+    return has_session_lock_deadlock_ && deadlocked_request_ != nullptr;
+  }
 
  private:
   enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
@@ -122,6 +132,8 @@ class TransactionLocks {
                      const session_protocol::KeyVersions& changed_keys);
   // Returns the request once it is granted or refused.
   Task<Result<std::unique_ptr<Request>>> SendRequest(session_protocol::AcquireLock lock);
+  // Also returns after a timeout or an interrupt.
+  Task<> WaitForAnswer(const Request& request);
   bool HasTableLock() const;
   void ReserveLock(const GlobalLockRequest& parameters);
   // Precedes the second and each later HandleMissedHolder() for a read of a whole transaction.
@@ -148,6 +160,10 @@ class TransactionLocks {
   std::map<LockName, std::unique_ptr<Request>> reserved_locks_;
   std::unique_ptr<Timer> reservation_timer_;    // Releases locks that were reserved with rows.
   std::vector<HeldLock> pending_reservations_;  // Without requests.
+  // The attempt's request for it fails at once, because its lock timeout has already elapsed.
+  std::optional<LockName> timed_out_reservation_;
+  std::unique_ptr<GlobalLockRequest> deadlocked_request_;
+  bool has_session_lock_deadlock_ = false;
   TimePoint retry_start_time_ = cluster_.loop.GetTime();
   Duration earlier_row_wait_time_{0};      // Before `retry_start_time_`.
   bool has_missed_holder_ = false;         // In any attempt.

@@ -75,12 +75,6 @@ Task<Status> CheckInferredTypes(SessionState& session, PreparedStatement& prepar
   co_return MakeConcurrentSchemaChangeError();
 }
 
-void ConfigureLockWaits(SessionState& session) {
-  Transaction& transaction = session.block.GetTransaction();
-  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
-  if (!session.advisory_locks.empty()) transaction.RecordSessionLocks(session.GetLockClientId());
-}
-
 // Makes the commit fail if one of the roles from which the session has its privileges has changed.
 void RecordEffectiveRoles(SessionState& session) {
   const sql::AccessContext& access = session.GetAccessContext();
@@ -124,6 +118,12 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
 }
 
 }  // namespace
+
+void ConfigureLockWaits(SessionState& session) {
+  Transaction& transaction = session.block.GetTransaction();
+  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  if (!session.advisory_locks.empty()) transaction.RecordSessionLocks(session.GetLockClientId());
+}
 
 Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
     SessionState& session, std::shared_ptr<ParsedStatement> statement,

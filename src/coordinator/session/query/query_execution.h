@@ -56,6 +56,9 @@ struct ExecutionOptions {
   sql::VirtualTableSource* virtual_tables = nullptr;  // Null for the session itself.
 };
 
+// Passes the session's lock timeout and session-level locks to its transaction.
+void ConfigureLockWaits(SessionState& session);
+
 // Plans the query again if the catalog, the role or the search path has changed. This and the next
 // two functions require session.block.HasSnapshot().
 Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared);

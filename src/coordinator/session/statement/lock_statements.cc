@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/session/query/query_execution.h"
 #include "sql/ddl/ddl.h"
 #include "sql/functions/registry.h"
 
@@ -183,7 +184,7 @@ void AddAdvisoryFunctions(const std::string& suffix,
 Task<Status> RunLockTables(SessionState& session, const sql::ast::LockTables& statement) {
   const auto mode = static_cast<GlobalLockMode>(statement.mode_index);
   Transaction& transaction = session.block.GetTransaction();
-  transaction.SetLockTimeout(session.variables.GetValues().lock_timeout);
+  ConfigureLockWaits(session);
   std::set<GlobalLockKey> keys;
   // A name may denote another table after the wait.
   for (std::shared_ptr<const sql::Catalog> catalog; catalog != session.block.GetCatalog();) {
