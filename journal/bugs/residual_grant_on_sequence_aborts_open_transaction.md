@@ -12,7 +12,6 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Repeats: 4 of 4 runs; control 0 of 1.
 
 Fix: a request names the newest known version that differs only in its owner, grants or comment. A draw or a read is repeated if
-its reply brings such a version. A `setval()` is not, since it may have taken effect, so it still gets 40001 if its coordinator
-had not yet received the change.
+its reply brings such a version. For `setval()`, see `views_setval_fails_after_grant.md`.
 
 Test: `tests/regressions/residual_grant_on_sequence_aborts_open_transaction.py`.

@@ -122,8 +122,9 @@ uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOper
   return std::exchange(value, operation.operand + (operation.is_assignment ? 0 : value));
 }
 
-SequencePosition CatalogState::ApplySequenceOperation(const SequenceOperation& operation) {
-  if (!operation.IsValidIn(image_)) return {};
+std::optional<SequencePosition> CatalogState::ApplySequenceOperation(
+    const SequenceOperation& operation) {
+  if (!operation.IsValidIn(image_)) return std::nullopt;
   const ObjectId id = operation.counter_id;
   auto entry = sequence_positions_.find(id);
   if (entry == sequence_positions_.end()) {

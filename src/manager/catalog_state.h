@@ -50,7 +50,7 @@ class CatalogState {
   // Returns the previous value, or 0 for an operation that is outdated and has no effect.
   uint64_t ApplyCounterOperation(const session_protocol::CounterOperation& operation);
   // Returns the previous position, unless the operation is outdated and has no effect.
-  SequencePosition ApplySequenceOperation(const SequenceOperation& operation);
+  std::optional<SequencePosition> ApplySequenceOperation(const SequenceOperation& operation);
   void ForgetDroppedStorage(SnapshotVersion through_version);
 
   void EncodeTo(Encoder& encoder) const;

@@ -86,7 +86,10 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   }
   for (SequenceOperation operation : batch.sequence_operations) {
     if (operation.IsSetval()) operation.context = {step.version, ComputeXmin(), xmax_};
-    result.previous_sequence_positions.push_back(catalog_.ApplySequenceOperation(operation));
+    const std::optional<SequencePosition> position = catalog_.ApplySequenceOperation(operation);
+    if (!position)
+      result.rejected_sequence_indexes.push_back(result.previous_sequence_positions.size());
+    result.previous_sequence_positions.push_back(position.value_or(SequencePosition()));
   }
   for (const auto& operation : batch.lock_operations) {
     const auto* lock = std::get_if<session_protocol::AcquireLock>(&operation.action);

@@ -183,10 +183,16 @@ struct BatchResult {
   std::vector<Rejection> rejections;               // The batch's other commits are recorded.
   std::vector<uint64_t> previous_counter_values;
   std::vector<SequencePosition> previous_sequence_positions;
+  // The indexes of the sequence operations that had no effect, because their version was outdated.
+  std::vector<uint32_t> rejected_sequence_indexes;
 
   SNAPSHARD_FIELDS(first_id, rejections, previous_counter_values)
-  SNAPSHARD_ADDED_FIELDS(previous_sequence_positions)
+  SNAPSHARD_ADDED_FIELDS(previous_sequence_positions, rejected_sequence_indexes)
 };
+
+// Error::detail of the 40001 of such an operation.
+inline constexpr std::string_view kRejectedSequenceDetail =
+    "The operation on the sequence had no effect.";
 
 struct SessionOpened {
   SessionId session_id = 0;

@@ -268,7 +268,10 @@ Task<Result<SequencePosition>> ManagerProxy::UpdateSequence(SequenceOperation op
   }
   // The reply has brought every catalog change that preceded the operation.
   if (!operation.IsValidIn(*snapshots_.GetCatalog())) {
-    co_return MakeConflictError("a concurrent change to the sequence");
+    Error error = MakeConflictError("a concurrent change to the sequence");
+    if (std::ranges::count(batch->result.rejected_sequence_indexes, index) > 0)
+      error.detail = session_protocol::kRejectedSequenceDetail;
+    co_return error;
   }
   co_return batch->result.previous_sequence_positions.at(index);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog.h"
+#include "txn/session_protocol.h"
 
 namespace snapshard::sql {
 namespace {
@@ -43,7 +44,8 @@ SnapshotVersion FindEquivalentVersion(const SequenceDefinition& sequence,
 }
 
 // An operation that fails as outdated may have preceded the change, and so have taken effect. A
-// repeated draw only leaves a gap, but a repeated assignment could make values repeat.
+// repeated draw only leaves a gap, but a repeated assignment could make values repeat, so that
+// needs the manager's rejection.
 SequenceState::Update SendOperation(TransactionService& service, const SequenceDefinition& sequence,
                                     SequenceOperation operation) {
   const auto find_version = [&] {
@@ -52,7 +54,9 @@ SequenceState::Update SendOperation(TransactionService& service, const SequenceD
   while (true) {
     operation.sequence_version = find_version();
     Result<SequencePosition> position = co_await service.UpdateSequence(operation);
-    if (!position.GetStatus().HasCode(sql_state::kSerializationFailure) || operation.new_position ||
+    if (!position.GetStatus().HasCode(sql_state::kSerializationFailure) ||
+        (operation.new_position &&
+         position.GetStatus().GetError().detail != session_protocol::kRejectedSequenceDetail) ||
         find_version() <= operation.sequence_version) {
       co_return position;
     }
