@@ -24,7 +24,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
   const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version);
-  if (snapshot != nullptr && context_.mirror.GetLatest().GetVersion() >= message.min_mirror_version) {
+  if (snapshot != nullptr &&
+      context_.mirror.GetLatest().GetVersion() >= message.min_mirror_version) {
     snapshot_ = *snapshot;
   } else {
     owner_.SendReply(
