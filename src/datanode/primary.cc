@@ -176,12 +176,25 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
   CleanupRecord record{std::move(reply.retention), reply.dropped_through_version,
                        std::move(reply.dropped_storage_ids)};
   // A version that is written back after the removal of its storage would stay there forever.
-  if (transactions_.IsRestoring() ||
-      std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
-        return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));
-      })) {
-    record.dropped_through_version = 0;
-    record.dropped_storage_ids.clear();
+  const auto is_removal_blocked = [&] {
+    return transactions_.IsRestoring() ||
+           record.dropped_through_version > record.retention.GetOldestVersion() ||
+           std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
+             return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));
+           });
+  };
+  const auto swap_removals = [&] {
+    std::swap(record.dropped_through_version, deferred_removal_.dropped_through_version);
+    std::swap(record.dropped_storage_ids, deferred_removal_.dropped_storage_ids);
+  };
+  if (is_removal_blocked()) {
+    // Under frequent drops, the newest list is always blocked, so an earlier one takes its place.
+    swap_removals();
+    if (is_removal_blocked()) {
+      swap_removals();
+      record.dropped_through_version = 0;
+      record.dropped_storage_ids.clear();
+    }
   }
   if (state_.WouldFreeVersions(record)) log_writer_.Append(std::move(record));
 }

@@ -58,6 +58,7 @@ class Primary {
   HistoryPosition history_position_;
   bool is_registered_ = false;
   TimePoint last_reply_time_;
+  CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.
   TimePoint next_handover_time_;
   std::array<std::optional<ManagerProbe>, kMemberCount> probes_;
   std::unique_ptr<Timer> periodic_timer_;
