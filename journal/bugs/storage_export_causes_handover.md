@@ -13,12 +13,8 @@ backups and checkpoints queue on its link, and line 189 takes that delay for a s
 
 Fix: round trips do not count in a second in which the primary sends or receives 4 MiB in messages of 16 KiB or more. That covers results, loads, backups
 and checkpoints, and excludes the small messages of short transactions. The cost is that a primary with a slow network keeps its role until such a transfer ends.
-A fixed limit of 512 KiB was wrong:
+A slower transfer that fills the link, or one by another node of the host, still looks like a slow network. A limit of 512 KiB was wrong:
 the reports of the fault tests read 1 to 2 MiB/s, so `degrade_by_delay` and `degrade_by_loss` failed.
 `PrimaryPlacementTest.RoundTripsDoNotCountDuringLargeTransfers` checks that the handover follows afterwards.
-
-The same export still caused two handovers at 25, 10 and 4 Mbit/s. So a data primary now remembers the highest rate that has left its round trips normal, and round trips
-do not count above that rate, from 128 KiB/s. Reports that ran before a fault therefore do not hide it. The log's bytes are subtracted, because a slow network enlarges the appends.
-A transfer by another node of the host still looks like a slow network. `PrimaryPlacementTest.RoundTripsCountOnlyUnderTransfersThatTheLinkHasTolerated` has the cases.
 
 Test: `tests/regressions/storage_export_causes_handover.py`.

@@ -48,7 +48,6 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
   // There is only one manager primary, so its host does not affect the balance.
   return {.leaves_degraded_member = true,
           .returns_to_first_member = node_id.role == NodeRole::kData,
-          .serves_transfers = node_id.role == NodeRole::kData,
           .get_cpu_time = GetThreadCpuTime};
 }
 

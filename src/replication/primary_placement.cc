@@ -25,8 +25,6 @@ constexpr int kBusyCpuPercent = 70;
 constexpr size_t kBusyWrittenSize = size_t{8} << 20;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
-// The same for a link that has not yet carried as much with normal round trips.
-constexpr uint64_t kMinBusyTransferSize = uint64_t{128} << 10;
 
 // A member that has been the primary for this long ends a series of handovers.
 constexpr Duration kStableTermDuration = 5min;
@@ -150,22 +148,6 @@ bool PrimaryPlacement::UpdateSlowLinks() {
   return is_any_slow && are_all_affected;
 }
 
-bool PrimaryPlacement::UpdateNetworkLoad() {
-  // Without the appends to both standbys, which a slow network turns into large messages.
-  const uint64_t transfer_size =
-      window_.large_message_size - std::min(window_.large_message_size, 2 * window_.written_size);
-  const bool is_normal = std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
-    return samples.round_trips.count > 0 && window_.standby_round_trips.count > 0 &&
-           !samples.round_trips.IsMuchSlowerThan(window_.standby_round_trips);
-  });
-  // A transfer that starts late in a window delays only the probes of the next one.
-  if (is_normal) tolerated_transfer_size_ = std::max(tolerated_transfer_size_, last_transfer_size_);
-  last_transfer_size_ = is_normal ? transfer_size : 0;
-  return window_.large_message_size >= kBusyLargeMessageSize ||
-         (options_.serves_transfers &&
-          transfer_size > std::max(tolerated_transfer_size_, kMinBusyTransferSize));
-}
-
 Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
 
 bool PrimaryPlacement::IsReturnPending() const {
@@ -210,7 +192,7 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
       slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
         return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
       }));
-  const bool is_network_busy = UpdateNetworkLoad();
+  const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_slow_links = is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy) &&
                               slow_links_[0].any() && slow_links_[1].any();
   if (!has_slow_disk && !has_slow_links) {

@@ -92,8 +92,6 @@ class PrimaryPlacement {
   Samples UpdateRoundTripBaseline();
   // Returns whether both links were affected in this window.
   bool UpdateSlowLinks();
-  // Returns whether the primary's own transfers may have filled its link in this window.
-  bool UpdateNetworkLoad();
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
 
@@ -104,8 +102,6 @@ class PrimaryPlacement {
   std::optional<Duration> return_time_;  // When member 0 last took over from another member.
   int failed_return_count_ = 0;          // Consecutive returns after which it soon lost the role.
   uint64_t large_message_size_ = 0;
-  uint64_t tolerated_transfer_size_ = 0;  // The most in one window that left round trips normal.
-  uint64_t last_transfer_size_ = 0;       // Of the previous window, if its round trips were normal.
 
   HandoverState state_;
   Duration term_start_time_{};

@@ -67,8 +67,6 @@ struct PlacementOptions {
   bool leaves_degraded_member = false;
   // The configuration spreads the groups' first members evenly over the machines.
   bool returns_to_first_member = false;
-  // Its large messages are results and loads, and not batches that a slow network has enlarged.
-  bool serves_transfers = false;
   // Returns the CPU time of the calling thread.
   Duration (*get_cpu_time)() = [] { return Duration::zero(); };
 };

@@ -209,37 +209,6 @@ TEST(PrimaryPlacementTest, RoundTripsDoNotCountDuringLargeTransfers) {
   }
 }
 
-TEST(PrimaryPlacementTest, RoundTripsCountOnlyUnderTransfersThatTheLinkHasTolerated) {
-  const struct {
-    uint64_t normal_size;  // Per second, before the round trips become slow.
-    uint64_t slow_size;
-    size_t written_size;
-    bool expects_handover;
-  } kTestCases[] = {{0, 1'000'000, 0, false},
-                    {500'000, 1'000'000, 0, false},
-                    {1'000'000, 1'000'000, 0, true},
-                    {0, 100'000, 0, true},
-                    {0, 1'000'000, 500'000, true}};
-  for (const auto& [normal_size, slow_size, written_size, expects_handover] : kTestCases) {
-    PrimaryPlacement placement(0, {.leaves_degraded_member = true, .serves_transfers = true});
-    placement.StartTerm({}, {}, {}, 0);
-    uint64_t total_size = 0;
-    bool has_handover = false;
-    for (int second = 1; second <= 20; ++second) {
-      const bool is_slow = second > 5;
-      for (const size_t standby : {0, 1}) {
-        placement.RecordProbeReply(
-            standby, is_slow ? 30ms : 1ms,
-            {.standby_round_trip_sum_us = 500, .standby_round_trip_count = 1});
-      }
-      placement.RecordOwnFlush(1ms, written_size);
-      placement.SetLargeMessageSize(total_size += is_slow ? slow_size : normal_size);
-      has_handover |= placement.EndWindow(second * 1s, {}).has_value();
-    }
-    EXPECT_EQ(has_handover, expects_handover) << normal_size << ", then " << slow_size;
-  }
-}
-
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
