@@ -4,37 +4,37 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds. A plain `UPDATE`, and an upsert from an unordered table, accept a transient duplicate.
-- A portal that locks or writes starts at its first Execute, so it sees the writes since its Bind.
-- Two short windows remain in which a write under old copies of the managers is [not recognized](lost-manager-state.md).
-- Beside six loops of DDL, a failed `ADD CHECK` still refused a row after its error. Its removal gives up after 10 attempts.
-- `RETURNING` that is read over several Executes reports the total count, and a portal in a failed transaction gives 34000 instead of 25P02.
-- DDL that is rolled back to a savepoint does not fix the snapshot, so the first query can see later commits. The SQL simulation's checker rejects that (seed 109006 of 599d543).
-- `UNION` compares rows with different field types without an error.
-- A view of 0.1.0 with a whole-row reference returns other columns after an upgrade than after a restore of its old backup.
-- A copy of a data directory from an earlier release has no logged term, so its lost commits are detected only by index.
-- If `host` is edited without raising `generation`, another node's relay can forward for the old machine. Concurrent `replace-member` commands may overwrite each other's `cluster.toml`.
+- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds.
+- A bound portal resolves `regclass` and enum parameters at its Execute. `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
+- A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
+- One random `UPDATE` succeeded where PostgreSQL gives 23503, and `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
+- `UNION` does not compare the field types of record columns. An exchange of unique keys passes beyond `work_mem`, or through both a local and a global index.
+- `DROP COLUMN` can invalidate a view that compares two whole rows. PostgreSQL refuses the dump of some upgraded views, and of views with `record` columns.
+- If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
 
 ## Stops, hangs and needless failures
 
 - With one member damaged, one log lost and the third shorter, a group stops even if the missing entries were uncommitted.
-- A read that itself crashes primaries is repeated every minute until it is canceled.
-- Clusters of 70 nodes on separate hosts did not start while starved of CPU, probably because of their route probes.
+- Two reads that crash primaries in turn, or one that does so after widely varying times above 30 s, are repeated until they are canceled.
+- A cluster of 70 nodes does not start on half a core. With under 40 file descriptors, a starting node can abort.
 - A portal with `LIMIT` and `FOR UPDATE`, but no `SKIP LOCKED`, locks all its rows at the first fetch.
-- The wallet on 64 groups under 55 faults had a p99 of 34 s, at load averages of 40 to 120 on 32 cores.
-- Tens of millions of table locks on one coordinator can exceed a message's size.
+- At load averages of 100 to 300 on 32 cores, the wallet on 64 groups fell up to 10 minutes behind a rate of 1,500 a second.
+- Over 200 event loops at their limit of table locks can exceed a message's size.
+- With six or more of nine hosts cut off from the coordinators, a fifth of the rounds aborted open transactions.
 - Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
 - A pipeline that resumes an earlier portal is not retried as a whole. A deferred commit ignores timeouts for 1 s.
 - With only the primary's host at 25 to 35 Mbit/s, rows of 6 MB stopped writes for 6 to 8 s. A DDL statement of 15 MB at 100 Mbit/s delayed a write for 10.6 s.
-- A link that is filled by under 4 MiB/s per primary can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.
+- A link that another node of the host fills can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.
 - Decoded fragments of up to 32 MiB and decoded definitions are not charged. Canceled regular expression matches run to their end.
-- `COPY` names no line for 22P05, and no column for a domain's violation. `PREPARE ... AS SELECT ... INTO` gives 42601.
+- `COPY ... WHERE` refuses `schema.table.column`. `PREPARE ... AS SELECT ... INTO` gives 42601, and `COMMENT` on a view's column 42809.
+- With `query_memory_mb = 64` and `spill_limit_mb = 1`, a backup could not check a unique index over values of 6 MB, and exited with 1. A restore of 5,000 empty tables took over 240 s.
+- Trailing spaces in the files `password` and `cluster.key` silently become part of the secret.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 
 ## Tests
 
-- The SQL simulation's recorder omits the statements after an 08007 that replaces all results of a whole transaction, and then reports their rows as never written (seeds 114784 and 115379 of 599d543).
+- DDL or a lock before a transaction's first query renews its snapshot, while the SQL simulation's checker assumes one snapshot.
 
 ## Slower than 45c4b11, each measured at most once on a loaded machine
 
