@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
@@ -137,12 +136,6 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
     error.table_name = table.name;
     error.constraint_name = check.name;
     return error;
-  }
-  for (const IndexDefinition& index : table.indexes) {
-    for (const ExpressionPtr& check : index.domain_checks) {
-      if (UsesAnyColumn(check, is_assigned))
-        RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
-    }
   }
   return {};
 }

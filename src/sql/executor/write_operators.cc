@@ -1,9 +1,11 @@
 // The operators that lock and write rows on a data node.
 
+#include "sql/catalog/format.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/row_limits.h"
+#include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -204,6 +206,17 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
   }
 };
 
+// Enforces the domains of those casts in `index` that read a column for which `is_assigned` holds.
+Status CheckIndexDomains(const IndexDefinition& index, RowView row,
+                         const EvaluationContext& context,
+                         absl::FunctionRef<bool(ColumnPosition)> is_assigned) {
+  for (const ExpressionPtr& check : index.domain_checks) {
+    if (UsesAnyColumn(check, is_assigned))
+      RETURN_IF_ERROR(Evaluate(*check, row, context).GetStatus());
+  }
+  return {};
+}
+
 class FindConflictOperator final : public PerRowOperator<physical::FindConflict> {
  public:
   using PerRowOperator::PerRowOperator;
@@ -215,8 +228,9 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
     Row new_row(table.columns.size());
     AssignColumns(operation_.values, row, new_row);
     // As in PostgreSQL, the proposed row must be valid even if it is not inserted.
-    CO_RETURN_IF_ERROR(
-        operation_.table.CheckRow(new_row, state_.context, [](ColumnPosition) { return true; }));
+    const auto is_assigned = [](ColumnPosition) { return true; };
+    CO_RETURN_IF_ERROR(operation_.table.CheckRow(new_row, state_.context, is_assigned));
+    CO_RETURN_IF_ERROR(CheckIndexDomains(index, new_row, state_.context, is_assigned));
     CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry,
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
     if (!entry || !entry->is_unique) co_return true;
@@ -380,6 +394,8 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       return operation_.kind != physical::WriteKind::kUpdate || AssignsColumn(position);
     };
     RETURN_IF_ERROR(table.CheckRow(row_, state_.context, is_assigned));
+    for (const IndexDefinition& index : table.GetDefinition().indexes)
+      RETURN_IF_ERROR(CheckIndexDomains(index, row_, state_.context, is_assigned));
     key_ = old_key;
     table.ComputeRowKey(row_, key_);
     value_.clear();
