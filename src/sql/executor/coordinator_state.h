@@ -11,6 +11,7 @@
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/row_number_map.h"
 
 namespace snapshard::sql {
 
@@ -47,6 +48,8 @@ struct CoordinatorState {
   std::list<PendingWrite> pending_writes;  // Oldest first.
   size_t pending_write_size_bytes = 0;
   std::optional<uint64_t> failed_row_index;
+  // For each filter of `row_source`, the last one first: the input indexes of its output rows.
+  std::list<RowNumberMap> filtered_row_indexes;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
   // Runs the producer of a buffer with BufferPlan::is_modification to its end, or only for one
   // batch if there is a `row_count_hint`.

@@ -70,6 +70,31 @@ class ValuesOperator final : public NodeOperator<physical::Values> {
   size_t next_row_ = 0;
 };
 
+// Records which rows of a RowSource pass a filter, so that a failed write can be traced to its row.
+class SourceRowTracker {
+ public:
+  SourceRowTracker(const PhysicalNode& filter, ExecutionState& state) {
+    if (state.coordinator == nullptr || state.coordinator->row_source == nullptr) return;
+    const PhysicalNode* node = &filter;
+    while (std::holds_alternative<physical::Filter>(node->operation) ||
+           std::holds_alternative<physical::Project>(node->operation) ||
+           std::holds_alternative<physical::Limit>(node->operation))
+      node = &node->children[0];
+    if (std::holds_alternative<physical::SourceScan>(node->operation))
+      input_indexes_ = &state.coordinator->filtered_row_indexes.emplace_front();
+  }
+
+  void RecordRow(bool is_kept) {
+    if (input_indexes_ == nullptr) return;
+    if (is_kept) input_indexes_->AppendRow(input_row_count_);
+    ++input_row_count_;
+  }
+
+ private:
+  RowNumberMap* input_indexes_ = nullptr;  // Null for a filter of any other input.
+  uint64_t input_row_count_ = 0;
+};
+
 class FilterOperator final : public NodeOperator<physical::Filter> {
  public:
   FilterOperator(const physical::Filter& operation, OperatorSetup& setup)
@@ -85,6 +110,7 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
     for (size_t index = 0; index < batch.GetRowCount(); ++index) {
       const std::span<Value> row = batch.GetRow(index);
       CO_RETURN_IF_ERROR(EvaluateInto(condition, row, state_.context, result));
+      tracker_.RecordRow(result.IsTrue());
       if (!result.IsTrue()) continue;
       if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
       ++kept_row_count;
@@ -96,6 +122,7 @@ class FilterOperator final : public NodeOperator<physical::Filter> {
  private:
   OperatorPtr input_;
   FoldingExpression condition_{operation_.condition};
+  SourceRowTracker tracker_{node_, state_};
 };
 
 // Honors the hint exactly, so that a LIMIT or a cursor above prevents side effects.
@@ -110,11 +137,15 @@ class LazyFilterOperator final : public ReadingOperator<physical::Filter> {
       const std::span<Value> row = input_.TakeRow();
       CO_ASSIGN_OR_RETURN(const Value result,
                           co_await EvaluateAsync(*operation_.condition, row, state_.context));
+      tracker_.RecordRow(result.IsTrue());
       if (result.IsTrue()) batch.MoveRow(row);
     }
     is_finished_ = input_.IsAtEnd();
     co_return {};
   }
+
+ private:
+  SourceRowTracker tracker_{node_, state_};
 };
 
 class ProjectOperator final : public ReadingOperator<physical::Project> {

@@ -1,7 +1,6 @@
 #include "coordinator/session/copy/copy_statement.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "coordinator/session/copy/copy_options.h"
 #include "coordinator/session/copy/encoding_converter.h"
@@ -12,6 +11,7 @@
 #include "pgwire/copy_reader.h"
 #include "pgwire/copy_writer.h"
 #include "runtime/computation_scheduler.h"
+#include "sql/executor/row_number_map.h"
 
 namespace snapshard {
 namespace {
@@ -79,10 +79,9 @@ class CopyInput final : public sql::RowSource {
 
   // Adds the line of the row with the 0-based `row_index` to the error, if it is still known.
   Status AddRowContext(const Status& status, uint64_t row_index) const {
-    const auto later =
-        std::ranges::upper_bound(line_offsets_, row_index, {}, &LineOffset::first_row_index);
-    if (later == line_offsets_.begin()) return status;
-    std::string context = DescribeLine(row_index + std::prev(later)->offset);
+    const std::optional<uint64_t> line_number = line_numbers_.FindNumber(row_index);
+    if (!line_number) return status;
+    std::string context = DescribeLine(*line_number);
     Error error = status.GetError();
     if (error.table_name.empty()) {
       const std::string domain_column = std::exchange(error.column_name, "");
@@ -93,13 +92,6 @@ class CopyInput final : public sql::RowSource {
   }
 
  private:
-  // From this row on, a row's line number is its index plus `offset`.
-  struct LineOffset {
-    uint64_t first_row_index = 0;
-    uint64_t offset = 0;
-  };
-
-  static constexpr size_t kMaxLineOffsetCount = size_t{1} << 16;
   static constexpr size_t kMaxBatchByteCount = size_t{4} << 20;
   static constexpr size_t kMaxShownValueSize = 100;
 
@@ -142,19 +134,10 @@ class CopyInput final : public sql::RowSource {
       if (!has_row.IsOk())
         return AddErrorContext(has_row.GetStatus(), DescribeLine(reader_.GetLineNumber()));
       if (!*has_row) break;
-      RecordLineNumber();
+      line_numbers_.AppendRow(reader_.GetLineNumber());
       RETURN_IF_ERROR(ParseFields(batch.AddRow()));
     }
     return {};
-  }
-
-  void RecordLineNumber() {
-    const uint64_t offset = reader_.GetLineNumber() - row_count_;
-    if (line_offsets_.empty() || line_offsets_.back().offset != offset) {
-      if (line_offsets_.size() == kMaxLineOffsetCount) line_offsets_.pop_front();
-      line_offsets_.push_back({row_count_, offset});
-    }
-    ++row_count_;
   }
 
   Status ParseFields(std::span<sql::Value> row) {
@@ -191,8 +174,7 @@ class CopyInput final : public sql::RowSource {
   sql::SessionSettings settings_;
   pgwire::CopyReader reader_;
   MemoryCharge memory_charge_;
-  std::deque<LineOffset> line_offsets_;
-  uint64_t row_count_ = 0;
+  sql::RowNumberMap line_numbers_;
   size_t max_batch_row_count_ = 0;
   size_t batch_byte_count_ = 0;
   bool has_all_data_ = false;
