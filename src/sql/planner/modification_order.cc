@@ -91,15 +91,29 @@ enum class Demand : uint8_t {
 class ReadOrderVisitor {
  public:
   explicit ReadOrderVisitor(BoundStatement& statement)
-      : statement_(statement), analysis_(statement), conflicts_(statement) {}
-
-  void VisitStatement() {
+      : statement_(statement), analysis_(statement), conflicts_(statement) {
     can_interleave_ = conflicts_.HasConflict();
     VisitTrees(statement_, [&](PlanNode& root) {
       VisitNodes(root, [&](const PlanNode& node) {
         can_interleave_ = can_interleave_ && CanInterleaveRows(node, root);
       });
     });
+  }
+
+  // It adds subqueries, which invalidates this visitor.
+  void CombineStartupConditions() && {
+    if (!can_interleave_) return;
+    std::vector<Subquery> subqueries;
+    VisitTrees(statement_, [&](PlanNode& root) {
+      VisitNodes(root, [&](PlanNode& node) {
+        if (auto* filter = std::get_if<Filter>(&node.operation))
+          ExtractStartupCondition(*filter, subqueries);
+      });
+    });
+    std::ranges::move(subqueries, std::back_inserter(statement_.subqueries));
+  }
+
+  void VisitStatement() {
     VisitTrees(statement_, [&](const PlanNode& root) {
       VisitNodes(root, [&](const PlanNode& node) { CountTableUses(node); });
     });
@@ -139,6 +153,33 @@ class ReadOrderVisitor {
     return (&node == FindOutermostLocks(root) &&
             !std::holds_alternative<Sort>(node.children[0].operation)) ||
            !HasUnfinishedSelectList(node);
+  }
+
+  // If the conjuncts of `filter` that use no column can skip the read of an unfinished query, moves
+  // them into a new element of `subqueries`, which stops at the first one that is not TRUE.
+  void ExtractStartupCondition(Filter& filter, std::vector<Subquery>& subqueries) {
+    Conjuncts remaining_conjuncts;
+    Expression condition{.kind = ExpressionKind::kCase, .type = TypeId::kBool};
+    bool can_skip_read = false;
+    for (const ExpressionPtr& conjunct : SplitConjuncts(filter.condition)) {
+      if (conjunct->Has(Expression::kVolatile) || !analysis_.GetReferences(conjunct).empty()) {
+        remaining_conjuncts.push_back(conjunct);
+        continue;
+      }
+      can_skip_read =
+          can_skip_read || (!condition.arguments.empty() && ReadsUnfinishedQuery(conjunct));
+      condition.arguments.push_back(MakeNot(MakeBooleanTest(conjunct, true)));
+      condition.arguments.push_back(MakeBoolConstant(false));
+    }
+    if (!can_skip_read) return;
+    condition.arguments.push_back(MakeBoolConstant(true));
+    const ColumnId result = statement_.AddColumn("condition", TypeId::kBool);
+    subqueries.push_back({.result = result,
+                          .kind = SubqueryKind::kExists,
+                          .plan = MakeNode(Filter{MakeExpression(std::move(condition))},
+                                           MakeNode(Values{.rows = {{}}}))});
+    remaining_conjuncts.insert(remaining_conjuncts.begin(), statement_.MakeReference(result));
+    filter.condition = MakeAnd(std::move(remaining_conjuncts));
   }
 
   void CountTableUses(const PlanNode& node) {
@@ -405,6 +446,8 @@ class ReadOrderVisitor {
     }
     for (const ExpressionPtr& argument : expression.arguments) {
       CollectSubqueries(*argument, demand, subqueries);
+      if (expression.kind == ExpressionKind::kAnd && can_interleave_)
+        demand = std::max(demand, Demand::kPerRow);
       // Some row usually needs each operand of AND and OR.
       if (expression.kind == ExpressionKind::kCase ||
           expression.kind == ExpressionKind::kCoalesce ||
@@ -502,8 +545,9 @@ void OrderModifications(BoundStatement& statement) {
     return ModifiesTable(table.plan) ||
            (HasSideEffects(table.plan) && ModifiesTable(statement.root));
   };
-  if (std::ranges::any_of(statement.common_tables, can_conflict))
-    ReadOrderVisitor(statement).VisitStatement();
+  if (std::ranges::none_of(statement.common_tables, can_conflict)) return;
+  if (!statement.subqueries.empty()) ReadOrderVisitor(statement).CombineStartupConditions();
+  ReadOrderVisitor(statement).VisitStatement();
 }
 
 }  // namespace snapshard::sql

@@ -32,3 +32,10 @@ truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4000) n;
 with w as (delete from jobs where id % 3 > 0 returning id), last as (update jobs set amount = 9)
 select count(*) from (table w limit 1500) first_rows;
 select count(*), sum(id) from jobs;
+
+-- An operand that AND skips does not start its query, and one that it reaches does so even without an input row.
+-- let first: not exists (table deleted) ; exists (table deleted) ; exists (table archive)
+-- let query: select ; select where ; select id from jobs where ; select id from archive where ; delete from archive where
+truncate jobs, archive; insert into jobs select n, n, 0 from generate_series(1, 4) n; with
+  inserted as (insert into jobs values (3, 9, 9) on conflict do nothing returning id), deleted as (delete from jobs returning id)
+  ${query} ${first} and exists (table inserted); table jobs;
