@@ -4,6 +4,7 @@
 
 #include "sql/expression/evaluator.h"
 #include "sql/planner/key_conditions.h"
+#include "sql/planner/late_evaluation.h"
 
 namespace snapshard::sql {
 namespace {
@@ -253,14 +254,17 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
     return {};
   }
   // Each scan keeps the written order, in which a conjunct can guard the later ones.
-  Conjuncts earlier_conjuncts(conjuncts.begin(), disjunction);
+  Conjuncts exclusions;  // Reject the rows of the earlier branches.
   std::vector<Conjuncts> scans;
   for (const ExpressionPtr& branch : (*disjunction)->arguments) {
-    Conjuncts& scan = scans.emplace_back(earlier_conjuncts);
+    Conjuncts& scan = scans.emplace_back(conjuncts.begin(), disjunction);
     std::ranges::move(SplitConjuncts(branch), std::back_inserter(scan));
     scan.insert(scan.end(), disjunction + 1, conjuncts.end());
+    const auto branch_start = scan.begin() + (disjunction - conjuncts.begin());
+    scan.insert(MayNeedGuard(*branch, analysis) ? branch_start : scan.end(), exclusions.begin(),
+                exclusions.end());
     if (ChooseAccessPath(source, scan, {}, analysis).scan.prefix.empty()) return {};
-    earlier_conjuncts.push_back(MakeNot(MakeBooleanTest(branch, true)));
+    exclusions.push_back(MakeNot(MakeBooleanTest(branch, true)));
   }
   return scans;
 }

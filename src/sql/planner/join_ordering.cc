@@ -2,6 +2,7 @@
 
 #include "common/planning_work.h"
 #include "sql/planner/estimation.h"
+#include "sql/planner/late_evaluation.h"
 #include "sql/planner/predicate_pushdown.h"
 
 namespace snapshard::sql {
@@ -93,6 +94,7 @@ class JoinOrderer {
     Conjuncts guards;
     Flatten(std::move(node), conjuncts, guards);
     conjuncts.insert(conjuncts.begin(), guards.begin(), guards.end());
+    if (!guards.empty()) DelayFallibleConjuncts(conjuncts, analysis_);
     Conjuncts derived;
     DeriveConstantConditions(conjuncts, conjuncts, columns_, analysis_, derived);
     for (ExpressionPtr& conjunct : derived) {

@@ -58,6 +58,12 @@ ExpressionPtr MakeInternalCall(std::string_view name, const ExpressionPtr& argum
   return MakeCall({FindOverloads(name)[0], {argument->type}, type}, {argument});
 }
 
+// Whether `node` itself can fail, apart from its arguments.
+bool CanRaiseError(const Expression& node) {
+  return node.function.definition != nullptr ||
+         (node.kind == ExpressionKind::kCast && node.type.modifier != Type::kNoModifier);
+}
+
 class EvaluationDelayer {
  public:
   explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
@@ -152,9 +158,7 @@ class EvaluationDelayer {
  private:
   static bool CanFail(const Expression& expression) {
     return expression.Has(Expression::kUsesColumns) &&
-           (expression.function.definition != nullptr ||
-            (expression.kind == ExpressionKind::kCast &&
-             expression.type.modifier != Type::kNoModifier) ||
+           (CanRaiseError(expression) ||
             std::ranges::any_of(expression.arguments,
                                 [](const ExpressionPtr& argument) { return CanFail(*argument); }));
   }
@@ -241,7 +245,41 @@ class EvaluationDelayer {
   StatementAnalysis analysis_;
 };
 
+// Whether `expression` calls a common function that fails for no value of its first argument.
+bool AcceptsAnyFirstArgument(const Expression& expression) {
+  static constexpr std::string_view kNames[] = {"~~",  "!~~", "~~*", "!~~*", "~",     "!~",   "~*",
+                                                "!~*", "->",  "->>", "?",    "lower", "upper"};
+  const auto& arguments = expression.arguments;
+  return expression.kind == ExpressionKind::kCall &&
+         std::ranges::count(kNames, expression.function.definition->name) > 0 &&
+         !arguments[0]->type.Is(TypeId::kJson) &&
+         (arguments.size() == 1 ||
+          !arguments[1]->Has(Expression::kUsesColumns | Expression::kUsesLetValue));
+}
+
 }  // namespace
+
+bool MayNeedGuard(const Expression& expression, const StatementAnalysis& analysis) {
+  bool is_found = !CanRunOnDataNode(expression);
+  VisitExpression(expression, [&](const Expression& part) {
+    if (part.kind == ExpressionKind::kColumn) {
+      is_found |= analysis.FindSubquery(part.index) != nullptr;
+    } else if (part.Has(Expression::kUsesColumns | Expression::kUsesLetValue)) {
+      is_found |= CanRaiseError(part) && !AcceptsAnyFirstArgument(part);
+    }
+  });
+  return is_found;
+}
+
+void DelayFallibleConjuncts(Conjuncts& conjuncts, const StatementAnalysis& analysis) {
+  if (conjuncts.size() < 2) return;
+  Conjuncts fallible_conjuncts;
+  for (ExpressionPtr& conjunct : std::exchange(conjuncts, {})) {
+    Conjuncts& target = MayNeedGuard(*conjunct, analysis) ? fallible_conjuncts : conjuncts;
+    target.push_back(std::move(conjunct));
+  }
+  std::ranges::move(fallible_conjuncts, std::back_inserter(conjuncts));
+}
 
 void DelayEvaluation(BoundStatement& statement) {
   EvaluationDelayer delayer(statement);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/plan/plan.h"
+#include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
 
@@ -8,5 +8,11 @@ namespace snapshard::sql {
 // the computed columns of a derived table above the joins and into the expressions that read them,
 // and guards a subquery's keys by its conditions on the outer row.
 void DelayEvaluation(BoundStatement& statement);
+
+// Whether an earlier conjunct may protect `expression` from an error or prevent its side effect.
+bool MayNeedGuard(const Expression& expression, const StatementAnalysis& analysis);
+
+// Moves the conjuncts that may need a guard behind the others, and otherwise keeps the order.
+void DelayFallibleConjuncts(Conjuncts& conjuncts, const StatementAnalysis& analysis);
 
 }  // namespace snapshard::sql

@@ -3,6 +3,7 @@
 #include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/fragment_builder.h"
+#include "sql/planner/late_evaluation.h"
 
 namespace snapshard::sql {
 namespace {
@@ -281,6 +282,7 @@ void PlanAssembler::AddFilter(Subplan& plan, const Conjuncts& conjuncts) {
   for (const ExpressionPtr& conjunct : conjuncts) {
     (IsSelfContained(conjunct) ? cheap : expensive).push_back(conjunct);
   }
+  DelayFallibleConjuncts(cheap, analysis_);
   if (!cheap.empty()) AddNode(plan, physical::Filter{MakeAnd(std::move(cheap))});
   for (const ExpressionPtr& conjunct : expensive) AddNode(plan, physical::Filter{conjunct});
 }

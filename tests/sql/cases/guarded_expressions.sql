@@ -30,3 +30,13 @@ select payments.id from accounts join payments on payer_id = accounts.id and fee
 -- The scans of an indexed OR keep the written order.
 select id from payments where amount <> 0 and (payer_id = 1 and fee / amount > 0.02 or payee_id = 1 and fee / amount > 0.01);
 select id from payments where payer_id = 1 and amount = 0 or payee_id = 1 and fee / amount > 0.01;
+
+-- A condition that cannot fail precedes those that can.
+create table attributes (id int primary key, account_id int, kind text, value text);
+create index on attributes (account_id);
+insert into attributes values (1, 1, 'limit', '500'), (2, 1, 'color', 'red');
+create view large_attributes as select *, id + 1 as next_id from attributes where value::int > 100;
+-- let guard: kind = 'limit' ; kind like 'lim%' ; lower(kind) = 'limit' ; value ~ '^[0-9]+'
+select value from large_attributes join accounts on accounts.id = account_id where ${guard};
+select id from attributes where (account_id = 1 and value::int = 500 or id = 2) and ${guard};
+select id from attributes where value::int > 100 and ${guard};
