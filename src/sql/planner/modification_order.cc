@@ -79,6 +79,17 @@ bool BecomesJoin(const PlanNode& node, StatementAnalysis& analysis) {
   });
 }
 
+// Returns a CASE that tests `conjuncts` in order, and that no rewrite splits.
+ExpressionPtr MakeSequentialAnd(const Conjuncts& conjuncts) {
+  Expression result{.kind = ExpressionKind::kCase, .type = TypeId::kBool};
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    result.arguments.push_back(MakeNot(MakeBooleanTest(conjunct, true)));
+    result.arguments.push_back(MakeBoolConstant(false));
+  }
+  result.arguments.push_back(MakeBoolConstant(true));
+  return MakeExpression(std::move(result));
+}
+
 // When the statement evaluates a part of itself.
 enum class Demand : uint8_t {
   kCertain,
@@ -158,28 +169,40 @@ class ReadOrderVisitor {
   // If the conjuncts of `filter` that use no column can skip the read of an unfinished query, moves
   // them into a new element of `subqueries`, which stops at the first one that is not TRUE.
   void ExtractStartupCondition(Filter& filter, std::vector<Subquery>& subqueries) {
-    Conjuncts remaining_conjuncts;
-    Expression condition{.kind = ExpressionKind::kCase, .type = TypeId::kBool};
-    bool can_skip_read = false;
-    for (const ExpressionPtr& conjunct : SplitConjuncts(filter.condition)) {
-      if (conjunct->Has(Expression::kVolatile) || !analysis_.GetReferences(conjunct).empty()) {
-        remaining_conjuncts.push_back(conjunct);
-        continue;
-      }
-      can_skip_read =
-          can_skip_read || (!condition.arguments.empty() && ReadsUnfinishedQuery(conjunct));
-      condition.arguments.push_back(MakeNot(MakeBooleanTest(conjunct, true)));
-      condition.arguments.push_back(MakeBoolConstant(false));
+    Conjuncts startup_conjuncts;
+    Conjuncts row_conjuncts;
+    for (const ExpressionPtr& conjunct : SplitConjuncts(filter.condition))
+      (IsRowIndependent(conjunct) ? startup_conjuncts : row_conjuncts).push_back(conjunct);
+    const auto reads_query = [&](const ExpressionPtr& entry) {
+      return ReadsUnfinishedQuery(entry);
+    };
+    if (std::ranges::none_of(startup_conjuncts, reads_query)) return;
+
+    const ColumnId result = statement_.AddColumn("condition", TypeId::kBool);
+    const ExpressionPtr guard = statement_.MakeReference(result);
+    bool can_skip_read = std::ranges::any_of(std::span(startup_conjuncts).subspan(1), reads_query);
+    Conjuncts conjuncts = {guard};
+    for (const ExpressionPtr& conjunct : row_conjuncts) {
+      // A subquery can become an index key, which is computed before any condition is tested.
+      conjuncts.push_back(
+          RewriteExpression(conjunct, [&](const ExpressionPtr& part) -> ExpressionPtr {
+            if (part->kind != ExpressionKind::kColumn || !IsRowIndependent(part) ||
+                !reads_query(part))
+              return nullptr;
+            can_skip_read = true;
+            return MakeConditional(guard, part, MakeConstant({}, part->type));
+          }));
     }
     if (!can_skip_read) return;
-    condition.arguments.push_back(MakeBoolConstant(true));
-    const ColumnId result = statement_.AddColumn("condition", TypeId::kBool);
+    filter.condition = MakeAnd(std::move(conjuncts));
     subqueries.push_back({.result = result,
                           .kind = SubqueryKind::kExists,
-                          .plan = MakeNode(Filter{MakeExpression(std::move(condition))},
+                          .plan = MakeNode(Filter{MakeSequentialAnd(startup_conjuncts)},
                                            MakeNode(Values{.rows = {{}}}))});
-    remaining_conjuncts.insert(remaining_conjuncts.begin(), statement_.MakeReference(result));
-    filter.condition = MakeAnd(std::move(remaining_conjuncts));
+  }
+
+  bool IsRowIndependent(const ExpressionPtr& expression) {
+    return !expression->Has(Expression::kVolatile) && analysis_.GetReferences(expression).empty();
   }
 
   void CountTableUses(const PlanNode& node) {

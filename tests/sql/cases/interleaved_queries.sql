@@ -39,3 +39,7 @@ select count(*), sum(id) from jobs;
 truncate jobs, archive; insert into jobs select n, n, 0 from generate_series(1, 4) n; with
   inserted as (insert into jobs values (3, 9, 9) on conflict do nothing returning id), deleted as (delete from jobs returning id)
   ${query} ${first} and exists (table inserted); table jobs;
+-- let key: (select max(id) from inserted) ; any (array(table inserted))
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with
+  inserted as (insert into jobs values (3, 9, 9) on conflict do nothing returning id), deleted as (delete from jobs returning id)
+  select from jobs where not exists (table deleted) and id = ${key}; table jobs;
