@@ -459,7 +459,8 @@ Task<Status> DistributedTransaction::Retry() {
   // The victim of a deadlock must release its locks.
   const bool reserves_rows =
       (attempt_.HasOutdatedRead() || attempt_.has_outdated_catalog || locks_.NeedsReservedRows()) &&
-      !attempt_.contended_row && !locks_.WasAbortedByTableLock() && !attempt_.loss_backoff;
+      !attempt_.contended_row && !locks_.WasAbortedByTableLock() &&
+      !locks_.WasAbortedByAdvisoryLock() && !attempt_.loss_backoff;
   if (!reserves_rows) reservations_.Release();
   if (reserves_rows && context_.is_whole) co_await locks_.ReserveLocksThatPrecedeRows();
   AbortAttempt(reserves_rows);
@@ -467,6 +468,7 @@ Task<Status> DistributedTransaction::Retry() {
     co_await Sleep(cluster_.loop, std::min(*attempt_.loss_backoff, kMaxLossBackoff));
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
+  if (locks_.WasAbortedByAdvisoryLock()) co_await locks_.WaitForRowWaiters();
   if (attempt_.contended_row) {
     reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
     CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false));

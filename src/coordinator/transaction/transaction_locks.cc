@@ -209,18 +209,41 @@ Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
               std::ranges::all_of(row_waiter_ids, has_finished));
     };
     if (is_done() || session_lock_client_id_) break;
-    const std::unique_ptr<Timer> poll_timer = cluster_.loop.CreateTimer([&] {
-      poll_timer->Start(kBackoffPollInterval);
-      context_.progress.NotifyAll();
-    });
-    poll_timer->Start(kBackoffPollInterval);
-    CO_RETURN_IF_ERROR(co_await WaitUntil({*request}, is_done, WaitKind::kAfterAbort));
+    CO_RETURN_IF_ERROR(co_await PollUntil({*request}, is_done));
   }
   // The table's holder may wait for a session-level lock, and the manager does not see this wait.
   if (session_lock_client_id_) co_return Status();
   co_return co_await WaitUntil(
       ListImplicitLocks(*accesses, 0),
       [&] { return !implicit_locks_.IsBlocked(holder_, *accesses); }, WaitKind::kAfterAbort);
+}
+
+Task<> TransactionLocks::WaitForRowWaiters() {
+  was_aborted_by_advisory_lock_ = false;
+  std::vector<TransactionId> waiter_ids = std::exchange(row_waiter_ids_, {});
+  // They may need a session-level or reserved lock, and the manager does not see this wait.
+  if (session_lock_client_id_) co_return;
+  ReleaseReservedLocks();
+  const auto has_finished = [&](TransactionId id) {
+    return cluster_.snapshots.GetLatest().IsVisible(id);
+  };
+  TimePoint progress_time = cluster_.loop.GetTime();
+  const auto is_done = [&] {
+    if (std::erase_if(waiter_ids, has_finished) > 0) progress_time = cluster_.loop.GetTime();
+    return waiter_ids.empty() || cluster_.loop.GetTime() - progress_time >= kMaxTotalBackoff;
+  };
+  // The advisory lock may be free by then, so the lock timeout only ends this wait.
+  std::ignore = co_await PollUntil({}, is_done);
+}
+
+Task<Status> TransactionLocks::PollUntil(std::vector<GlobalLockRequest> awaited_locks,
+                                         absl::FunctionRef<bool()> is_done) {
+  const std::unique_ptr<Timer> poll_timer = cluster_.loop.CreateTimer([&] {
+    poll_timer->Start(kBackoffPollInterval);
+    context_.progress.NotifyAll();
+  });
+  poll_timer->Start(kBackoffPollInterval);
+  co_return co_await WaitUntil(std::move(awaited_locks), is_done, WaitKind::kAfterAbort);
 }
 
 bool TransactionLocks::IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const {
@@ -298,6 +321,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   if (!attempt_.fatal_status.IsOk() && IsTableLock(parameters)) {
     blocked_accesses_ = std::make_unique<TableAccessSet>(holder_.accesses);
     aborted_request_ = std::make_unique<GlobalLockRequest>(parameters);
+  } else if (!attempt_.fatal_status.IsOk()) {
+    was_aborted_by_advisory_lock_ = !row_waiter_ids_.empty();
   }
   CO_ASSIGN_OR_RETURN(auto request, std::move(result));
 

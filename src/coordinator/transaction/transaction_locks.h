@@ -56,9 +56,14 @@ class TransactionLocks {
     retry_start_time_ = cluster_.loop.GetTime();
     earlier_row_wait_time_ = context_.wait_times.lock;
   }
-  // After the attempt has ended: waits for the table locks because of which it was aborted.
+  // After the attempt has ended: waits for the table locks because of which it was
+  // aborted.
   bool WasAbortedByTableLock() const { return blocked_accesses_ != nullptr; }
   Task<Status> WaitForBlockingTableLocks();
+  // The same for the transactions that needed its rows while it waited for an advisory lock. The
+  // retry keeps its age, and would take those rows back from them.
+  bool WasAbortedByAdvisoryLock() const { return was_aborted_by_advisory_lock_; }
+  Task<> WaitForRowWaiters();
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
   void ReleaseReservedLocks() {
     reserved_locks_.clear();
@@ -146,6 +151,9 @@ class TransactionLocks {
   // deadlocked.
   Task<Status> WaitUntil(std::vector<GlobalLockRequest> awaited_locks,
                          absl::FunctionRef<bool()> is_done, WaitKind kind);
+  // The same with kAfterAbort, for a condition whose changes cause no notification.
+  Task<Status> PollUntil(std::vector<GlobalLockRequest> awaited_locks,
+                         absl::FunctionRef<bool()> is_done);
 
   const ClusterAccess& cluster_;
   ImplicitLocks& implicit_locks_;
@@ -173,6 +181,7 @@ class TransactionLocks {
   std::unique_ptr<GlobalLockRequest> aborted_request_;
   // The transactions that were waiting for its rows at that time.
   std::vector<TransactionId> row_waiter_ids_;
+  bool was_aborted_by_advisory_lock_ = false;
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 
