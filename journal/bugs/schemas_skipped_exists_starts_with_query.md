@@ -14,6 +14,7 @@ Found by the model-run tests of the area `schemas`. Line numbers are those of th
 Fix: the conjuncts that use no column become one subquery that stops at the first one that is not TRUE, if a later one reads a
 conflicting WITH query. That query then runs on demand. Lazy conjuncts alone would not run for an empty input, as PostgreSQL's do.
 That subquery also guards those of the other conjuncts, which can become index keys.
-In other expressions, a later operand of AND no longer counts as certain. `tests/sql/cases/interleaved_queries.sql` has further cases.
+In other expressions, a later operand of AND no longer counts as certain, nor does the DO UPDATE of a table that nothing else writes or locks.
+`tests/sql/cases/interleaved_queries.sql` has further cases.
 
 Test: `tests/regressions/schemas_skipped_exists_starts_with_query.py`.

@@ -378,6 +378,7 @@ class ReadOrderVisitor {
                     [&] { VisitChildren(node, reads_unfinished_query); });
     VisitWithDemand(GetExpressionDemand(node), [&] {
       is_at_start_ = false;
+      if (std::holds_alternative<Insert>(node.operation)) return VisitInsert(node);
       VisitExpressions(node, [&](const ExpressionPtr& expression) { VisitSubqueries(expression); });
     });
     if (reads_unfinished_query && runs_on_demand_) MarkInterleavedSources(node);
@@ -398,6 +399,17 @@ class ReadOrderVisitor {
     const auto* join = std::get_if<Join>(&node.operation);
     if (join != nullptr && join->kind == JoinKind::kFull) VisitNode(node.children[1]);
     for (PlanNode& child : node.children) VisitNode(child);
+  }
+
+  void VisitInsert(const PlanNode& node) {
+    const auto& insert = std::get<Insert>(node.operation);
+    const auto visit = [&](const ExpressionPtr& expression) { VisitSubqueries(expression); };
+    std::ranges::for_each(insert.values, visit);
+    // Only a conflict evaluates DO UPDATE, but no query may change the row between its lock and its
+    // write.
+    VisitWithDemand(
+        can_interleave_ && !conflicts_.SharesTable(node) ? Demand::kUnknown : Demand::kCertain,
+        [&] { VisitFields<ExpressionPtr>(insert.on_conflict, visit); });
   }
 
   void VisitLocks(PlanNode& node) {

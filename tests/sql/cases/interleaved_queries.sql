@@ -43,3 +43,11 @@ truncate jobs, archive; insert into jobs select n, n, 0 from generate_series(1, 
 truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with
   inserted as (insert into jobs values (3, 9, 9) on conflict do nothing returning id), deleted as (delete from jobs returning id)
   select from jobs where not exists (table deleted) and id = ${key}; table jobs;
+
+-- DO UPDATE reads its query only after a conflict.
+create table totals (id int primary key, total bigint);
+-- let proposed_id: 1 ; 2
+truncate jobs, totals; insert into jobs values (1, 1, 0), (2, 2, 0); insert into totals values (1, 0); with
+  deleted as (delete from jobs returning id), updated as (update jobs set amount = 9 returning id),
+  upserted as (insert into totals values (${proposed_id}, 0) on conflict (id) do update set total = (select count(*) from deleted))
+  select (select count(*) from updated) from archive; table jobs;
