@@ -274,6 +274,9 @@ void Channel::ProbeForwardedRoutes() {
   ProbeSharedForwarders();
   const RoutingEnvironment& environment = network_.environment_;
   const auto topology = environment.get_topology();
+  // Another channel's route to that host needs no new connection, so no limit applies.
+  const auto known_route = network_.forwarded_routes_.find(topology->GetFirstNodeOfHost(peer_));
+  if (known_route != network_.forwarded_routes_.end()) StartProbe(known_route->second);
   const std::vector<NodeId> forwarders = topology->ChooseForwarders(
       environment.node_id, peer_, environment.loop.GenerateRandom(), /*includes_members=*/true);
   for (Route& route : topology->GetForwardedRoutes(environment.node_id, peer_, forwarders)) {

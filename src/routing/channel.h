@@ -32,6 +32,8 @@ class Channel final : public LinkStream, private CircuitHandler {
 
   NodeId GetPeer() const { return peer_; }
   std::optional<NodeId> GetForwarder() const;
+  // Returns null while the channel is stalled.
+  const Route* FindProgressingRoute() const { return IsProgressing() ? &route_ : nullptr; }
 
   void SetHandler(ByteStreamHandler& handler) override { handler_ = &handler; }
   void Write(std::string_view bytes) override;

@@ -72,10 +72,15 @@ void RoutingNetwork::Register(uint64_t channel_id, Channel& channel) {
 void RoutingNetwork::Tick() {
   const auto previous_count = static_cast<double>(forwarders_.size());
   forwarders_.clear();
+  forwarded_routes_.clear();
   for (const auto& [id, channel] : channels_) {
     channel->Tick();
-    if (const auto forwarder = channel->GetForwarder())
-      forwarders_[channel->GetPeer()] = *forwarder;
+    const std::optional<NodeId> forwarder = channel->GetForwarder();
+    if (!forwarder) continue;
+    const NodeId peer = channel->GetPeer();
+    forwarders_[peer] = *forwarder;
+    if (const Route* route = channel->FindProgressingRoute())
+      forwarded_routes_[environment_.get_topology()->GetFirstNodeOfHost(peer)] = *route;
   }
   if (std::exchange(has_late_answer_, false)) {
     trunks_.CloseAbandonedTrunks();

@@ -84,6 +84,8 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::unique_ptr<Timer> tick_timer_;
   bool is_ticking_ = false;
   std::map<NodeId, NodeId> forwarders_;  // By peer, as of the last tick.
+  // By the first node of a host: a forwarded route to it, on which a channel progresses.
+  std::map<NodeId, Route> forwarded_routes_;
   std::map<NodeId, TimePoint> next_forwarding_times_;
   TimePoint probe_refill_time_;               // When a whole burst is available again.
   std::map<NodeId, Congestion> congestions_;  // By the first node of a host.
