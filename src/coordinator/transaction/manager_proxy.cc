@@ -266,11 +266,12 @@ Task<Result<SequencePosition>> ManagerProxy::UpdateSequence(SequenceOperation op
   if (operations[index].new_position != operation.new_position) {
     co_return MakeConflictError(kSessionExpiryCause);
   }
-  // The reply has brought every catalog change that preceded the operation.
-  if (!operation.IsValidIn(*snapshots_.GetCatalog())) {
+  const bool is_rejected = std::ranges::count(batch->result.rejected_sequence_indexes, index) > 0;
+  // The reply has brought every catalog change that preceded the operation. A later one does not
+  // fail an assignment, which has taken effect.
+  if (is_rejected || (!operation.IsSetval() && !operation.IsValidIn(*snapshots_.GetCatalog()))) {
     Error error = MakeConflictError("a concurrent change to the sequence");
-    if (std::ranges::count(batch->result.rejected_sequence_indexes, index) > 0)
-      error.detail = session_protocol::kRejectedSequenceDetail;
+    if (is_rejected) error.detail = session_protocol::kRejectedSequenceDetail;
     co_return error;
   }
   co_return batch->result.previous_sequence_positions.at(index);
