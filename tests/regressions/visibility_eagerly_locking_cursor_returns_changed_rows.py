@@ -6,7 +6,7 @@ Trigger: plain use
 Promise: Q1
 Expected: no row that the transaction has updated or deleted since the Bind or DECLARE, as in PostgreSQL 15.
 Got: the rows at the time of the first Execute, or of DECLARE. The same holds for locks in a subquery, WITH TIES, a LIMIT that is
-  volatile or has a subquery, and LIMIT with OFFSET above a volatile select list.
+  volatile, reads a setting or has a subquery, LIMIT above a volatile condition, and LIMIT with OFFSET above a volatile select list.
 Cause: these cursors lock and store all rows at once, and CanRecheckRows() (src/sql/planner/planner.cc) excludes them.
 """
 

@@ -41,6 +41,30 @@ bool HasLimitAboveLocks(const PlanNode& root) {
   return (limit != nullptr && limit->count != nullptr) || HasLimitAboveLocks(root.children[0]);
 }
 
+Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request) {
+  const physical::Limit limit{.limit = *request.limit, .is_partial = true};
+  Subplan plan = builder.Build(node.children[0], request);
+  builder.KeepColumns(plan, request.columns);
+  builder.AddNode(plan, limit);
+  builder.Gather(plan);
+  builder.KeepColumns(plan, request.columns);  // Drops the merge keys.
+  builder.AddNode(plan, limit);
+
+  Subplan all_rows = builder.Build(node.children[0],
+                                   {.columns = request.columns, .preference = request.preference});
+  builder.ArrangeColumns(all_rows, plan.node.columns);
+  builder.Gather(all_rows);
+
+  physical::ContinueAfterLimit continuation;
+  continuation.limit = limit.limit;
+  for (const LockRows::Target& target : std::get<LockRows>(node.operation).targets) {
+    continuation.keys.emplace_back(builder.GetRowKeyColumn(target.table));
+  }
+  builder.AddNode(plan, std::move(continuation));
+  plan.node.children.push_back(std::move(all_rows.node));
+  return plan;
+}
+
 PhysicalNode BuildRecheckingRoot(PlanBuilder& builder) {
   const BoundStatement& statement = builder.GetAnalysis().GetStatement();
   const auto& locks = std::get<LockRows>(FindOutermostLocks(statement.root)->operation);

@@ -12,6 +12,10 @@ const PlanNode* FindOutermostLocks(const PlanNode& root);
 // Whether a LIMIT with a count applies to that node. Requires: it exists.
 bool HasLimitAboveLocks(const PlanNode& root);
 
+// Builds the input of a rechecked LockRows node on the coordinator. It reads beyond `request.limit`
+// only to replace omitted rows.
+Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request);
+
 // A plan with ExecutablePlan::recheck_parameter uses one of these.
 
 // Without a LIMIT: returns the root, which reads the stored result of the whole statement.

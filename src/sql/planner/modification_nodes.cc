@@ -494,14 +494,16 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   std::vector<RowImage> rows;
   for (const LockRows::Target& target : operation.targets) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
-    if (target.policy == LockWaitPolicy::kSkip || rechecks_rows) child_request.limit.reset();
+    if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
-  Subplan plan = builder.Build(node.children[0], child_request);
+  Subplan plan = rechecks_rows && child_request.limit
+                     ? BuildContinuableInput(builder, node, child_request)
+                     : builder.Build(node.children[0], child_request);
   // If the consumer can stop early, only the coordinator knows which rows are needed.
   if (rechecks_rows || (request.preference.has_limit && !plan.IsOnOneNode()) ||
       ((operation.SkipsLockedRows() || operation.is_partly_read) && plan.row_count > 1)) {
     builder.KeepColumns(plan, child_request.columns);
-    if (child_request.limit)
+    if (child_request.limit && !rechecks_rows)
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
     builder.Gather(plan);
   }

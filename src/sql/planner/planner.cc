@@ -42,7 +42,12 @@ bool EvaluatesSubquery(const PlanNode& node, const BoundStatement& statement) {
 // Whether the only locks are those of the locking clause of the outermost query.
 bool HasOnlyOutermostLocks(const BoundStatement& statement) {
   const PlanNode* node = FindOutermostLocks(statement.root);
-  return node != nullptr && !HasSideEffects(node->children[0]) &&
+  if (node == nullptr || ModifiesTable(node->children[0])) return false;
+  bool has_inner_locks = false;
+  VisitNodes(node->children[0], [&](const PlanNode& part) {
+    has_inner_locks |= std::holds_alternative<LockRows>(part.operation);
+  });
+  return !has_inner_locks &&
          std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
          std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
 }
@@ -66,7 +71,8 @@ bool CanRecheckRows(const BoundStatement& statement) {
   if (!HasOnlyOutermostLocks(statement)) return false;
   if (!HasLimitAboveLocks(statement.root)) return true;
   const PlanNode* node = FindOutermostLocks(statement.root);
-  bool is_eligible = true;
+  // The input may run a second time, to replace omitted rows.
+  bool is_eligible = !IsVolatile(*node);
   for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
     is_eligible &= !EvaluatesSubquery(*parent, statement);
     // The LockRows node must get the limit in its Request.
@@ -131,6 +137,8 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   plan.runs_row_by_row = runs_row_by_row;
   plan.has_interleaved_rows = statement.has_interleaved_rows;
   plan.can_lock_on_demand = !rechecks_rows && CanLockOnDemand(statement);
+  plan.can_defer_locks =
+      plan.can_lock_on_demand && !IsVolatile(*FindOutermostLocks(statement.root));
   return plan;
 }
 
@@ -161,6 +169,7 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
     limited_statement = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan,
                    BuildPlanWithFallback(statement, catalog, is_cursor && can_recheck_rows));
+  if (is_cursor) plan.can_lock_on_demand = false;  // DECLARE locks all rows.
   if (limited_statement && (plan.may_lock_unread_rows || !can_lock_on_demand)) {
     MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/can_lock_on_demand);
     ASSIGN_OR_RETURN(ExecutablePlan limited_plan,

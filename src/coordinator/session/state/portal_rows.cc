@@ -86,6 +86,7 @@ Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_c
       CO_RETURN_IF_ERROR(co_await Refill(row_count));
     }
   }
+  result->first_safe_serial_number_ = first_safe_serial_number_;
   co_return result;
 }
 
