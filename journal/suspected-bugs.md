@@ -20,7 +20,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A portal with `LIMIT` and `FOR UPDATE`, but no `SKIP LOCKED`, locks all its rows at the first fetch.
 - At load averages of 100 to 300 on 32 cores, the wallet on 64 groups fell up to 10 minutes behind a rate of 1,500 a second.
 - Over 200 event loops at their limit of table locks can exceed a message's size.
-- With six or more of nine hosts cut off from the coordinators, a fifth of the rounds aborted open transactions.
+- With 10% packet loss on a primary's host, half of the handovers took over 10 s.
 - Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
 - A lock timeout in some waits of an automatic retry fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.

@@ -1,0 +1,16 @@
+# When a filter resets the connections to seven of nine hosts, open transactions abort, although two hosts reach both sides. Needs root
+
+Found by the model-run tests of the area `forwarders`. Line numbers are those of the tested commit.
+
+- Severity: promise
+- Trigger: rare fault. No node fails. With --control, the filter drops the packets instead.
+- Promise: G8 (docs/guarantees.md: "Its open transactions continue")
+- Expected: the links move to a forwarder on one of the two hosts, and the transactions commit.
+- Got: 40001 "lost the transaction's state on group N".
+- Cause: after a refusal, Channel::HandleProbeFailure() (src/routing/channel.cc) probes only three shared forwarders, three fallback forwarders,
+  and the few that AdmitProbe() admits. It closes the channel when those are refused too, and does not try the remaining hosts.
+- Repeats: 4 of 4 runs (22 of 40 transactions); control 0 of 4; 7fa759d 4 of 4 (13 of 40 transactions).
+
+Fix: none yet.
+
+Test: `tests/regressions/forwarders_resets_from_most_hosts_abort_transactions.py`.
