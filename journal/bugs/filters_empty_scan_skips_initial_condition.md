@@ -12,6 +12,7 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
   conjunct, if the enclosing subquery is a later argument of COALESCE or reads a WITH query that has FOR UPDATE.
 - Repeats: 3 of 3 runs; control (a single conjunct) 0 of 1; 7fa759d 0 of 1.
 
-Fix: none yet.
+Fix: `BuildWithStartupFilter()` tests the conjuncts that use no input column before the filter reads its input, if one has a lazy subquery and the
+statement has a modification that runs on demand. It costs such a scan one extra operator on the coordinator.
 
 Test: `tests/regressions/filters_empty_scan_skips_initial_condition.py`.

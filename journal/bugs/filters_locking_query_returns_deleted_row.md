@@ -11,6 +11,6 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
   probably takes the new row with that key for the deleted one.
 - Repeats: 3 of 3 runs; control (another key is inserted) 0 of 1; 7fa759d 1 of 1.
 
-Fix: none yet.
+Fix: the suspected cause was right. An insertion that follows a deletion from its table now counts as an update for later locks. It has no cost.
 
 Test: `tests/regressions/filters_locking_query_returns_deleted_row.py`.

@@ -10,6 +10,7 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
 - Cause: not located. A hash-distributed table (the control) and a constant in SET both give 21000.
 - Repeats: 3 of 3 runs; control 0 of 1; 7fa759d 0 of 1.
 
-Fix: none yet.
+Fix: `CanAcquireLocks()` (src/sql/planner/subquery_guards.cc) searched only first children, and this upsert writes on the right side of an Apply.
+It now searches all children. Until the subquery of `RETURNING` first runs, such a statement handles one row at a time.
 
 Test: `tests/regressions/filters_replicated_upsert_delays_returning.py`.

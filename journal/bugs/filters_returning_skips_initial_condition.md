@@ -11,6 +11,6 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
   (src/sql/planner/volatility.cc) in a condition that uses no column runs only for a row of the scan.
 - Repeats: 3 of 3 runs; control (the scan finds a row) 0 of 1; 7fa759d 0 of 1.
 
-Fix: none yet.
+Fix: that of `filters_empty_scan_skips_initial_condition.md`, which has the same cause.
 
 Test: `tests/regressions/filters_returning_skips_initial_condition.py`.

@@ -1,6 +1,5 @@
 """A subquery whose scan finds no row skips its conditions that use no column, so their WITH query runs after the statement.
 
-Open: see the known issues in README.md.
 Severity: a lost row with ON CONFLICT DO NOTHING, otherwise a needless failure (a regression since 7fa759d)
 Trigger: plain use
 Promise: Q1, Q6; docs/query-execution.md: "conditions that use no input column" precede FROM

@@ -1,6 +1,5 @@
 """In an inner join, a WHERE condition precedes the filter of a view, a subquery or an ON clause, if that filter calls a function.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: Q1, Q4

@@ -1,6 +1,5 @@
 """SELECT FOR UPDATE returns a row that a WITH query has deleted, if a second one has inserted the same key.
 
-Open: see the known issues in README.md.
 Severity: wrong answer in a rare statement
 Trigger: plain use
 Promise: Q1, Q6; docs/query-execution.md: the locking clause "omits the rows that an earlier query in that order has deleted"

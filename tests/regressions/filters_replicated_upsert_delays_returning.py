@@ -1,6 +1,5 @@
 """An upsert of a replicated table with a correlated subquery in SET writes all its rows before RETURNING starts a WITH query.
 
-Open: see the known issues in README.md.
 Severity: wrong answer in a rare statement (a regression since 7fa759d)
 Trigger: plain use
 Promise: Q1, Q6, Q13

@@ -1,6 +1,5 @@
 """A subquery of RETURNING whose scan finds no row does not start the DELETE that its condition reads, and the deletion is lost.
 
-Open: see the known issues in README.md.
 Severity: wrong answer; rows remain that PostgreSQL deletes (a regression since 7fa759d)
 Trigger: plain use
 Promise: Q1, Q6; docs/query-execution.md: "conditions that use no input column" precede FROM

@@ -1,5 +1,7 @@
 #include "sql/planner/join_ordering.h"
 
+#include <cmath>
+
 #include "common/planning_work.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/late_evaluation.h"
@@ -84,6 +86,71 @@ double GetYieldedFraction(const PlanNode& node, Estimate estimate) {
                                                                : 1;
 }
 
+// Approximates the number of calls that PostgreSQL counts for `node`, without its arguments.
+double EstimateCallCount(const Expression& node) {
+  using enum ExpressionKind;
+  const auto is_string = [](Type type) { return type.GetCategory() == TypeCategory::kString; };
+  switch (node.kind) {
+    case kCast:  // A conversion from or to a string calls an output and an input function.
+      return (is_string(node.type) == is_string(node.arguments[0]->type) ? 1 : 2) +
+             (node.type.modifier == Type::kNoModifier ? 0 : 1);
+    case kAny:
+    case kAll: {
+      constexpr size_t kDefaultElementCount = 10;
+      const Expression& array = *node.arguments[1];
+      const bool is_known = array.kind == kConstant && !array.value.IsNull();
+      return static_cast<double>(is_known ? array.value.AsArray().elements.size()
+                                          : kDefaultElementCount) /
+             2;
+    }
+    case kRowComparison:
+      return static_cast<double>(node.arguments.size()) / 2;
+    default:
+      return node.kind == kCall || node.kind == kComparison || node.kind == kIsDistinct ? 1 : 0;
+  }
+}
+
+// Approximates the key by which PostgreSQL sorts the conjuncts of a filter. Among conjuncts with
+// the same number of calls, it tests the equalities last.
+double EstimateConjunctCost(const Expression& conjunct) {
+  const bool is_equality =
+      conjunct.kind == ExpressionKind::kComparison && conjunct.comparison == Comparison::kEqual;
+  double cost = is_equality ? 0.25 : 0;
+  VisitExpression(conjunct, [&](const Expression& part) { cost += EstimateCallCount(part); });
+  return cost;
+}
+
+// Appends `inner` to `outer`, but places each fallible conjunct of `inner`, which can be a guard,
+// before the trailing fallible conjuncts of `outer` that are not cheaper, as PostgreSQL does.
+Conjuncts MergeConjuncts(const Conjuncts& outer, const Conjuncts& inner,
+                         const StatementAnalysis& analysis) {
+  // The index of each fallible conjunct, and the minimum cost of it and the later ones.
+  std::vector<std::pair<size_t, double>> suffixes;
+  double min_cost = HUGE_VAL;
+  for (size_t index = outer.size(); index-- > 0;) {
+    if (!MayNeedGuard(*outer[index], analysis)) continue;
+    min_cost = std::min(min_cost, EstimateConjunctCost(*outer[index]));
+    suffixes.emplace_back(index, min_cost);
+  }
+  Conjuncts merged;
+  Conjuncts appended_conjuncts;
+  size_t outer_index = 0;
+  for (const ExpressionPtr& conjunct : inner) {
+    if (suffixes.empty() || !MayNeedGuard(*conjunct, analysis)) {
+      appended_conjuncts.push_back(conjunct);
+      continue;
+    }
+    const double cost = EstimateConjunctCost(*conjunct);
+    while (!suffixes.empty() && suffixes.back().second < cost) suffixes.pop_back();
+    while (!suffixes.empty() && outer_index < suffixes.back().first)
+      merged.push_back(outer[outer_index++]);
+    (suffixes.empty() ? appended_conjuncts : merged).push_back(conjunct);
+  }
+  std::ranges::copy(std::span(outer).subspan(outer_index), std::back_inserter(merged));
+  std::ranges::move(appended_conjuncts, std::back_inserter(merged));
+  return merged;
+}
+
 class JoinOrderer {
  public:
   JoinOrderer(StatementAnalysis& analysis, const ColumnSet& order_columns)
@@ -92,7 +159,9 @@ class JoinOrderer {
   PlanNode Run(PlanNode node, Conjuncts conjuncts) {
     columns_ = GetDefinedColumns(node);
     Conjuncts guards;
-    Flatten(std::move(node), conjuncts, guards);
+    Conjuncts inner_conjuncts;
+    Flatten(std::move(node), inner_conjuncts, guards);
+    conjuncts = MergeConjuncts(conjuncts, inner_conjuncts, analysis_);
     conjuncts.insert(conjuncts.begin(), guards.begin(), guards.end());
     if (!guards.empty()) DelayFallibleConjuncts(conjuncts, analysis_);
     Conjuncts derived;

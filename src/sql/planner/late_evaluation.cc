@@ -1,5 +1,6 @@
 #include "sql/planner/late_evaluation.h"
 
+#include "sql/expression/evaluator.h"
 #include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/analysis.h"
@@ -245,6 +246,29 @@ class EvaluationDelayer {
   StatementAnalysis analysis_;
 };
 
+// Whether `call` is a LIKE or a regular expression match whose pattern is known to be invalid.
+bool HasInvalidPattern(const Expression& call) {
+  const std::string_view name = call.function.definition->name;
+  const Expression& pattern = *call.arguments.back();
+  if (name.find('~') == std::string_view::npos || pattern.kind != ExpressionKind::kConstant ||
+      pattern.value.IsNull() || pattern.type.GetCategory() != TypeCategory::kString)
+    return false;
+  std::string_view text = pattern.value.AsString();
+  if (name.find("~~") != std::string_view::npos) {
+    while (text.ends_with(R"(\\)")) text.remove_suffix(2);
+    return text.ends_with('\\');
+  }
+  // A long pattern, a character class or a bound can be too expensive to compile during planning.
+  constexpr size_t kMaxCompiledPatternSize = 100;
+  if (text.size() > kMaxCompiledPatternSize ||
+      text.find_first_of("\\{") != std::string_view::npos ||
+      text.find("[:") != std::string_view::npos)
+    return false;
+  Expression match = call;
+  match.arguments[0] = MakeConstant(Value::FromString(""), call.arguments[0]->type);
+  return !Evaluate(*MakeExpression(std::move(match)), {}, {}).IsOk();
+}
+
 // Whether `expression` calls a common function that fails for no value of its first argument.
 bool AcceptsAnyFirstArgument(const Expression& expression) {
   static constexpr std::string_view kNames[] = {"~~",  "!~~", "~~*", "!~~*", "~",     "!~",   "~*",
@@ -252,7 +276,7 @@ bool AcceptsAnyFirstArgument(const Expression& expression) {
   const auto& arguments = expression.arguments;
   return expression.kind == ExpressionKind::kCall &&
          std::ranges::count(kNames, expression.function.definition->name) > 0 &&
-         !arguments[0]->type.Is(TypeId::kJson) &&
+         !arguments[0]->type.Is(TypeId::kJson) && !HasInvalidPattern(expression) &&
          (arguments.size() == 1 ||
           !arguments[1]->Has(Expression::kUsesColumns | Expression::kUsesLetValue));
 }

@@ -386,6 +386,10 @@ class ReadOrderVisitor {
     if (overwritten_table != nullptr && (demand_ == Demand::kCertain || runs_on_demand_) &&
         !std::holds_alternative<Delete>(node.operation))
       tables_with_update_.insert(overwritten_table->id);
+    // To a later lock, the insertion of a deleted key is an update.
+    const auto* insert = std::get_if<Insert>(&node.operation);
+    if (insert != nullptr && tables_with_deletion_.contains(insert->target.table->id))
+      tables_with_update_.insert(insert->target.table->id);
 
     if (auto* scan = std::get_if<CommonTableScan>(&node.operation)) VisitScan(*scan);
     if (std::holds_alternative<LockRows>(node.operation)) VisitLocks(node);

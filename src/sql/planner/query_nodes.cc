@@ -167,6 +167,45 @@ Subplan BuildFilterInput(PlanBuilder& builder, const PlanNode& input, Conjuncts 
   return plan;
 }
 
+// If a conjunct of the filter `node` uses no input column and can start a WITH query on demand,
+// tests all conjuncts without input columns before the input, which may be empty.
+std::optional<Subplan> BuildWithStartupFilter(PlanBuilder& builder, const PlanNode& node,
+                                              const Request& request) {
+  StatementAnalysis& analysis = builder.GetAnalysis();
+  const auto runs_on_demand = [](const CommonTable& table) {
+    return table.on_demand_prerequisites.has_value();
+  };
+  const ExpressionPtr& condition = std::get<Filter>(node.operation).condition;
+  if (!analysis.NeedsApply(condition) ||
+      std::ranges::none_of(analysis.GetStatement().common_tables, runs_on_demand))
+    return std::nullopt;
+  const ColumnSet input_columns = GetDefinedColumns(node);
+  Conjuncts startup_conjuncts;
+  Conjuncts row_conjuncts;
+  for (const ExpressionPtr& conjunct : SplitConjuncts(condition)) {
+    const bool is_per_row = conjunct->Has(Expression::kVolatile) ||
+                            Intersects(analysis.GetReferences(conjunct), input_columns);
+    (is_per_row ? row_conjuncts : startup_conjuncts).push_back(conjunct);
+  }
+  const auto has_lazy_subquery = [&](const ExpressionPtr& conjunct) {
+    return analysis.NeedsApply(conjunct) && !analysis.HasCorrelatedSubquery(conjunct);
+  };
+  if (std::ranges::none_of(startup_conjuncts, has_lazy_subquery)) return std::nullopt;
+
+  Subplan plan = builder.MakeSingleRow();
+  builder.AddFilter(plan, startup_conjuncts);
+  builder.KeepColumns(plan, {});
+  Subplan result;
+  builder.AddApply(plan, physical::ApplyKind::kInner, nullptr, [&] {
+    Subplan rows = builder.Build(MakeFilter(row_conjuncts, node.children[0]), request);
+    builder.Gather(rows);
+    result = MakePlaceholder(rows);
+    return rows;
+  });
+  result.node = std::move(plan.node);
+  return result;
+}
+
 // Requires: `plan` has `keys` and `kept_columns`, as far as it defines them.
 void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
                  ColumnSet kept_columns) {
@@ -314,6 +353,8 @@ Subplan BuildNode(const FunctionScan& operation, const BuildArguments& arguments
 Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const PlanNode& child = node.children[0];
+  if (std::optional<Subplan> plan = BuildWithStartupFilter(builder, node, request))
+    return *std::move(plan);
   if (std::optional<Subplan> plan = builder.BuildWithConditionalKeys(node, request))
     return *std::move(plan);
   const Conjuncts conjuncts = SplitConjuncts(operation.condition);

@@ -36,7 +36,7 @@ bool CanAcquireLocks(const PhysicalNode& node) {
   bool is_found = std::holds_alternative<physical::BufferScan>(node.operation);
   VisitFields<physical::RemoteCall>(
       node.operation, [&](const physical::RemoteCall& call) { is_found |= call.acquires_locks; });
-  return is_found || (!node.children.empty() && CanAcquireLocks(node.children[0]));
+  return is_found || std::ranges::any_of(node.children, CanAcquireLocks);
 }
 
 }  // namespace
