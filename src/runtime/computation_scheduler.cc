@@ -35,19 +35,21 @@ bool ComputationScheduler::ChargeTime(Duration duration, Duration total_duration
   return used_budget_ < kBudget && (is_in_slice_ || total_duration < kInitialRunTime);
 }
 
-Task<> ComputationScheduler::Yield() {
+Task<> ComputationScheduler::Yield(Class queue_class) {
   struct Awaiter final : ScheduledCall, std::suspend_always {
-    explicit Awaiter(ComputationScheduler& scheduler) : scheduler(scheduler) {}
+    Awaiter(ComputationScheduler& scheduler, Class queue_class)
+        : scheduler(scheduler), queue_class(queue_class) {}
     void await_suspend(std::coroutine_handle<> handle) {
       continuation = Continuation(handle);
-      scheduler.Enqueue(Class::kLong, *this);
+      scheduler.Enqueue(queue_class, *this);
     }
     void Run() override { continuation.Resume(); }
 
     ComputationScheduler& scheduler;
+    Class queue_class;
     Continuation continuation;
   };
-  co_await Awaiter(*this);
+  co_await Awaiter(*this, queue_class);
 }
 
 void ComputationScheduler::RunSlices() {

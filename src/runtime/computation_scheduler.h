@@ -16,8 +16,9 @@ namespace snapshard {
 class ComputationScheduler {
  public:
   // By the time that a computation has used so far. Separate queues keep a statement of a
-  // millisecond from waiting behind hundreds of reports, and the reverse.
-  enum class Class : uint8_t { kShort, kLong };
+  // millisecond from waiting behind hundreds of reports, and the reverse. Logins wait behind
+  // neither.
+  enum class Class : uint8_t { kShort, kLong, kLogin };
 
   explicit ComputationScheduler(EventLoop& loop);
 
@@ -26,8 +27,8 @@ class ComputationScheduler {
   // Accounts for `duration` of a computation that has run for `total_duration`, and returns whether
   // it may go on without Enqueue().
   bool ChargeTime(Duration duration, Duration total_duration);
-  // Lets the work of a coroutine that is no computation continue in a slice of the long ones.
-  Task<> Yield();
+  // Lets the work of a coroutine that is no computation continue in a slice of `queue_class`.
+  Task<> Yield(Class queue_class = Class::kLong);
 
   // May return null, as Fiber::Create() does.
   std::unique_ptr<Fiber> AcquireFiber();
@@ -38,7 +39,7 @@ class ComputationScheduler {
   void RunSlices();
 
   EventLoop& loop_;
-  std::array<ScheduledCall::Queue, 2> queues_;  // By Class.
+  std::array<ScheduledCall::Queue, 3> queues_;  // By Class.
   DeferredCall slice_call_;
   std::unique_ptr<Timer> next_turn_timer_;
   bool has_run_slices_ = false;  // In this turn.

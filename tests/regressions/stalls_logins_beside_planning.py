@@ -3,11 +3,13 @@
 Severity: hang
 Trigger: plain use
 Promise: L14, L16
-Expected: a login takes less than 5 s beside 200 planning sessions. During 400 TLS logins, the event loop's thread uses less than half of the coordinator's CPU time.
+Expected: a login takes less than 5 s beside 200 planning sessions, and most take less than 1 s.
+  During 400 TLS logins, the event loop's thread uses less than half of the coordinator's CPU time.
 """
 
 import collections
 import concurrent.futures
+import statistics
 import threading
 import time
 from pathlib import Path
@@ -55,9 +57,10 @@ def check_login_beside_planning(cluster, session_count):
         time.sleep(0.3)
     stop_event.set()
     assert not errors, errors[0]
-    summary = f"the slowest login beside {session_count} planning sessions took {max(durations_s):.1f} s"
+    median_s = statistics.median(durations_s)
+    summary = f"the slowest login beside {session_count} planning sessions took {max(durations_s):.1f} s, and the median {median_s:.1f} s"
     print(summary)
-    return [summary] if max(durations_s) > 5 else []
+    return [summary] if max(durations_s) > 5 or median_s > 1 else []
 
 
 def reproduce(is_control):

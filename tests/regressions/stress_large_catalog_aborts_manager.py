@@ -20,6 +20,10 @@ import support
 COMMENT_SIZE = 15_000_000
 
 
+def get_coordinator_pid(cluster):
+    return cluster.get_nodes(name="coordinator-0")[0]["pid"]
+
+
 def reproduce(is_control):
     with stress_support.start_single_loop_cluster(query_memory_mb=1024) as cluster:
         # Each manager reaches an RSS of 1.6 GB. Without one standby the sum stays below the watchdog's limit.
@@ -33,10 +37,10 @@ def reproduce(is_control):
                 return [f"COMMENT {index} failed with {error.sqlstate}: {error}"]
             time.sleep(0.5)
         cluster.send_signal(cluster.get_nodes(name="coordinator-0")[0], signal.SIGKILL)
-        time.sleep(0.5)
+        assert support.wait_until(lambda: "coordinator-0" in cluster.watchdog.exited_nodes and not get_coordinator_pid(cluster))
         threading.Thread(target=lambda: cluster.run_command("start", "coordinator-0", check=False), daemon=True).start()
-        time.sleep(0.5)
-        cluster.watchdog.add_process("coordinator-0", cluster.get_nodes(name="coordinator-0")[0]["pid"])
+        assert support.wait_until(lambda: get_coordinator_pid(cluster))
+        cluster.watchdog.add_process("coordinator-0", get_coordinator_pid(cluster))
         time.sleep(10)
         violations = stress_support.find_exited_nodes(cluster, ignored_names={standby["name"]})
         if not violations:

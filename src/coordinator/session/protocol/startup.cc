@@ -102,7 +102,10 @@ class Startup {
 
  private:
   // Each step of a login takes tens of microseconds, and thousands can be due in one turn.
-  Task<> YieldToSessions() { return session_.host.GetLoop().GetComputationScheduler().Yield(); }
+  Task<> YieldToSessions() {
+    return session_.host.GetLoop().GetComputationScheduler().Yield(
+        ComputationScheduler::Class::kLogin);
+  }
 
   // Returns the first packet that is not a request for encryption.
   Task<Result<StartupPacket>> NegotiateEncryption() {
