@@ -26,6 +26,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A lock timeout in some waits of an automatic retry fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.
 - A kill during the compaction after `DROP TABLE` left its 96 MB until the next drop. Continuous `COPY` may starve the sweeps, and a start with a damaged store may load the whole retained log.
 - `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006.
+- A rolled-back `TRUNCATE` of an empty table gives 40001 to an older transaction that writes it and then reads. `ROLLBACK TO` releases an advisory lock from the select list of a cursor with `LIMIT`.
 - A pipeline that resumes an earlier portal is not retried as a whole. A deferred commit ignores timeouts for 1 s.
 - With only the primary's host at 25 to 35 Mbit/s, rows of 6 MB stopped writes for 6 to 8 s. A DDL statement of 15 MB at 100 Mbit/s delayed a write for 10.6 s.
 - A link that another node of the host fills can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.

@@ -10,7 +10,7 @@ Found by the model-run tests of the area `fetches`. Line numbers are those of th
 - Cause: StartsAtBind() in src/coordinator/session/protocol/extended_query.cc starts a locking plan only if it has can_lock_on_demand.
 - Repeats: 3 of 3 runs; control, with SKIP LOCKED, 0 of 1.
 
-Fix: none yet. A portal with a volatile condition has the same bug. An attempt started these portals at Bind, with the plan that rechecks
+Fix: none yet. An attempt started these portals at Bind, with the plan that rechecks
 its rows. It passed this script, but was withdrawn: Bind then fixes the snapshot, so a contended advisory lock between Bind and Execute
 fails the Execute with 40001, where PostgreSQL and 7fa759d return rows. Reserving only a command ID at Bind has not been tried.
 

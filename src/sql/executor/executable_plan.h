@@ -74,7 +74,6 @@ struct ExecutablePlan {
   bool acquires_locks = false;
   // A portal with a row limit locks only the rows that it returns.
   bool can_lock_on_demand = false;
-  bool can_defer_locks = false;       // Such a portal starts at its Bind, before its first lock.
   bool may_lock_unread_rows = false;  // A request both finds and locks several rows.
   // If it is set, it runs instead under a row limit.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;

@@ -82,7 +82,7 @@ bool LocksAllReads(const ExecutablePlan& plan) {
 
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
 
-bool CanDeferLocks(const ExecutablePlan& plan) { return plan.can_defer_locks; }
+bool CanLockOnDemand(const ExecutablePlan& plan) { return plan.can_lock_on_demand; }
 
 bool HasOnDemandVariant(const ExecutablePlan& plan) { return plan.on_demand_variant != nullptr; }
 

@@ -26,8 +26,8 @@ bool LocksAllReads(const ExecutablePlan& plan);
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);
 
-// As ExecutablePlan::can_defer_locks.
-bool CanDeferLocks(const ExecutablePlan& plan);
+// As ExecutablePlan::can_lock_on_demand.
+bool CanLockOnDemand(const ExecutablePlan& plan);
 
 // Whether another plan runs under a row limit, whose pattern is kOther.
 bool HasOnDemandVariant(const ExecutablePlan& plan);

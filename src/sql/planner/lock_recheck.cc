@@ -60,6 +60,14 @@ Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const 
   for (const LockRows::Target& target : std::get<LockRows>(node.operation).targets) {
     continuation.keys.emplace_back(builder.GetRowKeyColumn(target.table));
   }
+  // A join can yield different rows with the same locked keys.
+  bool has_join = false;
+  VisitNodes(node, [&](const PlanNode& part) {
+    has_join |= std::holds_alternative<Join>(part.operation);
+  });
+  if (has_join) {
+    for (const ColumnId column : plan.node.columns) continuation.keys.emplace_back(column);
+  }
   builder.AddNode(plan, std::move(continuation));
   plan.node.children.push_back(std::move(all_rows.node));
   return plan;

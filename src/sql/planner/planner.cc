@@ -137,8 +137,6 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   plan.runs_row_by_row = runs_row_by_row;
   plan.has_interleaved_rows = statement.has_interleaved_rows;
   plan.can_lock_on_demand = !rechecks_rows && CanLockOnDemand(statement);
-  plan.can_defer_locks =
-      plan.can_lock_on_demand && !IsVolatile(*FindOutermostLocks(statement.root));
   return plan;
 }
 

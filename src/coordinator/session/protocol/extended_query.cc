@@ -76,7 +76,7 @@ bool IsExecuteNext(MessageQueue& messages, std::string_view portal_name) {
 bool StartsAtBind(const sql::ExecutablePlan& plan, std::string_view portal_name,
                   MessageQueue& messages) {
   if (sql::AcquiresLocks(plan))
-    return sql::CanDeferLocks(plan) && !IsExecuteNext(messages, portal_name);
+    return sql::CanLockOnDemand(plan) && !IsExecuteNext(messages, portal_name);
   return !portal_name.empty() || !IsExecuteNext(messages, portal_name);
 }
 
