@@ -11,14 +11,7 @@ Repeats: 3 of 3 runs; control, with RELEASE, 0 of 1.
 """
 
 import support
-from clients_support import SYNC, WireConnection, encode_bind, encode_execute, encode_parse, list_sqlstates
-
-
-def exchange_messages(client, data):
-    """Returns the integer of each DataRow, followed by each SQLSTATE."""
-    client.send_bytes(data + SYNC)
-    messages = client.read_until()
-    return [int(body[6:]) for message_type, body in messages if message_type == b"D"] + list_sqlstates(messages)
+from clients_support import WireConnection, encode_bind, encode_execute, encode_parse, exchange_messages
 
 
 def check_server(url, is_control):

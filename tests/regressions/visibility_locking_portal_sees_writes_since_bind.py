@@ -9,7 +9,7 @@ Cause: Session::HandleBind() starts only a portal that takes no locks. The other
 """
 
 import support
-from clients_support import SYNC, WireConnection, encode_bind, encode_execute, encode_parse, list_sqlstates
+from clients_support import WireConnection, encode_bind, encode_execute, encode_parse, exchange_messages, list_sqlstates
 
 WRITES = "INSERT INTO jobs VALUES (5, 0); UPDATE jobs SET state = 1 WHERE id = 2; DELETE FROM jobs WHERE id = 3"
 # The portal's query, the number of rows that it returns before WRITES, the row limit afterwards, and all its results.
@@ -23,13 +23,6 @@ CASES = [
     ("UPDATE jobs SET state = 2 WHERE id = 5 RETURNING id", 0, 0, [5]),
     ("WITH changed AS (UPDATE jobs SET state = 2 RETURNING id) SELECT id FROM changed ORDER BY id", 0, 0, [1, 2, 4, 5]),
 ]
-
-
-def exchange_messages(client, data):
-    """Returns the integer of each DataRow, followed by each SQLSTATE."""
-    client.send_bytes(data + SYNC)
-    messages = client.read_until()
-    return [int(body[6:]) for message_type, body in messages if message_type == b"D"] + list_sqlstates(messages)
 
 
 def check_cases(url, cases):
