@@ -5,6 +5,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Lost data and wrong answers
 
 - Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds.
+- After `ROLLBACK TO`, a portal that filters by `pg_try_advisory_xact_lock()` returns rows without that lock.
 - A bound portal resolves `regclass` and enum parameters at its Execute. `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
 - A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
 - One random `UPDATE` succeeded where PostgreSQL gives 23503, and `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.

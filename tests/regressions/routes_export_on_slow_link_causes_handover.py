@@ -15,7 +15,7 @@ import support
 
 
 def reproduce(is_control):
-    return export_support.check_export(25, is_control)
+    return export_support.check_export(25, is_control) or export_support.check_export(4, is_control)
 
 
 support.run_reproduction(reproduce)

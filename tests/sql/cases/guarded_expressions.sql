@@ -40,3 +40,6 @@ create view large_attributes as select *, id + 1 as next_id from attributes wher
 select value from large_attributes join accounts on accounts.id = account_id where ${guard};
 select id from attributes where (account_id = 1 and value::int = 500 or id = 2) and ${guard};
 select id from attributes where value::int > 100 and ${guard};
+
+-- NULLIF of equal types keeps that type.
+select nullif(date '2024-01-05', date '2024-01-07'), nullif(timestamp '2024-01-05', timestamp '2024-01-05'), nullif(timestamptz '2024-01-05', timestamptz '2024-01-06');
