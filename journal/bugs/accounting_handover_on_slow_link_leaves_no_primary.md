@@ -1,0 +1,19 @@
+# A primary that leaves a host with a slow uplink steps down long before its successor is elected. Needs root
+
+Found by the model-run tests of the area `accounting`.
+
+- Severity: promise
+- Trigger: rare fault. Under transfers, the uplink of one of three hosts falls to 100 kbit/s.
+- Promise: P5, O10
+- Expected: writes resume within 10 s, because two members of each group and the client's
+  coordinator are healthy. With --control, the uplink drops all packets, and they resume within 3 s.
+- Got: no commit for 10.1 to 17.4 s. The primaries step down after about 5 s, and their groups then have none for up to 11.6 s.
+- Cause: from reading. Raft::AttemptTransfer() (src/replication/raft_primary.cc) steps down once the last entry and
+  the CampaignRequest are queued on the link, not once they have arrived. The appends ahead of that
+  request keep arriving, and each restarts the standbys' election timeout (HandleAppendRequest()),
+  although their sender can no longer commit them. So the group has no primary until the queue is empty.
+- Repeats: 6 of 6 runs on 5a984fe; control 0 of 1; 45c4b11 1 of 1. At 200 kbit/s, 1 of 2 runs.
+
+Fix: none yet.
+
+Test: `tests/regressions/accounting_handover_on_slow_link_leaves_no_primary.py`.
