@@ -12,8 +12,8 @@ Found by the model-run tests of the area `schemas`. Line numbers are those of th
   the result with ViewDefinition::columns.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: 0b5c0104 is reverted, so NULLIF has the result type that it has in both releases, and `reports_nullif_converts_date_to_timestamp.md`
-is open again. A marker on stored views would not suffice: a restore executes the text of an earlier release's views, indexes and defaults
+Fix: 0b5c0104 was reverted at first. A marker on stored views alone would not suffice: a restore executes the text of an earlier release's views
 as new DDL. Nor would a cast to the declared column types, since the type of NULLIF selects the operators around it.
+`reports_nullif_converts_date_to_timestamp.md` describes the later fix, which marks backups too.
 
 Test: `tests/regressions/schemas_upgrade_breaks_view_with_nullif.py`.

@@ -42,6 +42,7 @@ std::string FormatManifest(const Manifest& manifest) {
   }
   return serialize(
       json::object{{"format_version", manifest.format_version},
+                   {"legacy_nullif", manifest.has_legacy_nullif},
                    {"snapshot", manifest.snapshot},
                    {"start_time", manifest.start_time},
                    {"statements_before_data", json::value_from(manifest.statements_before_data)},
@@ -65,6 +66,8 @@ Result<Manifest> ParseManifest(const Path& path, std::string_view text) try {
       .start_time = value_to<std::string>(document.at("start_time")),
       .statements_before_data = value_to<Statements>(document.at("statements_before_data")),
       .statements_after_data = value_to<Statements>(document.at("statements_after_data"))};
+  if (const json::value* flag = document.as_object().if_contains("legacy_nullif"))
+    manifest.has_legacy_nullif = flag->as_bool();
   for (const json::value& chunk : document.at("chunks").as_array()) {
     manifest.chunks.push_back({value_to<std::string>(chunk.at("file")),
                                value_to<std::string>(chunk.at("table")),

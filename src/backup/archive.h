@@ -26,7 +26,8 @@ struct Chunk {
 
 struct Manifest {
   int format_version = 1;
-  std::string snapshot;  // As pg_current_snapshot() shows it.
+  bool has_legacy_nullif = true;  // A server of data format 1 or 2 printed its views.
+  std::string snapshot;           // As pg_current_snapshot() shows it.
   std::string start_time;
   std::vector<std::string> statements_before_data;
   std::vector<Chunk> chunks;

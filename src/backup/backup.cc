@@ -80,6 +80,14 @@ Result<std::vector<Step>> OpenSnapshot(std::vector<Client>& clients, Manifest& m
   }
 }
 
+// Whether the server's NULLIF widens a date to the type of the second operand.
+Result<bool> HasLegacyNullIf(Client& client) {
+  ASSIGN_OR_RETURN(const uint64_t row_count,
+                   client.Query("SELECT 1 WHERE nullif(date '2000-01-01', NULL::timestamp)::text "
+                                "<> '2000-01-01'"));
+  return row_count > 0;
+}
+
 std::vector<Part> ListParts(const std::vector<Step>& steps) {
   std::vector<Part> parts;
   size_t table_count = 0;
@@ -174,6 +182,7 @@ Status BackUp(const Options& options) {
   ASSIGN_OR_RETURN(std::vector<Client> clients, ConnectJobs(options, kTimeout));
   Manifest manifest;
   ASSIGN_OR_RETURN(std::vector<Step> steps, OpenSnapshot(clients, manifest));
+  ASSIGN_OR_RETURN(manifest.has_legacy_nullif, HasLegacyNullIf(clients.front()));
   const std::vector<Part> parts = ListParts(steps);
   ArchiveWriter writer(cluster::MakeAbsolute(options.directory));
   RETURN_IF_ERROR(writer.CreateDirectory());

@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/predicate.hpp>
+
 #include <algorithm>
 
 #include "backup/archive.h"
@@ -104,12 +106,26 @@ Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
   return {};
 }
 
+// Adds the option legacy_nullif if `statement` is a dumped CREATE VIEW that may call NULLIF.
+std::string AddLegacyNullIfOption(std::string statement) {
+  if (!statement.starts_with("CREATE VIEW ") || !boost::icontains(statement, "nullif"))
+    return statement;
+  bool is_quoted = false;
+  for (size_t offset = 0; offset < statement.size(); ++offset) {
+    if (statement[offset] == '"') is_quoted = !is_quoted;
+    if (!is_quoted && std::string_view(statement).substr(offset).starts_with(" AS "))
+      return statement.insert(offset, " WITH (legacy_nullif)");
+  }
+  return statement;
+}
+
 Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
                   RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
   size_t statement_count = 0;
   for (const std::string& statement : manifest.statements_before_data) {
-    RETURN_IF_ERROR(rejected.RunStatements({statement}));
+    RETURN_IF_ERROR(rejected.RunStatements(
+        {manifest.has_legacy_nullif ? AddLegacyNullIfOption(statement) : statement}));
     // Of two concurrent restores, only the one that creates the first object continues.
     if (rejected.GetOmittedStatementCount() == ++statement_count)
       RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));

@@ -298,3 +298,15 @@ def test_an_imported_snapshot_hides_later_commits(start_cluster):
     assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "40001"
     exporter.execute("COMMIT")
     assert get_error_code(importer, f"BEGIN READ ONLY; {statement}") == "22023"
+
+
+@pytest.mark.parametrize("is_legacy, expected", [(False, "4"), (True, "4 days")])
+def test_a_restore_binds_nullif_as_the_source_did(is_legacy, expected, start_cluster, tmp_path):
+    source, target = (start_cluster(groups=1, coordinators=1) for _ in range(2))
+    source.connect().execute("""CREATE VIEW ages AS
+        SELECT nullif(date '2024-01-05', timestamp '1970-01-01') - date '2024-01-01' AS age""")
+    run_snapshard("backup", "--url", source.get_urls()[0], tmp_path / "backup")
+    if is_legacy:
+        change_manifest(tmp_path / "backup", legacy_nullif=True)
+    run_snapshard("restore", "--url", target.get_urls()[0], tmp_path / "backup")
+    assert target.connect().execute("SELECT age::text FROM ages").fetchone() == (expected,)

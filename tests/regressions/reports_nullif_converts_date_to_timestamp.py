@@ -1,6 +1,5 @@
 """NULLIF of a date and a timestamp, or of a timestamp and a timestamptz, returns the type of its second operand.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, Q9

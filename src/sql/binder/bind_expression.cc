@@ -385,7 +385,13 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& nod
   if (node.kind == kNullIf) {
     ASSIGN_OR_RETURN(ExpressionPtr left, BindComparedOperand(scope, node.operands[0]));
     ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.operands[1]));
-    return resolver_.ResolveNullIf(std::move(left), std::move(right));
+    ASSIGN_OR_RETURN(ExpressionPtr result,
+                     resolver_.ResolveNullIf(left, std::move(right), uses_legacy_nullif_));
+    if (IsInTrackedView() && (left->type.Is(TypeId::kDate) || left->type.Is(TypeId::kTimestamp)) &&
+        result->type.id != left->type.id) {
+      view_uses_.nullif_types[position_ - 1] = result->type.ToSql();
+    }
+    return result;
   }
   ASSIGN_OR_RETURN(Expressions operands, BindList(scope, node.operands));
   if (node.kind != kCoalesce) {

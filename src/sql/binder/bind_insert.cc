@@ -241,7 +241,14 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
   const TableReference excluded = MakeTableReference(scope, table.id, "excluded");
   OnConflict result{.existing_columns = existing.columns, .excluded_columns = excluded.columns};
   AddTargetRange(scope, existing);
-  ASSIGN_OR_RETURN(result.arbiter_indexes, InferArbiters(scope, node, existing));
+  Result<std::vector<ObjectId>> arbiters = InferArbiters(scope, node, existing);
+  if (arbiters.GetStatus().HasCode(sql_state::kInvalidColumnReference)) {
+    // The target may repeat the text with which an earlier release created the index.
+    const ScopedValue legacy_nullif(uses_legacy_nullif_, true);
+    if (auto legacy_arbiters = InferArbiters(scope, node, existing); legacy_arbiters.IsOk())
+      arbiters = std::move(legacy_arbiters);
+  }
+  ASSIGN_OR_RETURN(result.arbiter_indexes, std::move(arbiters));
   if (!node.assignments.empty()) {
     RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kUpdatePrivilege, "table"));
     AddTargetRange(scope, excluded);

@@ -105,8 +105,10 @@ struct StarColumn {
 struct ViewUses {
   std::map<uint32_t, RangeUses> ranges;               // By ViewReference::text_offset.
   std::map<uint32_t, std::vector<StarColumn>> stars;  // By offset.
-  bool has_unexpandable_star = false;                 // No references denote its columns.
-  bool has_field_selection = false;                   // From a record, rather than from a Range.
+  // By the offset of a legacy NULLIF: the type to which it widens its first operand.
+  std::map<uint32_t, std::string> nullif_types;
+  bool has_unexpandable_star = false;  // No references denote its columns.
+  bool has_field_selection = false;    // From a record, rather than from a Range.
   // The relation and number of each column that has a use outside a whole-row reference.
   std::set<std::pair<ObjectId, int>> named_columns;
   std::set<ObjectId> grouped_table_ids;  // GROUP BY relies on their primary keys.

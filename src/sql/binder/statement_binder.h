@@ -351,6 +351,7 @@ class StatementBinder {
   bool allows_parameters_;
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
+  bool uses_legacy_nullif_ = false;  // See ViewDefinition::is_legacy.
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;

@@ -210,7 +210,8 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
   }
   return ReplaceRelationNames(
       view.query_text, replacements,
-      expands_stars ? FormatStars(view_uses, replacements) : std::map<uint32_t, std::string>());
+      expands_stars ? FormatStars(view_uses, replacements) : std::map<uint32_t, std::string>(),
+      view_uses.nullif_types);
 }
 
 }  // namespace snapshard::sql

@@ -283,8 +283,12 @@ struct ViewDefinition : OwnedObject {
   std::vector<NamedColumn> columns;
   std::string query_text;
   std::vector<ViewReference> references;
+  // Data format 1 or 2 stored it. In its text, NULLIF widens a date or a timestamp to the type of
+  // the second operand.
+  bool is_legacy = true;
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
+  SNAPSHARD_ADDED_FIELDS(is_legacy)
 };
 
 struct SequenceDefinition : OwnedObject {

@@ -105,7 +105,7 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   // With the schema in the text, `schema.name.column` still matches after the relation has moved.
   ASSIGN_OR_RETURN(const ViewDefinition view,
                    RebindView({*header, std::move(bound.columns), statement.query_text,
-                               std::move(bound.references)},
+                               std::move(bound.references), statement.has_legacy_nullif},
                               GetBindContext()));
   // Qualified names in literals are independent of the search path of the view's readers.
   Store(view.id,

@@ -151,6 +151,7 @@ Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& contex
   if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
   view.query_text = creation.query_text;
   view.references = std::move(bound->references);
+  view.is_legacy = false;
   return FixSessionLiterals(view, context);
 }
 

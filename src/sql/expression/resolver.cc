@@ -270,11 +270,15 @@ Result<ExpressionPtr> ExpressionResolver::ResolveIsDistinct(ExpressionPtr left,
   return MakeExpression({.kind = kIsDistinct, .type = TypeId::kBool, .arguments = operands});
 }
 
-Result<ExpressionPtr> ExpressionResolver::ResolveNullIf(ExpressionPtr left, ExpressionPtr right) {
-  // The result has the type in which the left operand is compared.
+Result<ExpressionPtr> ExpressionResolver::ResolveNullIf(ExpressionPtr left, ExpressionPtr right,
+                                                        bool widens_dates) {
+  // The result has the type in which PostgreSQL compares the left operand. It has an operator for
+  // each pair of date and timestamp types.
   const Type operand_types[] = {left->type, right->type};
   ASSIGN_OR_RETURN(const BoundFunction equality, SelectOperator("=", operand_types));
-  ASSIGN_OR_RETURN(left, Coerce(std::move(left), equality.argument_types[0], kImplicit));
+  if (widens_dates || !(left->type.Is(TypeId::kDate) || left->type.Is(TypeId::kTimestamp))) {
+    ASSIGN_OR_RETURN(left, Coerce(std::move(left), equality.argument_types[0], kImplicit));
+  }
   const Type type = left->type;
   const SharedOperand operand(std::move(left));
   ASSIGN_OR_RETURN(ExpressionPtr condition,

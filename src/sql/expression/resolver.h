@@ -84,7 +84,9 @@ class ExpressionResolver {
   Result<ExpressionPtr> ResolveIn(ExpressionPtr left, std::vector<ExpressionPtr> list,
                                   bool is_negated);
   Result<ExpressionPtr> ResolveIsDistinct(ExpressionPtr left, ExpressionPtr right);
-  Result<ExpressionPtr> ResolveNullIf(ExpressionPtr left, ExpressionPtr right);
+  // With `widens_dates`, a date or timestamp result takes the type of `right` if that is wider.
+  Result<ExpressionPtr> ResolveNullIf(ExpressionPtr left, ExpressionPtr right,
+                                      bool widens_dates = false);
   // `branches` alternates WHEN and THEN expressions. `operand` and `else_result` may be null.
   Result<ExpressionPtr> ResolveCase(ExpressionPtr operand, std::vector<ExpressionPtr> branches,
                                     ExpressionPtr else_result);

@@ -141,6 +141,7 @@ struct CreateView {
   QueryPointer query;
   std::string query_text;  // The source of `query`, which starts at `query_position`.
   Position query_position = 0;
+  bool has_legacy_nullif = false;  // WITH (legacy_nullif): see ViewDefinition::is_legacy.
 };
 
 struct CreateSchema {

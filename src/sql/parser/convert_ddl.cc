@@ -150,7 +150,11 @@ ast::Ddl TreeConverter::ConvertDoBlock(const DoStmt& node) {
 
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
   RefuseIf(node.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
-  RefuseIf(node.options != nullptr, "CREATE VIEW with options");
+  for (const DefElem* option : GetElements<DefElem>(node.options)) {
+    RefuseIf(std::string_view(option->defname) != "legacy_nullif" ||
+                 option->defnamespace != nullptr || option->arg != nullptr,
+             "CREATE VIEW with options");
+  }
   const std::optional<uint32_t> query_offset = FindViewQueryOffset(text_);
   RefuseIf(!query_offset, "CREATE RECURSIVE VIEW");
   if (HasFailed()) return {};
@@ -159,7 +163,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
                           .column_names = ConvertNames(node.aliases),
                           .query = ConvertQuery(node.query),
                           .query_text = std::string(text_.substr(*query_offset)),
-                          .query_position = text_offset_ + *query_offset + 1},
+                          .query_position = text_offset_ + *query_offset + 1,
+                          .has_legacy_nullif = node.options != nullptr},
           "CREATE VIEW"};
 }
 

@@ -199,6 +199,18 @@ class QueryRewriter {
     edits_[first] = {last, text};
   }
 
+  // `offset` is that of the name in a call with several arguments.
+  void CastFirstArgument(uint32_t offset, const std::string& type_name) {
+    const size_t opening_index = FindName(offset).second + 1;
+    size_t index = opening_index + 1;
+    for (int depth = 0; index < tokens_.size() && (depth > 0 || !IsToken(index, ",")); ++index) {
+      if (IsToken(index, "(") || IsToken(index, "[")) ++depth;
+      if (IsToken(index, ")") || IsToken(index, "]")) --depth;
+    }
+    edits_[opening_index] = {opening_index, "(CAST("};
+    edits_[index] = {index, fmt::format(" AS {}),", type_name)};
+  }
+
   ColumnSyntax AnalyzeColumnSyntax(const std::vector<uint32_t>& relation_offsets) const {
     ColumnSyntax syntax;
     std::vector<size_t> openings;  // The parentheses that are not closed yet.
@@ -415,13 +427,15 @@ ColumnSyntax AnalyzeColumnSyntax(std::string_view query_text,
 
 std::string ReplaceRelationNames(std::string_view query_text,
                                  const std::vector<RelationReplacement>& replacements,
-                                 const std::map<uint32_t, std::string>& star_texts) {
+                                 const std::map<uint32_t, std::string>& star_texts,
+                                 const std::map<uint32_t, std::string>& nullif_types) {
   QueryRewriter rewriter(query_text);
   for (const RelationReplacement& replacement : replacements) {
     rewriter.ReplaceName(replacement);
     rewriter.ReplaceQualifiers(replacement);
   }
   for (const auto& [offset, text] : star_texts) rewriter.ReplaceStar(offset, text);
+  for (const auto& [offset, type] : nullif_types) rewriter.CastFirstArgument(offset, type);
   return rewriter.GetText();
 }
 

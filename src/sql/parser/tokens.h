@@ -69,9 +69,11 @@ struct RelationReplacement {
 
 // Replaces relation names in a query, and rewrites the syntax that would not accept the result:
 // `TABLE name`, `ONLY name` and `name *`. `star_texts` replace the stars at their offsets.
+// The first operand of the NULLIF at each offset of `nullif_types` is cast to that type.
 std::string ReplaceRelationNames(std::string_view query_text,
                                  const std::vector<RelationReplacement>& replacements,
-                                 const std::map<uint32_t, std::string>& star_texts = {});
+                                 const std::map<uint32_t, std::string>& star_texts = {},
+                                 const std::map<uint32_t, std::string>& nullif_types = {});
 
 // Returns the leading keywords that name a statement: "CREATE TRIGGER", "LISTEN".
 std::string GetStatementName(std::string_view statement_text);
