@@ -10,8 +10,10 @@ Found by the model-run tests of the area `views`. Line numbers are those of the 
 - Cause: FindCollation() (src/sql/binder/binder.cc) knows the collation only of a plain column, so the placeholder has no COLLATE.
 - Repeats: every run.
 
-Fix: none yet, and none was implemented. Bound expressions have no collation, and the binder discards COLLATE. A fix must derive it as
-PostgreSQL does, through aggregates, subqueries and set operations. Taking the collation of any column that the expression reads would
-break views that load today, such as one with `length(currency)::text`. Create the view again in PostgreSQL.
+Fix: the binder derives the collation of each expression by PostgreSQL's rules (src/sql/binder/collation.h), through aggregates, subqueries,
+joins, records and set operations, and a view stores those of its columns. This includes the implicit "C" of `name` values, as in `current_user::text`.
+Views of earlier releases store none, so `pg_attribute` derives them if the view may have a `GROUP BY`.
 
-Test: `tests/regressions/views_dumped_collated_expression_returns_nulls.py`.
+Cost: two bytes for each bound expression on a stack, and a scan of `pg_attribute` binds those earlier views. Neither was measured.
+
+Tests: `tests/regressions/views_dumped_collated_expression_returns_nulls.py`. `tests/sql/cases/view_collations.sql` compares the derived collations with PostgreSQL's.

@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a dumped view that groups by a primary key and returns a collated expression returns one row of NULLs.
 
-Open: see the known issues in README.md.
 Severity: wrong (psql prints an error; docs/clients.md states this limit)
 Trigger: plain use
 Promise: C3

@@ -307,6 +307,7 @@ Result<bool> StatementBinder::ScanCommonTable(Scope& scope, const ast::Qualified
       const Expression& source = *column.expression;
       const Type type = source.type.Is(TypeId::kUnknown) ? TypeId::kText : source.type;
       range.columns.push_back({column.name, AddColumn(scope, column.name, type)});
+      range.columns.back().collation = column.collation;
       if (source.kind == ExpressionKind::kColumn) CopyOrigin(source.index, columns_.back());
     }
     plan.operation = CommonTableScan{entry->index, GetColumnIds(range.columns)};
@@ -359,8 +360,11 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
       if (const auto mismatch = FindFieldMismatch(resolver_, cells))
         return AddPosition(mismatch->error, position);
     }
+    Collation& collation = operands[0].columns[column].collation;
     for (size_t index = 0; index < cells.size(); ++index) {
       operands[index].columns[column].expression = std::move(cells[index]);
+      if (index > 0)
+        collation = {MergeCollations(collation, operands[index].columns[column].collation).id};
     }
   }
   for (BoundQuery& operand : operands) RETURN_IF_ERROR(Materialize(Scope(&scope), operand));

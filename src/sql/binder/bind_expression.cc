@@ -39,10 +39,15 @@ ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expres
   const ScopedValue depth(depth_, depth_ + 1);
   const ScopedValue position(position_, expression.position);
   RETURN_IF_ERROR(CheckDepth());
+  const size_t first_collation = collations_.size();
   ExpressionResult result =
       std::visit([&](const auto& node) { return Bind(scope, node); }, expression.node);
-  if (result.IsOk()) return result;
-  return AddPosition(result.GetStatus(), expression.position);
+  if (!result.IsOk()) return AddPosition(result.GetStatus(), expression.position);
+  const Collation collation =
+      DeriveCollation((*result)->type, std::span(collations_).subspan(first_collation));
+  collations_.resize(first_collation);
+  collations_.push_back(collation);
+  return result;
 }
 
 ExpressionResult StatementBinder::BindOptional(Scope& scope,
@@ -118,6 +123,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
     }
   }
   RecordUse(column->expression, position_);
+  collations_.push_back(column->GetImplicitCollation());
   return column->expression;
 }
 
@@ -144,11 +150,13 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
     RecordUse(column.expression, position_);
     fields.push_back(column.expression);
     names.push_back(column.name);
+    collations_.push_back(column.GetImplicitCollation());
   }
   for (ColumnUse& use : std::span(references_).subspan(first_reference))
     use.is_in_whole_row = range.position != 0;
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
+  PopFieldCollations(row);
   if (range.row_fields)
     former_field_names_[row] = {current_view_, range.original_columns, range.columns};
   if (!range.is_nullable) return row;
@@ -159,6 +167,12 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
     unused_row_markers_.erase(has_row->index);
   }
   return resolver_.ResolveCase(nullptr, {std::move(has_row), std::move(row)}, nullptr);
+}
+
+void StatementBinder::PopFieldCollations(const ExpressionPtr& row) {
+  const auto first = collations_.end() - std::ssize(row->arguments);
+  if (is_view_definition_) field_collations_[row].assign(first, collations_.end());
+  collations_.erase(first, collations_.end());
 }
 
 ExpressionResult StatementBinder::BindComparedOperand(Scope& scope,
@@ -340,6 +354,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Collate& node) {
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
+  collations_.back() = {.id = FindCollationId(node.collation), .is_explicit = true};
   const TypeCategory category = operand->type.GetElementType().GetCategory();
   if (category == TypeCategory::kString || category == TypeCategory::kUnknown) return operand;
   return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
@@ -405,9 +420,11 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& nod
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Case& node) {
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindComparedOperand(scope, node.operand));
+  if (operand != nullptr) collations_.pop_back();  // Only the results determine the collation.
   Expressions branches;
   for (const ast::Case::Branch& branch : node.branches) {
     ASSIGN_OR_RETURN(branches.emplace_back(), BindExpression(scope, *branch.condition));
+    collations_.pop_back();
     ASSIGN_OR_RETURN(branches.emplace_back(), BindExpression(scope, *branch.result));
   }
   ASSIGN_OR_RETURN(ExpressionPtr else_result, BindOptional(scope, node.else_result));
@@ -425,7 +442,9 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayConstructor
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RowConstructor& node) {
   ASSIGN_OR_RETURN(Expressions fields, BindExpandedList(scope, node.fields));
-  return MakeRow(std::move(fields));
+  ExpressionPtr row = MakeRow(std::move(fields));
+  PopFieldCollations(row);
+  return row;
 }
 
 Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(
@@ -439,7 +458,10 @@ Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(
     }
     NamedExpressions columns;
     RETURN_IF_ERROR(ExpandStar(scope, *reference, field->position, columns));
-    for (NamedExpression& column : columns) fields.push_back(std::move(column.expression));
+    for (NamedExpression& column : columns) {
+      collations_.push_back(column.GetImplicitCollation());
+      fields.push_back(std::move(column.expression));
+    }
     RETURN_IF_ERROR(CheckOutputCount(fields.size()));
   }
   return fields;
@@ -517,6 +539,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      "selecting field \"{}\" of a computed record is not supported", node.field);
   }
   if (const std::optional<size_t> index = FindField(row, node.field)) {
+    if (const auto entry = field_collations_.find(row); entry != field_collations_.end())
+      collations_.push_back({entry->second[*index].id});
     if (row == record) return row->arguments[*index];
     return MakeRecordField(std::move(record), *index, row->arguments[*index]->type);
   }

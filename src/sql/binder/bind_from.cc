@@ -14,6 +14,9 @@ namespace {
 
 // Views that each use another one twice would otherwise expand exponentially.
 constexpr int kMaxViewExpansionCount = 10000;
+// PostgreSQL's catalog tables have lower OIDs. Their text, like that of information_schema, has the
+// collation "C".
+constexpr ObjectId kFirstNonCatalogId = 10000;
 
 Status ApplyAlias(const ast::Alias& alias, Range& range) {
   if (alias.name.empty()) return {};
@@ -82,6 +85,7 @@ Status SelectRangeColumns(const ast::Select& select, Range& range) {
       return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist", name);
     }
     columns.push_back({item.alias.empty() ? name : item.alias, column->expression});
+    columns.back().collation = column->collation;
   }
   if (!range.row_fields) range.row_fields = range.columns;
   range.original_columns = range.columns = std::move(columns);
@@ -206,6 +210,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
       const ColumnDefinition& column = relation.table->columns[position];
       output.columns.push_back(
           {column.is_dropped ? "" : column.name, MakeColumn(table.columns[position], column.type)});
+      output.columns.back().collation = {FindCollationId(column.collation)};
     }
     output.lock_info.tables = {{table, false, true}};
     scope.tables.push_back(table);
@@ -225,6 +230,8 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     ColumnInfo& info = columns_[output.columns[index].expression->index];
     info.table_id = object.id;
     info.column_number = static_cast<int16_t>(index + 1);
+    if (object.id < kFirstNonCatalogId || object.schema_id == kInformationSchemaId)
+      output.columns[index].collation = {Collation::Id::kC};
   }
   if (!HasPrivilege(catalog_, *access_, object, kUpdatePrivilege)) {
     for (LockableTable& table : output.lock_info.tables) table.is_permitted = false;
@@ -376,8 +383,10 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       std::ranges::none_of(FindOverloads(name), &FunctionDefinition::IsSetReturning)) {
     ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, expression));
     columns.push_back({name, AddProjection(scope, name, std::move(value), project)});
+    columns.back().collation = collations_.back();
     return {};
   }
+  size_t first_collation = collations_.size();
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, *node));
   // unnest(a, b) is ROWS FROM (unnest(a), unnest(b)).
   std::vector<Expressions> argument_lists;
@@ -386,6 +395,8 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
   }
   if (argument_lists.empty()) argument_lists.push_back(arguments);
   for (Expressions& list : argument_lists) {
+    const auto operand_collations = std::span(collations_).subspan(first_collation, list.size());
+    first_collation += list.size();
     ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(*node, std::move(list)));
     FunctionScan::Call& added = scan.calls.emplace_back();
     for (const OutputColumn& output : call.function.GetOutputColumns()) {
@@ -393,6 +404,9 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
       added.columns.push_back(columns.back().expression->index);
     }
+    if (added.columns.size() == 1)
+      columns.back().collation =
+          DeriveCollation(columns.back().expression->type, operand_collations);
     added.function = std::move(call.function);
     added.arguments = std::move(call.arguments);
   }

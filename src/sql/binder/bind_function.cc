@@ -98,6 +98,12 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
   const FunctionDefinition& function = *call.function.definition;
   RETURN_IF_ERROR(CheckOutputCount(
       std::max({scope.aggregates.size(), scope.window_calls.size(), scope.set_calls.size()})));
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (arguments[index]->type.Is(TypeId::kUnknown))
+      collations_.push_back(DeriveCollation(call.arguments[index]->type, {}));
+  }
+  // The keys of ORDER BY and OVER do not affect the collation of the result.
+  const ScopedValue clause_collations(collations_, std::vector<Collation>());
   if (node.window != nullptr) return BindWindowCall(scope, node, std::move(call));
   if (function.IsAggregate()) {
     return BindAggregate(scope, node, std::move(call), arguments, start);

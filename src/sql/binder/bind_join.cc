@@ -15,17 +15,28 @@ ast::NameList GetCommonColumnNames(const Range& left, const Range& right) {
   return names;
 }
 
-Result<ExpressionPtr> FindUsingColumn(const Range& range, const std::string& name,
-                                      std::string_view side) {
+Result<NamedExpression> FindUsingColumn(const Range& range, const std::string& name,
+                                        std::string_view side) {
   const Result<const NamedExpression*> column = FindRangeColumn(range, name);
   if (!column.IsOk()) {
     return MakeError(sql_state::kAmbiguousColumn,
                      "common column name \"{}\" appears more than once in {} table", name, side);
   }
-  if (*column != nullptr) return (*column)->expression;
+  if (*column != nullptr) return **column;
   return MakeError(sql_state::kUndefinedColumn,
                    "column \"{}\" specified in USING clause does not exist in {} table", name,
                    side);
+}
+
+// For an inner join, PostgreSQL prefers the column that has the common `type` without a conversion.
+Collation GetUsingCollation(ast::Join::Kind kind, const NamedExpression& left,
+                            const NamedExpression& right, Type type) {
+  using enum ast::Join::Kind;
+  if (kind == kFull)
+    return MergeCollations(left.GetImplicitCollation(), right.GetImplicitCollation());
+  const bool uses_right = kind == kRight || (kind != kLeft && left.expression->type != type &&
+                                             right.expression->type == type);
+  return (uses_right ? right : left).GetImplicitCollation();
 }
 
 }  // namespace
@@ -108,23 +119,26 @@ Result<ExpressionPtr> StatementBinder::MergeJoinColumns(const ast::Join& join, c
       join.is_natural ? GetCommonColumnNames(left, right) : join.using_columns;
   Expressions conditions;
   for (const std::string& name : names) {
-    Expressions pair(2);
-    ASSIGN_OR_RETURN(pair[0], FindUsingColumn(left, name, "left"));
-    ASSIGN_OR_RETURN(pair[1], FindUsingColumn(right, name, "right"));
+    ASSIGN_OR_RETURN(const NamedExpression left_column, FindUsingColumn(left, name, "left"));
+    ASSIGN_OR_RETURN(const NamedExpression right_column, FindUsingColumn(right, name, "right"));
+    Expressions pair = {left_column.expression, right_column.expression};
     if (std::ranges::count(output.columns, name, &NamedExpression::name) > 0) {
       return MakeError(sql_state::kDuplicateColumn,
                        "column name \"{}\" appears more than once in USING clause", name);
     }
     const Expressions unconverted = pair;
     for (const ExpressionPtr& column : pair) RecordUse(column, 0);
-    RETURN_IF_ERROR(resolver_.CoerceToCommonType(pair, "JOIN/USING").GetStatus());
+    ASSIGN_OR_RETURN(const Type type, resolver_.CoerceToCommonType(pair, "JOIN/USING"));
     ASSIGN_OR_RETURN(conditions.emplace_back(),
                      resolver_.ResolveOperator("=", unconverted[0], unconverted[1]));
     ExpressionPtr merged = pair[join.kind == ast::Join::Kind::kRight ? 1 : 0];
     if (join.kind == ast::Join::Kind::kFull) {
       ASSIGN_OR_RETURN(merged, resolver_.ResolveCoalesce(std::move(pair)));
     }
-    output.columns.push_back({name, std::move(merged)});
+    output.columns.push_back(
+        {.name = name,
+         .expression = std::move(merged),
+         .collation = GetUsingCollation(join.kind, left_column, right_column, type)});
   }
   for (const Range* side : {&left, &right}) {
     std::ranges::copy_if(

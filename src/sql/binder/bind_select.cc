@@ -166,6 +166,7 @@ Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, Boun
   }
   RETURN_IF_ERROR(CheckOutputCount(node.rows.front().size()));
   Expressions cells(node.rows.size());
+  const auto cell_collations = std::span(collations_).last(cells.size() * node.rows.front().size());
   for (size_t index = 0; index < node.rows.front().size(); ++index) {
     for (size_t row = 0; row < cells.size(); ++row)
       cells[row] = RefreshParameter(node.rows[row][index]);
@@ -174,6 +175,11 @@ Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, Boun
     const std::string name = fmt::format("column{}", index + 1);
     output.columns.push_back({name, AddColumn(scope, name, type)});
     node.columns.push_back(output.columns.back().expression->index);
+    Collation& collation = output.columns.back().collation;
+    for (size_t cell = index; cell < cell_collations.size(); cell += node.rows.front().size())
+      collation =
+          MergeCollations(collation, DeriveCollation(type, cell_collations.subspan(cell, 1)));
+    collation.is_explicit = false;
   }
   output.plan.operation = std::move(node);
   return {};
@@ -198,7 +204,8 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
           item.alias.empty() ? InferName(node, subquery_names_) : InferredName{item.alias};
       if (name.type_position != 0 && IsInTrackedView())
         view_uses_.ranges[name.type_position - 1].column_name = name.name;
-      output.push_back({std::string(name.name), std::move(expression), node.position, domain_id});
+      output.push_back({std::string(name.name), std::move(expression), node.position, domain_id,
+                        collations_.back()});
     }
     RETURN_IF_ERROR(CheckOutputCount(output.size()));
   }
@@ -232,7 +239,8 @@ Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& sta
   const auto expand = [&](const Range& range) {
     for (const NamedExpression& column : range.columns) {
       RecordUse(column.expression, position);
-      output.push_back({column.name, column.expression, position, GetDomainId(*column.expression)});
+      output.push_back({column.name, column.expression, position, GetDomainId(*column.expression),
+                        column.GetImplicitCollation()});
       if (!IsInTrackedView()) continue;
       const std::optional<StarColumn> reference = FindStarColumn(scope, catalog_, range, column);
       view_uses_.has_unexpandable_star |= !reference;

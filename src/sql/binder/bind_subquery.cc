@@ -36,8 +36,11 @@ ExpressionResult StatementBinder::AddSubquery(
   const ScopedValue subquery_depth(subquery_depth_, subquery_depth_ + 1);
   const size_t first_reference = references_.size();
   const auto bound = std::make_unique<BoundQuery>();
+  const size_t collation_count = collations_.size();
   RETURN_IF_ERROR(BindQuery(&scope, query, *bound));
   RETURN_IF_ERROR(Materialize(Scope(&scope), *bound));
+  collations_.resize(collation_count);
+  if (!bound->columns.empty()) collations_.push_back(bound->columns[0].GetImplicitCollation());
   Expressions columns;
   for (const NamedExpression& column : bound->columns) columns.push_back(column.expression);
   ASSIGN_OR_RETURN(ExpressionPtr value, make_value(std::move(columns)));

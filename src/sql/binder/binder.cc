@@ -28,11 +28,11 @@ Clause GetClause(StoredExpressionKind kind) {
   return {kNames[static_cast<size_t>(kind)], 0};
 }
 
-// Returns an empty string unless `column` is a plain column of a table or a view.
-std::string FindCollation(const Catalog& catalog, const ResultColumn& column) {
-  const Relation origin = catalog.FindRelation(column.table_id);
-  if (origin.IsTable()) return origin.table->columns[column.column_number - 1].collation;
-  return origin.view != nullptr ? origin.view->columns[column.column_number - 1].collation : "";
+void SetCollations(const NamedExpressions& outputs, std::vector<NamedColumn>& columns) {
+  for (size_t index = 0; index < std::min(outputs.size(), columns.size()); ++index) {
+    columns[index].collation =
+        GetDeclaredCollationName(outputs[index].GetImplicitCollation(), columns[index].type);
+  }
 }
 
 }  // namespace
@@ -113,15 +113,17 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   is_view_definition_ = true;
   uses_legacy_nullif_ = view.has_legacy_nullif;
   checks_view_owners_ = false;  // Each query of the view does.
-  ASSIGN_OR_RETURN(const BindResult bound, BindStatement(*view.query));
+  BoundQuery query;
+  RETURN_IF_ERROR(BindQuery(nullptr, *view.query, query));
+  ASSIGN_OR_RETURN(const BindResult bound, Finish(query, CommandKind::kSelect, true));
 
   HashSet<ColumnId> used_columns;
   for (const ColumnUse& use : references_) used_columns.insert(use.column);
   BoundView result;
   for (const ResultColumn& column : bound.columns) {
-    result.columns.push_back(
-        {column.name, column.type, column.domain_id, FindCollation(catalog_, column)});
+    result.columns.push_back({column.name, column.type, column.domain_id});
   }
+  SetCollations(query.columns, result.columns);
   for (auto& [reference, columns] : references) {
     reference.text_offset -= view.query_position;
     for (ColumnPosition position = 0; position < columns.size(); ++position) {
@@ -135,17 +137,18 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   return result;
 }
 
-Status StatementBinder::CheckStoredView(const Relation& view) {
+Result<NamedExpressions> StatementBinder::BindStoredView(const Relation& view) {
   is_view_definition_ = true;
   checks_view_owners_ = false;
   Scope scope(nullptr);
   BoundQuery query;
-  return ExpandView(scope, view, query);
+  RETURN_IF_ERROR(ExpandView(scope, view, query));
+  return std::move(query.columns);
 }
 
 ViewUses StatementBinder::ListRangeUses(const ViewDefinition& view) {
   tracked_view_ = &view;
-  view_uses_.is_complete = CheckStoredView({.view = &view}).IsOk();
+  view_uses_.is_complete = BindStoredView({.view = &view}).IsOk();
   for (const ColumnUse& use : references_) {
     const ColumnInfo& info = columns_[use.column];
     if (!use.is_in_whole_row) view_uses_.named_columns.emplace(info.table_id, info.column_number);
@@ -266,7 +269,7 @@ Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
                                                            const BindContext& context) {
   StatementBinder binder(context);
   binder.TrackLiterals(*view.view);
-  RETURN_IF_ERROR(binder.CheckStoredView(view));
+  RETURN_IF_ERROR(binder.BindStoredView(view).GetStatus());
   std::map<uint32_t, ExpressionPtr> literals;
   for (const auto& [original, literal] : binder.GetResolver().GetTrackedLiterals()) {
     if (literal.converted != nullptr) literals[literal.position - 1] = literal.converted;
@@ -293,6 +296,14 @@ std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindConte
   return StatementBinder(context).ListRangeUses(view).grouped_table_ids;
 }
 
+std::vector<NamedColumn> ListCollatedColumns(const ViewDefinition& view,
+                                             const BindContext& context) {
+  std::vector<NamedColumn> columns = view.columns;
+  const auto outputs = StatementBinder(context).BindStoredView({.view = &view});
+  if (outputs.IsOk()) SetCollations(*outputs, columns);
+  return columns;
+}
+
 bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
                               ColumnPosition position, const BindContext& context) {
   // Another view can select a field of such a column.
@@ -306,7 +317,8 @@ bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
 }
 
 bool HasUngroupedColumn(const Relation& view, const BindContext& context) {
-  return StatementBinder(context).CheckStoredView(view).HasCode(sql_state::kGroupingError);
+  return StatementBinder(context).BindStoredView(view).GetStatus().HasCode(
+      sql_state::kGroupingError);
 }
 
 Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& execute,

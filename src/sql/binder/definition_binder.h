@@ -66,6 +66,9 @@ Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
 std::vector<ObjectId> ListLiteralRelations(const ViewDefinition& view, const BindContext& context);
 // The tables on whose primary keys a GROUP BY in the query of `view` relies.
 std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindContext& context);
+// The columns of `view` with the collations of its query, which a legacy view does not store.
+std::vector<NamedColumn> ListCollatedColumns(const ViewDefinition& view,
+                                             const BindContext& context);
 // Whether the query of `view` stays valid without that column of a table, or with another type.
 bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
                               ColumnPosition position, const BindContext& context);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/scoped_value.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/definition_binder.h"
 
 namespace snapshard::sql {
@@ -37,6 +38,12 @@ struct NamedExpression {
   ExpressionPtr expression;
   ast::Position position = 0;
   ObjectId domain_id = 0;  // For an output of a query: the domain that is its declared type, or 0.
+  Collation collation;     // Id::kNone stands for that of its type.
+
+  // The collation of a reference to this column, which is never explicit.
+  Collation GetImplicitCollation() const {
+    return {DeriveCollation(expression->type, {&collation, 1}).id};
+  }
 };
 using NamedExpressions = std::vector<NamedExpression>;
 

@@ -22,7 +22,8 @@ class StatementBinder {
   Result<BindResult> BindStatement(const ast::Query& query);
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
-  Status CheckStoredView(const Relation& view);
+  // Returns its columns.
+  Result<NamedExpressions> BindStoredView(const Relation& view);
   ViewUses ListRangeUses(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
@@ -148,6 +149,8 @@ class StatementBinder {
   Result<const Range*> ResolveRange(const Scope& scope, std::span<const std::string> names,
                                     ast::Position position);
   ExpressionResult BindWholeRow(const Range& range);
+  // Pops the collations of the fields of `row`, a kRow, and keeps them for a field selection.
+  void PopFieldCollations(const ExpressionPtr& row);
   // Returns a kRow with the fields of `record`, or null if they are unknown.
   ExpressionPtr FindRowStructure(const ExpressionPtr& record) const;
   std::optional<size_t> FindField(const ExpressionPtr& row, const std::string& name) const;
@@ -359,6 +362,9 @@ class StatementBinder {
   std::vector<ColumnUse> references_;  // Every use of a column by name, in order.
   ast::Position position_ = 0;         // Of the innermost expression.
   std::map<const ast::Subquery*, std::string> subquery_names_;
+  // A stack. BindExpression() replaces the entries that its operands push by that of its result.
+  std::vector<Collation> collations_;
+  std::map<ExpressionPtr, std::vector<Collation>> field_collations_;  // By kRow.
 
   HashSet<ColumnId> unused_row_markers_;
   int depth_ = 0;

@@ -284,7 +284,7 @@ struct ViewDefinition : OwnedObject {
   std::string query_text;
   std::vector<ViewReference> references;
   // Data format 1 or 2 stored it. In its text, NULLIF widens a date or a timestamp to the type of
-  // the second operand.
+  // the second operand. Its `columns` have no collations.
   bool is_legacy = true;
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
