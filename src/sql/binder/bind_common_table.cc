@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/functions/general_functions.h"
-#include "sql/functions/registry.h"
+#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -76,10 +75,7 @@ std::optional<FieldMismatch> FindFieldMismatch(ExpressionResolver& resolver,
         return SkipRelabeling(operand)->kind == ExpressionKind::kColumn;
       };
       if (equality.IsOk() && std::ranges::all_of((*equality)->arguments, is_unconverted)) continue;
-      return FieldMismatch{
-          index, MakeError(sql_state::kDatatypeMismatch,
-                           "cannot compare dissimilar column types {} and {} at record column {}",
-                           left.ToString(), right.ToString(), index + 1)};
+      return FieldMismatch{index, MakeDissimilarFieldsError(left, right, index)};
     }
   }
   return std::nullopt;
@@ -89,31 +85,48 @@ std::optional<FieldMismatch> FindFieldMismatch(ExpressionResolver& resolver,
 class UnionFieldCheck {
  public:
   // If `operands` have such a field, adds two columns to each: the earlier fields, and its type.
-  UnionFieldCheck(ExpressionResolver& resolver, std::span<BoundQuery> operands) {
+  // `find_row` is FindRowStructure().
+  UnionFieldCheck(ExpressionResolver& resolver,
+                  absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> find_row,
+                  std::span<BoundQuery> operands) {
     for (; column_index_ < operands[0].columns.size(); ++column_index_) {
       std::vector<ExpressionPtr> rows;
       for (const BoundQuery& operand : operands) {
         if (operand.columns.size() != operands[0].columns.size()) return;
         const ExpressionPtr& cell = operand.columns[column_index_].expression;
-        if (cell->kind != ExpressionKind::kRow || cell->Has(Expression::kVolatile)) break;
-        rows.push_back(cell);
+        if (find_row(cell) == nullptr || cell->Has(Expression::kVolatile)) break;
+        rows.push_back(find_row(cell));
       }
       if (rows.size() == operands.size()) mismatch_ = FindFieldMismatch(resolver, rows);
       if (mismatch_) break;
     }
     if (!mismatch_) return;
     for (BoundQuery& operand : operands) {
-      std::vector<ExpressionPtr> fields = operand.columns[column_index_].expression->arguments;
-      Value type_id;
-      if (mismatch_->field_index < fields.size()) {
-        type_id = Value::FromInteger(fields[mismatch_->field_index]->type.GetOid());
-        fields.resize(mismatch_->field_index);
+      const ExpressionPtr cell = operand.columns[column_index_].expression;
+      const ExpressionPtr row = find_row(cell);
+      // NULL records are equal whatever their field types, and differ from all other records.
+      const ExpressionPtr has_record =
+          cell == row ? MakeBoolConstant(true)
+                      : MakeExpression({.kind = ExpressionKind::kIsDistinct,
+                                        .type = TypeId::kBool,
+                                        .arguments = {cell, MakeConstant({}, TypeId::kRecord)}});
+      const size_t field_count = std::min(mismatch_->field_index, row->arguments.size());
+      const ExpressionPtr type_id = MakeConstant(
+          Value::FromInteger(
+              field_count < row->arguments.size() ? row->arguments[field_count]->type.GetOid() : 0),
+          TypeId::kInt8);
+      std::vector<ExpressionPtr> fields = {has_record};
+      for (size_t index = 0; index < field_count; ++index) {
+        const ExpressionPtr& field = row->arguments[index];
+        fields.push_back(cell == row ? field : MakeRecordField(cell, index, field->type));
       }
+      operand.columns.push_back({"earlier_fields", MakeRow(std::move(fields))});
       operand.columns.push_back(
-          {"earlier_fields", MakeExpression({.kind = ExpressionKind::kRow,
-                                             .type = TypeId::kRecord,
-                                             .arguments = std::move(fields)})});
-      operand.columns.push_back({"field_type", MakeConstant(type_id, TypeId::kInt8)});
+          {"field_type",
+           MakeExpression({.kind = ExpressionKind::kCase,
+                           .type = TypeId::kInt8,
+                           .arguments = {has_record, type_id,
+                                         MakeConstant(Value::FromInteger(0), TypeId::kInt8)}})});
     }
   }
 
@@ -132,12 +145,7 @@ class UnionFieldCheck {
       window.partition.push_back(column.expression);
     columns.resize(columns.size() - 2);
     AddParent(output.plan, std::move(window));
-    const ExpressionPtr failure =
-        MakeCall({FindOverloads(kUnwrapResultFunctionName)[0],
-                  {TypeId::kBool, TypeId::kBytea},
-                  TypeId::kBool},
-                 {MakeBoolConstant(true),
-                  MakeConstant(Value::FromString(Encode(mismatch_->error)), TypeId::kBytea)});
+    const ExpressionPtr failure = MakeFailingCondition(mismatch_->error);
     AddParent(output.plan,
               Filter{MakeOr({MakeComparison(Comparison::kEqual, type_id, min_type_id), failure})});
     return {};
@@ -330,7 +338,8 @@ Status StatementBinder::BindSetOperands(Scope& scope, const ast::SetOperation& o
   }
   if (operation.kind != ast::SetOperation::Kind::kUnion || operation.is_all)
     return CombineOperands(scope, operation, operands, output);
-  const auto check = std::make_unique<UnionFieldCheck>(resolver_, operands);
+  const auto check = std::make_unique<UnionFieldCheck>(
+      resolver_, [&](const ExpressionPtr& cell) { return FindRowStructure(cell); }, operands);
   RETURN_IF_ERROR(CombineOperands(scope, operation, operands, output));
   return check->AddNodes(
       resolver_, [&](Type type) { return AddColumn(scope, "field_type", type); }, output);
@@ -357,14 +366,21 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
     }
     if (operation.kind != ast::SetOperation::Kind::kUnion) {
-      if (const auto mismatch = FindFieldMismatch(resolver_, cells))
+      // This error precedes any comparison, so it must not invalidate a stored or restored view.
+      const bool is_in_view = current_view_ != nullptr || is_view_definition_;
+      Expressions rows = cells;
+      for (ExpressionPtr& row : rows) {
+        if (!is_in_view && FindRowStructure(row) != nullptr) row = FindRowStructure(row);
+      }
+      if (const auto mismatch = FindFieldMismatch(resolver_, rows))
         return AddPosition(mismatch->error, position);
     }
     Collation& collation = operands[0].columns[column].collation;
     for (size_t index = 0; index < cells.size(); ++index) {
-      operands[index].columns[column].expression = std::move(cells[index]);
-      if (index > 0)
-        collation = {MergeCollations(collation, operands[index].columns[column].collation).id};
+      NamedExpression& cell = operands[index].columns[column];
+      cell.expression = std::move(cells[index]);
+      cell.collation = DeriveCollation(cell.expression->type, {&cell.collation, 1});
+      if (index > 0) collation = {MergeCollations(collation, cell.collation).id};
     }
   }
   for (BoundQuery& operand : operands) RETURN_IF_ERROR(Materialize(Scope(&scope), operand));

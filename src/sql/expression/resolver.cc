@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/codec.h"
 #include "sql/expression/overload_resolution.h"
+#include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
 
@@ -106,6 +108,18 @@ Result<ExpressionPtr> CheckDepth(ExpressionPtr expression) {
                    Expression::kMaxDepth);
 }
 
+ExpressionPtr MakeFailingCondition(const Error& error) {
+  return MakeCall(
+      {FindOverloads(kUnwrapResultFunctionName)[0], {TypeId::kBool, TypeId::kBytea}, TypeId::kBool},
+      {MakeBoolConstant(true), MakeConstant(Value::FromString(Encode(error)), TypeId::kBytea)});
+}
+
+Error MakeDissimilarFieldsError(Type left, Type right, size_t field_index) {
+  return MakeError(sql_state::kDatatypeMismatch,
+                   "cannot compare dissimilar column types {} and {} at record column {}",
+                   left.ToString(), right.ToString(), field_index + 1);
+}
+
 Result<ResolvedCall> ExpressionResolver::CoerceArguments(BoundFunction function,
                                                          std::vector<ExpressionPtr> arguments) {
   for (size_t index = 0; index < arguments.size(); ++index) {
@@ -172,9 +186,43 @@ Result<ExpressionPtr> ExpressionResolver::ResolveOperator(std::string_view name,
                         ReplaceDateConversion(types[1], call.arguments[1]));
 }
 
+ExpressionPtr ExpressionResolver::CompareDissimilarRows(Comparison comparison,
+                                                        const Expression& left,
+                                                        const Expression& right) {
+  if (left.value.IsNull() && right.value.IsNull()) return nullptr;
+  Error error = MakeError(sql_state::kDatatypeMismatch,
+                          "cannot compare record types with different numbers of columns");
+  std::vector<ExpressionPtr> left_fields;
+  std::vector<ExpressionPtr> right_fields;
+  for (size_t index = 0; index < std::min(left.arguments.size(), right.arguments.size()); ++index) {
+    const auto equality = ResolveOperator("=", left.arguments[index], right.arguments[index]);
+    if (equality.GetStatus().HasCode(sql_state::kUndefinedFunction)) {
+      const Type left_type = left.arguments[index]->type.WithoutModifier();
+      const Type right_type = right.arguments[index]->type.WithoutModifier();
+      error = left_type == right_type ? equality.GetStatus().GetError()
+                                      : MakeDissimilarFieldsError(left_type, right_type, index);
+      break;
+    }
+    if (!equality.IsOk() || (*equality)->kind != kComparison) return nullptr;
+    left_fields.push_back((*equality)->arguments[0]);
+    right_fields.push_back((*equality)->arguments[1]);
+  }
+  if (left_fields.size() == std::max(left.arguments.size(), right.arguments.size())) return nullptr;
+  const ExpressionPtr left_prefix = MakeRow(std::move(left_fields));
+  const ExpressionPtr right_prefix = MakeRow(std::move(right_fields));
+  return MakeExpression(
+      {.kind = kCase,
+       .type = TypeId::kBool,
+       .arguments = {MakeComparison(Comparison::kNotEqual, left_prefix, right_prefix),
+                     MakeComparison(comparison, left_prefix, right_prefix),
+                     MakeFailingCondition(error)}});
+}
+
 Result<ExpressionPtr> ExpressionResolver::ResolveRowComparison(Comparison comparison,
                                                                const Expression& left,
                                                                const Expression& right) {
+  if (ExpressionPtr result = CompareDissimilarRows(comparison, left, right))
+    return CheckDepth(std::move(result));
   RETURN_IF_ERROR(CheckRowSizes(left, right));
   std::vector<ExpressionPtr> fields;
   for (size_t index = 0; index < left.arguments.size(); ++index) {
@@ -253,6 +301,8 @@ Result<ExpressionPtr> ExpressionResolver::ResolveIn(ExpressionPtr left,
 Result<ExpressionPtr> ExpressionResolver::ResolveIsDistinct(ExpressionPtr left,
                                                             ExpressionPtr right) {
   if (left->kind == kRow && right->kind == kRow) {
+    if (ExpressionPtr result = CompareDissimilarRows(Comparison::kNotEqual, *left, *right))
+      return CheckDepth(std::move(result));
     RETURN_IF_ERROR(CheckRowSizes(*left, *right));
     std::vector<ExpressionPtr> fields;
     for (size_t index = 0; index < left->arguments.size(); ++index) {

@@ -29,6 +29,10 @@ std::vector<Type> GetTypes(std::span<const ExpressionPtr> expressions);
 // Returns `expression`, or 54001 past Expression::kMaxDepth or Expression::kMaxNodeCount.
 Result<ExpressionPtr> CheckDepth(ExpressionPtr expression);
 
+// A boolean expression whose evaluation fails with `error`.
+ExpressionPtr MakeFailingCondition(const Error& error);
+Error MakeDissimilarFieldsError(Type left, Type right, size_t field_index);
+
 // Builds expressions by PostgreSQL's rules for overloads and conversions, with its SQLSTATEs and
 // messages. The caller adds Error::position.
 class ExpressionResolver {
@@ -106,6 +110,11 @@ class ExpressionResolver {
   Result<ResolvedCall> CoerceArguments(BoundFunction function,
                                        std::vector<ExpressionPtr> arguments);
   Result<ResolvedCall> ResolveTypeNameCall(Type target, ExpressionPtr operand);
+  // ALTER TABLE changes the fields of a whole row under a view, so fields that cannot be paired
+  // fail only the evaluation of rows that are equal before them. Returns null if there are none, or
+  // if both operands are row constructors.
+  ExpressionPtr CompareDissimilarRows(Comparison comparison, const Expression& left,
+                                      const Expression& right);
   Result<ExpressionPtr> ResolveRowComparison(Comparison comparison, const Expression& left,
                                              const Expression& right);
 
