@@ -10,7 +10,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
 - One random `UPDATE` succeeded where PostgreSQL gives 23503, and `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
 - Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records. An exchange of unique keys passes beyond `work_mem`, or through both a local and a global index.
-- PostgreSQL refuses the dump of some upgraded views, and of views with `record` columns.
+- PostgreSQL refuses the dump of a view with a `record` column or a `bigint` subscript of `jsonb`, and of a view of 0.1.0 that selects a field by a column alias or has a `regclass` literal without a schema.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
 
 ## Stops, hangs and needless failures

@@ -280,8 +280,10 @@ class QueryRewriter {
   // `(t.*)` and `t.* AS name` are expanded too, but would mean something else with a list.
   bool IsReplaceableStar(size_t first) const {
     const size_t last = FindName(tokens_[first].offset).second;
-    return IsToken(last, "*") && (IsToken(last + 1, ",") || IsToken(last + 1, "from") ||
-                                  (IsToken(last + 1, ")") && !IsToken(first - 1, "(")));
+    return IsToken(last, "*") &&
+           (IsToken(last + 1, ",") || IsToken(last + 1, "from") ||
+            (IsToken(last + 1, ")") &&
+             (!IsToken(first - 1, "(") || IsUnqualifiedToken(first - 2, "row"))));
   }
 
   // Returns the last token of the innermost select item that contains the token at `index`.
