@@ -81,6 +81,7 @@ class StatementExecution final : public Execution {
   }
 
   bool IsFinished() const override { return is_finished_; }
+  bool HasLockedReplacementRow() const override { return has_locked_replacement_row_; }
   uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
   std::optional<uint64_t> GetFailedRowIndex() const override {
     std::optional<uint64_t> row_index = coordinator_.failed_row_index;
@@ -102,6 +103,11 @@ class StatementExecution final : public Execution {
     // Only the command of another statement can have written a row.
     if (*coordinator_.lock_command_id != previous_id + 1)
       state_.parameters[*plan_->recheck_parameter] = Value::FromBool(true);
+  }
+
+  size_t GetBufferedLockCount() {
+    const std::optional<uint32_t> buffer = plan_->locked_rows_buffer;
+    return buffer ? state_.GetBuffer(*buffer).rows.GetRowCount() : 0;
   }
 
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
@@ -127,7 +133,9 @@ class StatementExecution final : public Execution {
     if (row_count_hint == 0) co_return {};
     do {
       state_.StartSlice();
+      const size_t lock_count = GetBufferedLockCount();
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
+      has_locked_replacement_row_ |= GetBufferedLockCount() > lock_count;
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
       if (withholds_rows_) CO_RETURN_IF_ERROR(StoreRows(batch));
@@ -358,6 +366,7 @@ class StatementExecution final : public Execution {
   bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;
+  bool has_locked_replacement_row_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;
   size_t next_stored_row_ = 0;

@@ -92,6 +92,9 @@ class Execution {
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
+  // Whether a plan that locks all rows in its first read has locked a further one since, to replace
+  // an omitted row. From then on, each read locks the rows that it returns.
+  virtual bool HasLockedReplacementRow() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
   virtual uint64_t GetAffectedRowCount() const = 0;
 

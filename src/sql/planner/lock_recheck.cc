@@ -93,6 +93,7 @@ PhysicalNode BuildRecheckingRoot(PlanBuilder& builder) {
 Subplan BuildRecheckBelowLimit(PlanBuilder& builder, Subplan locked_rows, const LockRows& locks,
                                const RowLimit& limit) {
   const uint32_t buffer = builder.AddBuffer("locked_rows");
+  builder.GetPlan().locked_rows_buffer = buffer;
   Subplan first_rows = MakeBufferScan(builder, buffer, locked_rows.node.columns);
   builder.AddNode(first_rows, physical::Limit{.limit = limit});
   builder.KeepColumns(first_rows, {});

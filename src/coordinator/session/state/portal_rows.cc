@@ -86,7 +86,7 @@ Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_c
       CO_RETURN_IF_ERROR(co_await Refill(row_count));
     }
   }
-  result->first_safe_serial_number_ = first_safe_serial_number_;
+  if (!has_locked_replacement_row_) result->first_safe_serial_number_ = first_safe_serial_number_;
   co_return result;
 }
 
@@ -125,6 +125,7 @@ Status PortalRows::RecordFailure(Status error) {
 
 Status PortalRows::FinishRead(Status status) {
   if (!status.IsOk()) return RecordFailure(std::move(status));
+  has_locked_replacement_row_ = execution_->HasLockedReplacementRow();
   if (execution_->IsFinished()) {
     affected_row_count_ = execution_->GetAffectedRowCount();
     execution_.reset();

@@ -87,6 +87,7 @@ class PortalRows {
   uint64_t first_safe_serial_number_ = UINT64_MAX;
   const char* failure_reason_ = nullptr;
   bool acquires_locks_ = false;
+  bool has_locked_replacement_row_ = false;  // As in sql::Execution.
 };
 
 }  // namespace snapshard
