@@ -62,6 +62,9 @@ struct GlobalLockRequest {
   // The requesting statement reads tables itself, so the request fails with 40001 unless the
   // snapshot includes the previous holders' commits. Not encoded.
   bool requires_current_snapshot = false;
+  // The first command of the requesting query, or 0. A cursor can request a lock after a later
+  // savepoint, and keeps it at a rollback to that savepoint. Not encoded.
+  CommandId owner_command_id = 0;
 
   SNAPSHARD_FIELDS(keys, mode, client_id, is_nowait)
   SNAPSHARD_ADDED_FIELDS(protects_all_reads, has_deadlock_priority)

@@ -259,12 +259,30 @@ bool TransactionLocks::IsHeld(const GlobalLockKey& key, const GlobalLockRequest&
   });
 }
 
+void TransactionLocks::RecordOwner(const GlobalLockRequest& request) {
+  for (HeldLock& lock : explicit_->locks) {
+    CommandId& owner_id = lock.parameters.owner_command_id;
+    if ((owner_id == 0 || owner_id > request.owner_command_id) &&
+        lock.parameters.mode == request.mode && lock.parameters.keys == request.keys)
+      owner_id = request.owner_command_id;
+  }
+}
+
 Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
                                                       CommandId command_id) {
+  if (request.owner_command_id != 0 && IsHeld(request.keys[0], request)) RecordOwner(request);
   std::erase_if(request.keys, [&](const GlobalLockKey& key) { return IsHeld(key, request); });
   // The client may rely on its lock for work that no commit validates.
   if (request.keys.empty() && !request.protects_all_reads) co_return CheckLocksAreHeld();
-  CO_ASSIGN_OR_RETURN(auto granted_request, co_await Acquire(request, attempt_.start.id));
+  auto result = co_await Acquire(request, attempt_.start.id);
+  // The query fails. After a deadlock or a timeout, other sessions need the locks of its fetch.
+  if (!result.IsOk() && !request.is_nowait && HasExplicitLocks()) {
+    for (HeldLock& lock : explicit_->locks) {
+      if (lock.parameters.owner_command_id == request.owner_command_id)
+        lock.parameters.owner_command_id = 0;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(auto granted_request, std::move(result));
   if (request.keys.empty()) co_return Status();
   for (const GlobalLockKey& key : request.keys)
     explicit_->held_keys.emplace(LockName(key, request.mode), request.protects_all_reads);
@@ -563,11 +581,14 @@ std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t cl
 }
 
 void TransactionLocks::RollBackToCommand(CommandId command_id) {
-  while (HasExplicitLocks() && explicit_->locks.back().command_id >= command_id) {
-    const GlobalLockRequest& parameters = explicit_->locks.back().parameters;
+  if (!HasExplicitLocks()) return;
+  std::vector<HeldLock>& locks = explicit_->locks;
+  for (auto lock = locks.end(); lock != locks.begin() && (--lock)->command_id >= command_id;) {
+    const GlobalLockRequest& parameters = lock->parameters;
+    if (parameters.owner_command_id != 0 && parameters.owner_command_id < command_id) continue;
     for (const GlobalLockKey& key : parameters.keys)
       explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
-    explicit_->locks.pop_back();
+    lock = locks.erase(lock);
     explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
   }
 }

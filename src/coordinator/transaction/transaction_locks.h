@@ -125,6 +125,8 @@ class TransactionLocks {
   Status CheckAccessesAreCurrent(const TableAccessSet& accesses) const;
   // Whether a lock that the attempt holds makes `request` needless for `key`.
   bool IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const;
+  // Gives the held lock the `owner_command_id` of `request`, unless it has an earlier one.
+  void RecordOwner(const GlobalLockRequest& request);
   // Tells the manager of the attempt's implicit locks, for the lifetime of the result.
   std::list<Request> ReportImplicitLocks(uint32_t client_id);
   // Waits for the same locks as any writer, but with requests by which the manager finds deadlocks.

@@ -50,6 +50,7 @@ class StatementExecution final : public Execution {
                 state_.parameters.begin());
     state_.context = arguments.context;
     state_.context.parameters = state_.parameters;
+    state_.context.command_id = coordinator_.command_id;
     state_.context.is_statement_reading_tables =
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;

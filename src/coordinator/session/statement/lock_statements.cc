@@ -122,6 +122,7 @@ Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
                             kIsNowait,
                             /*protects_all_reads=*/true};
   request.requires_current_snapshot = call.context.is_statement_reading_tables;
+  request.owner_command_id = call.context.command_id;
   const Status status =
       co_await (kIsTransactional ? AcquireTransactionLock(session, std::move(request))
                                  : AcquireSessionLock(session, std::move(request)));
