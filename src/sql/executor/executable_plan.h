@@ -80,8 +80,8 @@ struct ExecutablePlan {
   // Set if an initial step locks and stores the whole result. While this parameter is true, the
   // root locks each row again, which omits those that the transaction has written since.
   std::optional<uint32_t> recheck_parameter;
-  // With `recheck_parameter` under a LIMIT, the buffer of the locked rows. It grows after the
-  // initial steps only to replace omitted rows.
+  // With `recheck_parameter` under a LIMIT or OFFSET, the buffer of the locked rows. It grows after
+  // the initial steps only to replace omitted rows.
   std::optional<uint32_t> locked_rows_buffer;
   bool reads_system_tables = false;
   bool returns_rows = true;

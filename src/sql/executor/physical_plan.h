@@ -241,7 +241,7 @@ struct Apply {
   std::vector<uint32_t> reset_buffers;  // Emptied before each run, on a coordinator only.
   // On a coordinator only, for a right child that writes or locks rows in its first run. The
   // earlier left rows are yielded before that run. Until then, `avoids_read_ahead` requests one at
-  // a time.
+  // a time. A RemoteApply with it requests no more left rows than its caller needs.
   bool splits_batch_at_first_run = false;
   bool avoids_read_ahead = false;
   SNAPSHARD_FIELDS(kind, bindings, guard)

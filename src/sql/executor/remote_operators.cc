@@ -200,7 +200,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
     if (next_left_row_ == left_rows_.GetRowCount()) {
       // Without locks, a caller that returns for more rows gets larger rounds.
       round_row_count_ =
-          operation_.call.acquires_locks
+          operation_.call.acquires_locks || operation_.apply.avoids_read_ahead
               ? row_count_hint
               : std::max(row_count_hint, std::min(2 * round_row_count_, kBatchRowCount));
       if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));

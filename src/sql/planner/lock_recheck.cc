@@ -24,6 +24,89 @@ void AddRechecks(PlanBuilder& builder, Subplan& plan, const LockRows& locks) {
   }
 }
 
+bool IsStreaming(const PlanNode& node) {
+  return std::holds_alternative<Project>(node.operation) ||
+         std::holds_alternative<Filter>(node.operation) ||
+         std::holds_alternative<Limit>(node.operation);
+}
+
+template <typename Node>
+Node& SkipStreamingNodes(Node& node) {
+  return IsStreaming(node) ? SkipStreamingNodes(node.children[0]) : node;
+}
+
+// Returns the nodes from the root to the first one that is neither streaming nor the scan of a
+// non-recursive WITH query.
+std::vector<const PlanNode*> ListResultPath(const BoundStatement& statement) {
+  for (std::vector<const PlanNode*> path = {&statement.root};;) {
+    const auto* scan = std::get_if<CommonTableScan>(&path.back()->operation);
+    if (scan != nullptr && !statement.common_tables[scan->index].is_recursive) {
+      path.push_back(&statement.common_tables[scan->index].plan);
+    } else if (IsStreaming(*path.back())) {
+      path.push_back(path.back()->children.data());
+    } else {
+      return path;
+    }
+  }
+}
+
+bool HasLimit(std::span<const PlanNode* const> path) {
+  return std::ranges::any_of(
+      path, [](const PlanNode* node) { return std::holds_alternative<Limit>(node->operation); });
+}
+
+// Replaces `row_count` by a parameter, unless each of its evaluations has the same result anyway.
+void EvaluateInInitialStep(PlanBuilder& builder, ExpressionPtr& row_count) {
+  if (!row_count || (CanRunOnDataNode(*row_count) && !row_count->Has(Expression::kUsesColumns)))
+    return;
+  Values values;
+  values.columns = {builder.AddColumn("row_count", row_count->type)};
+  values.rows = {{row_count}};
+  Subplan plan = builder.Build(MakeNode(values), {.columns = {values.columns[0]}});
+  builder.Gather(plan);
+  const uint32_t parameter = builder.AddParameter("row_count");
+  builder.GetPlan().initial_steps.push_back({.node = std::move(plan.node), .parameter = parameter});
+  row_count = MakeParameter(parameter, row_count->type);
+}
+
+// The nodes above the locks run twice. An initial step runs them without the select list, which
+// locks the rows that the result needs. The root reads only as many rows as each fetch returns.
+PhysicalNode BuildLimitedRoot(PlanBuilder& builder) {
+  const BoundStatement& statement = builder.GetAnalysis().GetStatement();
+  const uint32_t buffer = builder.AddBuffer("locked_rows");
+  builder.GetPlan().locked_rows_buffer = buffer;
+  PlanNode root = statement.root;
+  for (PlanNode* node = &root; IsStreaming(*node); node = node->children.data()) {
+    if (auto* limit = std::get_if<Limit>(&node->operation)) {
+      EvaluateInInitialStep(builder, limit->offset);
+      EvaluateInInitialStep(builder, limit->count);
+    }
+  }
+  const std::vector<ColumnId>& columns = statement.output_columns;
+  Subplan result = builder.Build(root, {.columns = {columns.begin(), columns.end()}});
+  builder.ArrangeColumns(result, columns);
+  for (PhysicalNode* node = &result.node; !node->children.empty(); node = node->children.data()) {
+    if (auto* remote = std::get_if<physical::RemoteApply>(&node->operation))
+      remote->apply.avoids_read_ahead = true;
+  }
+
+  for (PlanNode* node = &root; IsStreaming(*node); node = node->children.data()) {
+    if (auto* project = std::get_if<Project>(&node->operation)) {
+      std::erase_if(project->columns, [](const ComputedColumn& column) {
+        return column.expression->Has(Expression::kVolatile);
+      });
+    }
+  }
+  SkipStreamingNodes(root) =
+      MakeNode(CommonTableScan{.index = builder.RegisterBuffer(buffer),
+                               .columns = builder.GetPlan().buffers[buffer].producer->columns});
+  Subplan first_rows = builder.Build(root, {});
+  builder.KeepColumns(first_rows, {});
+  builder.GetPlan().initial_steps.push_back(
+      {.node = std::move(first_rows.node), .buffer = builder.AddBuffer("first_rows")});
+  return std::move(result.node);
+}
+
 }  // namespace
 
 const PlanNode* FindOutermostLocks(const PlanNode& root) {
@@ -35,10 +118,59 @@ const PlanNode* FindOutermostLocks(const PlanNode& root) {
   return std::holds_alternative<LockRows>(node->operation) ? node : nullptr;
 }
 
-bool HasLimitAboveLocks(const PlanNode& root) {
-  if (std::holds_alternative<LockRows>(root.operation)) return false;
-  const auto* limit = std::get_if<Limit>(&root.operation);
-  return (limit != nullptr && limit->count != nullptr) || HasLimitAboveLocks(root.children[0]);
+bool StreamsLockedRows(const BoundStatement& statement) {
+  const std::vector<const PlanNode*> path = ListResultPath(statement);
+  if (!std::holds_alternative<LockRows>(path.back()->operation)) return false;
+  bool has_other_effect = false;
+  std::map<uint32_t, size_t> scan_counts;
+  const auto visit_tree = [&](const PlanNode& root) {
+    has_other_effect |= ModifiesTable(root);
+    VisitNodes(root, [&](const PlanNode& node) {
+      has_other_effect |= std::holds_alternative<LockRows>(node.operation) && &node != path.back();
+      if (const auto* scan = std::get_if<CommonTableScan>(&node.operation))
+        ++scan_counts[scan->index];
+    });
+  };
+  visit_tree(statement.root);
+  for (const Subquery& subquery : statement.subqueries) visit_tree(subquery.plan);
+  for (const CommonTable& table : statement.common_tables) visit_tree(table.plan);
+  return !has_other_effect && std::ranges::all_of(path, [&](const PlanNode* node) {
+    const auto* scan = std::get_if<CommonTableScan>(&node->operation);
+    return scan == nullptr || scan_counts[scan->index] == 1;
+  });
+}
+
+bool CanRecheckRows(StatementAnalysis& analysis) {
+  const std::vector<const PlanNode*> path = ListResultPath(analysis.GetStatement());
+  bool is_volatile = false;
+  ColumnSet tested_columns;
+  const auto add_expression = [&](const ExpressionPtr& expression) {
+    is_volatile |= expression->Has(Expression::kVolatile);
+    analysis.AddReferences(expression, tested_columns);
+  };
+  for (const PlanNode* node : path) {
+    if (const auto* filter = std::get_if<Filter>(&node->operation)) {
+      add_expression(filter->condition);
+    } else if (const auto* project = std::get_if<Project>(&node->operation)) {
+      for (const ComputedColumn& column : project->columns) {
+        if (tested_columns.contains(column.column)) add_expression(column.expression);
+      }
+    }
+  }
+  return !is_volatile || !HasLimit(path);
+}
+
+void InlineLockingQueries(BoundStatement& statement) {
+  PlanNode* node = &SkipStreamingNodes(statement.root);
+  while (const auto* scan = std::get_if<CommonTableScan>(&node->operation)) {
+    CommonTable& table = statement.common_tables[scan->index];
+    Project renaming;
+    for (size_t index = 0; index < scan->columns.size(); ++index)
+      renaming.columns.push_back(
+          {scan->columns[index], statement.MakeReference(table.columns[index])});
+    *node = MakeNode(std::move(renaming), std::exchange(table.plan, MakeNode(Values{})));
+    node = &SkipStreamingNodes(*node);
+  }
 }
 
 Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request) {
@@ -75,7 +207,8 @@ Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const 
 
 PhysicalNode BuildRecheckingRoot(PlanBuilder& builder) {
   const BoundStatement& statement = builder.GetAnalysis().GetStatement();
-  const auto& locks = std::get<LockRows>(FindOutermostLocks(statement.root)->operation);
+  if (HasLimit(ListResultPath(statement))) return BuildLimitedRoot(builder);
+  const auto& locks = std::get<LockRows>(SkipStreamingNodes(statement.root).operation);
   ColumnSet columns(statement.output_columns.begin(), statement.output_columns.end());
   for (const LockRows::Target& target : locks.targets)
     RequestTargetRow(builder, target.table, columns);
@@ -90,15 +223,8 @@ PhysicalNode BuildRecheckingRoot(PlanBuilder& builder) {
   return std::move(plan.node);
 }
 
-Subplan BuildRecheckBelowLimit(PlanBuilder& builder, Subplan locked_rows, const LockRows& locks,
-                               const RowLimit& limit) {
-  const uint32_t buffer = builder.AddBuffer("locked_rows");
-  builder.GetPlan().locked_rows_buffer = buffer;
-  Subplan first_rows = MakeBufferScan(builder, buffer, locked_rows.node.columns);
-  builder.AddNode(first_rows, physical::Limit{.limit = limit});
-  builder.KeepColumns(first_rows, {});
-  builder.GetPlan().initial_steps.push_back(
-      {.node = std::move(first_rows.node), .buffer = builder.AddBuffer("first_rows")});
+Subplan BuildRecheckBelowLimit(PlanBuilder& builder, Subplan locked_rows, const LockRows& locks) {
+  const uint32_t buffer = *builder.GetPlan().locked_rows_buffer;
   Subplan plan = MakeBufferScan(builder, buffer, locked_rows.node.columns);
   builder.GetPlan().buffers[buffer].producer = std::move(locked_rows.node);
   AddRechecks(builder, plan, locks);

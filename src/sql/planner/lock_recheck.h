@@ -9,19 +9,24 @@ namespace snapshard::sql {
 // Returns the LockRows node below the Project and Limit nodes at `root`, or null.
 const PlanNode* FindOutermostLocks(const PlanNode& root);
 
-// Whether a LIMIT with a count applies to that node. Requires: it exists.
-bool HasLimitAboveLocks(const PlanNode& root);
+// Whether `statement` writes nothing, and has one LockRows node, whose rows reach the result
+// through projections, filters, limits and WITH queries with one reader.
+bool StreamsLockedRows(const BoundStatement& statement);
+// Replaces the scans of those WITH queries by their plans. It must follow the predicate pushdown,
+// which would change which rows are locked. Requires: StreamsLockedRows().
+void InlineLockingQueries(BoundStatement& statement);
+// False if the nodes above the locks have both a limit and a volatile condition, which must not run
+// twice. Requires: InlineLockingQueries() has run.
+bool CanRecheckRows(StatementAnalysis& analysis);
 
 // Builds the input of a rechecked LockRows node on the coordinator. It reads beyond `request.limit`
 // only to replace omitted rows.
 Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request);
 
-// A plan with ExecutablePlan::recheck_parameter uses one of these.
-
-// Without a LIMIT: returns the root, which reads the stored result of the whole statement.
+// Returns the root of a plan with ExecutablePlan::recheck_parameter, and adds the initial step that
+// locks its rows. Requires: CanRecheckRows().
 PhysicalNode BuildRecheckingRoot(PlanBuilder& builder);
-// Reads `locked_rows` up to `limit` in an initial step, and beyond it only to replace omitted rows.
-Subplan BuildRecheckBelowLimit(PlanBuilder& builder, Subplan locked_rows, const LockRows& locks,
-                               const RowLimit& limit);
+// Makes `locked_rows` the producer of ExecutablePlan::locked_rows_buffer, and reads that buffer.
+Subplan BuildRecheckBelowLimit(PlanBuilder& builder, Subplan locked_rows, const LockRows& locks);
 
 }  // namespace snapshard::sql

@@ -490,12 +490,14 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   Request child_request = request;
-  const bool rechecks_rows = builder.GetPlan().recheck_parameter && request.limit;
+  const bool rechecks_rows = builder.GetPlan().locked_rows_buffer.has_value();
   std::vector<RowImage> rows;
   for (const LockRows::Target& target : operation.targets) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
     if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
+  // BuildContinuableInput() may run the input twice.
+  if (rechecks_rows && HasSideEffects(node.children[0])) child_request.limit.reset();
   Subplan plan = rechecks_rows && child_request.limit
                      ? BuildContinuableInput(builder, node, child_request)
                      : builder.Build(node.children[0], child_request);
@@ -526,8 +528,7 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
     AddLock(builder, plan, GetRowRoute(builder, table, rows[index]), lock);
   }
-  if (rechecks_rows)
-    return BuildRecheckBelowLimit(builder, std::move(plan), operation, *request.limit);
+  if (rechecks_rows) return BuildRecheckBelowLimit(builder, std::move(plan), operation);
   return plan;
 }
 

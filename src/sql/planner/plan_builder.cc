@@ -63,7 +63,7 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
-  if (plan.recheck_parameter && !HasLimitAboveLocks(statement.root)) {
+  if (plan.recheck_parameter) {
     plan.root = BuildRecheckingRoot(*this);
   } else if (plan.returns_rows) {
     const std::vector<ColumnId>& columns = statement.output_columns;

@@ -67,25 +67,6 @@ bool CanLockOnDemand(const BoundStatement& statement) {
   return true;
 }
 
-bool CanRecheckRows(const BoundStatement& statement) {
-  if (!HasOnlyOutermostLocks(statement)) return false;
-  if (!HasLimitAboveLocks(statement.root)) return true;
-  const PlanNode* node = FindOutermostLocks(statement.root);
-  // The input may run a second time, to replace omitted rows.
-  bool is_eligible = !IsVolatile(*node);
-  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
-    is_eligible &= !EvaluatesSubquery(*parent, statement);
-    // The LockRows node must get the limit in its Request.
-    if (const auto* limit = std::get_if<Limit>(&parent->operation)) {
-      is_eligible &= !IsOuterLimit(*parent) && limit->tie_keys.empty();
-      VisitExpressions(*parent, [&](const ExpressionPtr& expression) {
-        is_eligible &= CanRunOnDataNode(*expression);
-      });
-    }
-  }
-  return is_eligible;
-}
-
 bool IsLimitedToOneRow(const PlanNode& node) {
   if (std::holds_alternative<Project>(node.operation)) return IsLimitedToOneRow(node.children[0]);
   const auto* limit = std::get_if<Limit>(&node.operation);
@@ -131,8 +112,12 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
+  // The pushdown may have turned a condition into a join.
+  const bool streams_rows = rechecks_rows && StreamsLockedRows(statement);
+  if (streams_rows) InlineLockingQueries(statement);
   PlanBuilder builder(analysis, catalog);
-  if (rechecks_rows) builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
+  if (streams_rows && CanRecheckRows(analysis))
+    builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
   ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
   plan.has_interleaved_rows = statement.has_interleaved_rows;
@@ -160,7 +145,7 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
   std::optional<BoundStatement> limited_statement;
-  const bool can_recheck_rows = CanRecheckRows(statement);
+  const bool can_recheck_rows = StreamsLockedRows(statement);
   const bool can_lock_on_demand = CanLockOnDemand(statement);
   if (!is_cursor &&
       (can_lock_on_demand || (can_recheck_rows && !IsLimitedToOneRow(statement.root))))

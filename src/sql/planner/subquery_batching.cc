@@ -76,9 +76,11 @@ bool SendsRequestsInEachRun(const PhysicalNode& node) {
          std::ranges::any_of(node.children, SendsRequestsInEachRun);
 }
 
-bool SplitsBatches(const PhysicalNode& node) {
+bool ForbidsReadAhead(const PhysicalNode& node, const ExecutablePlan& plan) {
+  if (const auto* scan = std::get_if<physical::BufferScan>(&node.operation))
+    return scan->buffer == plan.locked_rows_buffer;
   return std::holds_alternative<physical::SplitBatches>(node.operation) ||
-         (!node.children.empty() && SplitsBatches(node.children[0]));
+         (!node.children.empty() && ForbidsReadAhead(node.children[0], plan));
 }
 
 // Adds `step` as a left join of the rows that pass `guard`. Returns a column that is TRUE for a
@@ -146,7 +148,8 @@ void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& 
   std::optional<JoinChain> chain =
       plan.row_count < kMinBatchedRowCount ? std::nullopt : MatchJoinChain(subquery, builder);
   // An aggregate reads the next batch before it yields the last row of the current one.
-  if (!chain || (chain->aggregate != nullptr && SplitsBatches(plan.node))) return add_apply(plan);
+  if (!chain || (chain->aggregate != nullptr && ForbidsReadAhead(plan.node, builder.GetPlan())))
+    return add_apply(plan);
   Subplan trial = MakePlaceholder(plan);
   add_apply(trial);
   if (!SendsRequestsInEachRun(trial.node.children[1])) return add_apply(plan);
