@@ -77,6 +77,10 @@ struct ExecutablePlan {
   bool may_lock_unread_rows = false;  // A request both finds and locks several rows.
   // If it is set, it runs instead under a row limit.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;
+  bool has_limited_lock_input = false;  // The input of a locking clause ends at a LIMIT.
+  bool replaces_omitted_rows = false;   // It continues beyond the LIMIT instead.
+  // If it is set, it runs instead with ExecutionArguments::read_command_id.
+  std::shared_ptr<const ExecutablePlan> replacing_variant;
   // Set if an initial step locks and stores the whole result. While this parameter is true, the
   // root locks each row again, which omits those that the transaction has written since.
   std::optional<uint32_t> recheck_parameter;

@@ -44,6 +44,11 @@ class StatementExecution final : public Execution {
       // The commit may send further requests.
       coordinator_.is_last_statement &= pending_checks_ == nullptr;
     }
+    if (arguments.read_command_id) {
+      coordinator_.lock_command_id =
+          std::exchange(coordinator_.command_id, *arguments.read_command_id);
+      if (plan_->replacing_variant) ReplacePlan(plan_->replacing_variant);
+    }
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());
     std::copy_n(parameters.begin(), std::min(parameters.size(), state_.parameters.size()),

@@ -68,6 +68,9 @@ struct ExecutionArguments {
   bool has_current_snapshot = false;
   // The transaction's, created on demand. If this is null, no check is deferred.
   std::unique_ptr<PendingChecks>* pending_checks = nullptr;
+  // For a query that locks and does not write: an earlier command, under which it reads. It omits
+  // the rows that the transaction has written since. Requires: !is_last_statement.
+  std::optional<CommandId> read_command_id;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

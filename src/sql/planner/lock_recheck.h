@@ -19,7 +19,7 @@ void InlineLockingQueries(BoundStatement& statement);
 // twice. Requires: InlineLockingQueries() has run.
 bool CanRecheckRows(StatementAnalysis& analysis);
 
-// Builds the input of a rechecked LockRows node on the coordinator. It reads beyond `request.limit`
+// Builds the input of a LockRows node on the coordinator. It reads beyond `request.limit`
 // only to replace omitted rows.
 Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request);
 

@@ -496,16 +496,18 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
     if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
+  const bool replaces_rows = builder.GetPlan().replaces_omitted_rows && child_request.limit;
+  builder.GetPlan().has_limited_lock_input |= child_request.limit && !replaces_rows;
   // BuildContinuableInput() may run the input twice.
-  if (rechecks_rows && HasSideEffects(node.children[0])) child_request.limit.reset();
-  Subplan plan = rechecks_rows && child_request.limit
+  if (replaces_rows && HasSideEffects(node.children[0])) child_request.limit.reset();
+  Subplan plan = replaces_rows && child_request.limit
                      ? BuildContinuableInput(builder, node, child_request)
                      : builder.Build(node.children[0], child_request);
   // If the consumer can stop early, only the coordinator knows which rows are needed.
-  if (rechecks_rows || (request.preference.has_limit && !plan.IsOnOneNode()) ||
+  if (rechecks_rows || replaces_rows || (request.preference.has_limit && !plan.IsOnOneNode()) ||
       ((operation.SkipsLockedRows() || operation.is_partly_read) && plan.row_count > 1)) {
     builder.KeepColumns(plan, child_request.columns);
-    if (child_request.limit && !rechecks_rows)
+    if (child_request.limit && !replaces_rows)
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
     builder.Gather(plan);
   }

@@ -67,6 +67,18 @@ bool CanLockOnDemand(const BoundStatement& statement) {
   return true;
 }
 
+bool LocksWithoutWriting(BoundStatement& statement) {
+  bool has_locks = false;
+  bool has_writes = false;
+  VisitTrees(statement, [&](const PlanNode& root) {
+    has_writes |= ModifiesTable(root);
+    VisitNodes(root, [&](const PlanNode& node) {
+      has_locks |= std::holds_alternative<LockRows>(node.operation);
+    });
+  });
+  return has_locks && !has_writes;
+}
+
 bool IsLimitedToOneRow(const PlanNode& node) {
   if (std::holds_alternative<Project>(node.operation)) return IsLimitedToOneRow(node.children[0]);
   const auto* limit = std::get_if<Limit>(&node.operation);
@@ -116,6 +128,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   const bool streams_rows = rechecks_rows && StreamsLockedRows(statement);
   if (streams_rows) InlineLockingQueries(statement);
   PlanBuilder builder(analysis, catalog);
+  builder.GetPlan().replaces_omitted_rows = rechecks_rows;
   if (streams_rows && CanRecheckRows(analysis))
     builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
   ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
@@ -147,19 +160,21 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   std::optional<BoundStatement> limited_statement;
   const bool can_recheck_rows = StreamsLockedRows(statement);
   const bool can_lock_on_demand = CanLockOnDemand(statement);
-  if (!is_cursor &&
-      (can_lock_on_demand || (can_recheck_rows && !IsLimitedToOneRow(statement.root))))
-    limited_statement = statement;
+  const bool can_suspend = can_recheck_rows && !IsLimitedToOneRow(statement.root);
+  if (!is_cursor && LocksWithoutWriting(statement)) limited_statement = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan,
                    BuildPlanWithFallback(statement, catalog, is_cursor && can_recheck_rows));
   if (is_cursor) plan.can_lock_on_demand = false;  // DECLARE locks all rows.
-  if (limited_statement && (plan.may_lock_unread_rows || !can_lock_on_demand)) {
-    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/can_lock_on_demand);
-    ASSIGN_OR_RETURN(ExecutablePlan limited_plan,
-                     can_lock_on_demand ? BuildPlan(*limited_statement, catalog)
-                                        : BuildPlanWithFallback(*limited_statement, catalog,
-                                                                /*rechecks_rows=*/true));
-    plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(limited_plan));
+  if (limited_statement && can_lock_on_demand && plan.may_lock_unread_rows) {
+    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/true);
+    ASSIGN_OR_RETURN(ExecutablePlan variant, BuildPlan(*limited_statement, catalog));
+    plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(variant));
+  } else if (limited_statement && !can_lock_on_demand &&
+             (can_suspend || plan.has_limited_lock_input)) {
+    ASSIGN_OR_RETURN(ExecutablePlan variant,
+                     BuildPlanWithFallback(*limited_statement, catalog, /*rechecks_rows=*/true));
+    plan.replacing_variant = std::make_shared<const ExecutablePlan>(std::move(variant));
+    if (can_suspend) plan.on_demand_variant = plan.replacing_variant;
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }

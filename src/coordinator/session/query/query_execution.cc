@@ -117,6 +117,37 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
   co_return MakeConcurrentSchemaChangeError();
 }
 
+bool WritesRows(const sql::ExecutablePlan& plan) {
+  return std::ranges::any_of(plan.table_accesses.GetAccesses(), [](const TableAccess& access) {
+    return (access.kinds & TableAccess::kWrite) != 0;
+  });
+}
+
+// Precedes a write, which the locking queries that are already bound must not see.
+void RecordBindVisibility(SessionState& session) {
+  session.portals.VisitUnstartedPortals([&](Portal& portal) {
+    const PlannedStatement* plan = portal.prepared->plan.get();
+    if (portal.bind_visibility || plan == nullptr || !plan->acquires_locks ||
+        WritesRows(*plan->plan))
+      return;
+    portal.bind_visibility = {session.block.GetTransaction().StartCommand(),
+                              session.block.GetCatalog()};
+  });
+}
+
+// Returns nothing after DDL on one of the tables: the earlier command would not see the rows and
+// index entries that the DDL has written.
+std::optional<CommandId> FindReadCommandId(const Portal& portal, const sql::ExecutablePlan& plan,
+                                           const sql::Catalog& catalog) {
+  if (!portal.bind_visibility) return std::nullopt;
+  for (const TableAccess& access : plan.table_accesses.GetAccesses()) {
+    if (catalog.Find<sql::TableDefinition>(access.table_id) !=
+        portal.bind_visibility->catalog->Find<sql::TableDefinition>(access.table_id))
+      return std::nullopt;
+  }
+  return portal.bind_visibility->command_id;
+}
+
 }  // namespace
 
 void ConfigureLockWaits(SessionState& session) {
@@ -249,6 +280,7 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   if (plan.acquires_locks) {
     session.block.GetStageClock().RecordLockingStatement();
     RecordEffectiveRoles(session);
+    if (WritesRows(*plan.plan)) RecordBindVisibility(session);
   }
   if (plan.has_non_waiting_lock) session.block.RecordNonWaitingLock();
   const VariableValues& variables = session.variables.GetValues();
@@ -270,7 +302,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
        .memory_budget_bytes = variables.work_memory_bytes,
        .only_group = options.only_group,
        .has_current_snapshot = has_current_snapshot,
-       .pending_checks = &session.block.GetPendingChecks()});
+       .pending_checks = &session.block.GetPendingChecks(),
+       .read_command_id = options.read_command_id});
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
@@ -303,6 +336,8 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
   auto virtual_tables =
       prepared.plan->plan->reads_system_tables ? session.PinSystemCatalogs() : nullptr;
   options.virtual_tables = virtual_tables.get();
+  options.read_command_id = FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
+  options.is_last_statement &= !options.read_command_id;
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(
       std::move(execution), GetLockTiming(*prepared.plan->plan), std::move(virtual_tables));

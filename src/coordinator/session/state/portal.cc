@@ -64,6 +64,13 @@ bool Portals::HasUnheldNamedPortals() const {
                              [](const auto& entry) { return !entry.second->is_held; });
 }
 
+void Portals::VisitUnstartedPortals(absl::FunctionRef<void(Portal&)> visit) {
+  if (unnamed_portal_ != nullptr && !unnamed_portal_->is_started) visit(*unnamed_portal_);
+  for (const auto& [name, portal] : named_portals_) {
+    if (!portal->is_started) visit(*portal);
+  }
+}
+
 uint64_t Portals::RecordSavepoint() {
   VisitRows([&](PortalRows& rows) { rows.RecordSavepoint(next_serial_number_); });
   return next_serial_number_++;

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +30,12 @@ struct Portal {
     pgwire::Format format = pgwire::Format::kText;
   };
 
+  // The state of the transaction before its first write since the Bind of a locking query.
+  struct BindVisibility {
+    CommandId command_id = 0;
+    std::shared_ptr<const sql::Catalog> catalog;
+  };
+
   // Whether its execution began before its turn, which has not come yet.
   bool IsStartedEarly() const { return !is_started && rows != nullptr; }
   // False if its statement returns no rows, has not started, or has failed to start.
@@ -36,6 +45,7 @@ struct Portal {
   std::vector<sql::Value> parameters;
   std::vector<EnumInput> enum_inputs;
   std::shared_ptr<const sql::Catalog> catalog_before_wait;  // Null unless it has waited for DDL.
+  std::optional<BindVisibility> bind_visibility;  // Set if a write has preceded its start.
   size_t bind_message_size = 0;
   std::vector<pgwire::Format> result_formats;
   std::shared_ptr<const ResultDescription> result;  // Null if it returns no rows.
@@ -68,6 +78,9 @@ class Portals {
   // Whether a named portal belongs to the current transaction.
   bool HasUnheldNamedPortals() const;
   bool HasUnheldPortals() const { return unnamed_portal_ != nullptr || HasUnheldNamedPortals(); }
+
+  // Calls `visit` with each portal that is bound and has not started.
+  void VisitUnstartedPortals(absl::FunctionRef<void(Portal&)> visit);
 
   // Returns the serial number of a new savepoint, from the same sequence as those of the portals.
   uint64_t RecordSavepoint();

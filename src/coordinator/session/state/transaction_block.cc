@@ -138,6 +138,7 @@ bool TransactionBlock::BeginProvisionally() {
 }
 
 void TransactionBlock::DiscardProvisionalTransaction() {
+  portals_.VisitUnstartedPortals([](Portal& portal) { portal.bind_visibility.reset(); });
   snapshot_use_ = SnapshotUse::kNone;
   catalog_.reset();
   transaction_.reset();

@@ -14,7 +14,7 @@ sql::RequestPattern GetRequestPattern(const PreparedStatement& prepared) {
 
 bool SendRequestsAtOnce(SessionState& session, Portal& portal) {
   // After a rollback to a savepoint, the failure of a statement that was never due would persist.
-  if (session.block.HasSavepoints() ||
+  if (session.block.HasSavepoints() || portal.bind_visibility ||
       GetRequestPattern(*portal.prepared) != sql::RequestPattern::kOrderedAtOnce) {
     return false;
   }

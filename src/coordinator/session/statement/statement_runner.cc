@@ -143,7 +143,9 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     portal.catalog_before_wait = session.block.GetCatalog();
     CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, *portal.prepared));
   }
-  if (co_await NeedsConfirmedSnapshot(session, *portal.prepared)) {
+  // With `bind_visibility`, a variant of the plan runs, which may not lock all that it reads.
+  const bool needs_confirmation = co_await NeedsConfirmedSnapshot(session, *portal.prepared);
+  if (needs_confirmation || (portal.bind_visibility && session.block.HasUnconfirmedSnapshot())) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
   co_return co_await StartQuery(session, portal, *portal.prepared,
