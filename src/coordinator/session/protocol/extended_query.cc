@@ -99,9 +99,10 @@ Result<std::shared_ptr<Portal>> GetPortal(const SessionState& session, std::stri
   return MakeFailedTransactionError();
 }
 
-bool IsLockingFetchOrExecute(const Portal& portal) {
+bool IsFetchOrLockingExecute(const Portal& portal) {
   return portal.prepared->plan == nullptr && portal.HasReadableResult() &&
-         portal.rows->AcquiresLocks();
+         (portal.rows->AcquiresLocks() ||
+          portal.prepared->statement->GetNode().GetIf<sql::ast::Fetch>() != nullptr);
 }
 
 // Returns the statement whose plan has the result columns of `prepared`, or null.
@@ -285,8 +286,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
         SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();
-    if (message.row_limit != 0 && IsLockingFetchOrExecute(*portal)) {
-      // The row limit only splits the result, which later writes must not change.
+    if (message.row_limit != 0 && IsFetchOrLockingExecute(*portal)) {
+      // The row limit only splits the result, which later writes and fetches must not change.
       CO_ASSIGN_OR_RETURN(portal->rows,
                           co_await portal->rows->ExtractRows(
                               portal->remaining_row_limit, portal->result->types.size(),

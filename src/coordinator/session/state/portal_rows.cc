@@ -75,7 +75,8 @@ Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_b
 Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_count,
                                                                   size_t column_count,
                                                                   size_t memory_budget_bytes) {
-  auto result = std::make_shared<PortalRows>(nullptr, LockTiming::kAtStart, nullptr);
+  auto result = std::make_shared<PortalRows>(
+      nullptr, acquires_locks_ ? LockTiming::kAtStart : LockTiming::kNever, nullptr);
   result->stored_rows_ = std::make_unique<sql::RowBuffer>(column_count, memory_budget_bytes);
   while (row_count > 0 && (HasBufferedRow() || CanRefill())) {
     if (HasBufferedRow()) {

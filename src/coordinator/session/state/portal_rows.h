@@ -42,7 +42,7 @@ class PortalRows {
   Status RecordFailure(Status error);
   // Reads all remaining rows, so that the cursor can outlive its transaction.
   Task<Status> Materialize(size_t column_count, size_t memory_budget_bytes);
-  // Moves up to `row_count` rows to the result. Requires: AcquiresLocks().
+  // Moves up to `row_count` rows to the result.
   Task<Result<std::shared_ptr<PortalRows>>> ExtractRows(uint64_t row_count, size_t column_count,
                                                         size_t memory_budget_bytes);
   bool AcquiresLocks() const { return acquires_locks_; }
