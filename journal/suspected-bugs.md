@@ -5,7 +5,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Lost data and wrong answers
 
 - Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds.
-- After `ROLLBACK TO`, a portal that filters by `pg_try_advisory_xact_lock()` returns rows without that lock.
 - A bound portal resolves `regclass` and enum parameters at its Execute. `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
 - A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
 - One random `UPDATE` succeeded where PostgreSQL gives 23503, and `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
@@ -26,8 +25,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
 - A lock timeout in some waits of an automatic retry fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.
 - A kill during the compaction after `DROP TABLE` left its 96 MB until the next drop. Continuous `COPY` may starve the sweeps, and a start with a damaged store may load the whole retained log.
-- `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006.
-- A rolled-back `TRUNCATE` of an empty table gives 40001 to an older transaction that writes it and then reads. `ROLLBACK TO` releases an advisory lock from the select list of a cursor with `LIMIT`.
+- `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006. In 1,500 random cases the cursor kept its rows, but a portal that locks all rows at its first Execute sees earlier DDL on its tables.
+- A rolled-back `TRUNCATE` of an empty table gives 40001 to an older transaction that writes it and then reads.
 - A pipeline that resumes an earlier portal is not retried as a whole. A deferred commit ignores timeouts for 1 s.
 - With only the primary's host at 25 to 35 Mbit/s, rows of 6 MB stopped writes for 6 to 8 s. A DDL statement of 15 MB at 100 Mbit/s delayed a write for 10.6 s.
 - A link that another node of the host fills can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.

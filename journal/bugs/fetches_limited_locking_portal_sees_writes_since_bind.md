@@ -10,8 +10,11 @@ Found by the model-run tests of the area `fetches`. Line numbers are those of th
 - Cause: StartsAtBind() in src/coordinator/session/protocol/extended_query.cc starts a locking plan only if it has can_lock_on_demand.
 - Repeats: 3 of 3 runs; control, with SKIP LOCKED, 0 of 1.
 
-Fix: none yet. An attempt started these portals at Bind, with the plan that rechecks
-its rows. It passed this script, but was withdrawn: Bind then fixes the snapshot, so a contended advisory lock between Bind and Execute
-fails the Execute with 40001, where PostgreSQL and 7fa759d return rows. Reserving only a command ID at Bind has not been tried.
+Fix: the transaction's first write after the Bind reserves a command ID for the portal, which reads under it and locks under that of its
+Execute. The locks omit the rows written in between, so a variant of the plan runs, which continues beyond the LIMIT. The cost is planning that variant for each
+locking query with LIMIT, now also with LIMIT 1. After DDL on one of its tables, which PostgreSQL refuses with 55006, the portal still reads as of its Execute.
 
-Test: `tests/regressions/fetches_limited_locking_portal_sees_writes_since_bind.py`.
+An earlier attempt started these portals at Bind. It was withdrawn: Bind then fixes the snapshot, so a contended advisory lock between Bind and Execute
+fails the Execute with 40001, where PostgreSQL and 7fa759d return rows.
+
+Test: `tests/regressions/fetches_limited_locking_portal_sees_writes_since_bind.py`, and `tests/regressions/suspension_locking_cursor_forms_return_changed_rows.py`.

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `replay`. Line numbers are those of the
   since e7e18723, although the extraction itself has locked the replacement row.
 - Repeats: 3 of 3 runs; control, with RELEASE, 0 of 1; 7fa759d 0 of 1.
 
-Fix: none yet.
+Fix: the execution reports whether it has locked a replacement row. If so, the extracted rows do not inherit the cursor's savepoint, and
+the rollback fails them with 55000.
 
 Test: `tests/regressions/replay_split_fetch_returns_unlocked_replacement_row.py`.

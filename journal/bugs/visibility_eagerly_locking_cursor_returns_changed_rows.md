@@ -10,7 +10,9 @@ Found by a model during the fix of [other locking portals](visibility_locking_po
   volatile, reads a setting or has a subquery, LIMIT above a volatile condition, and LIMIT with OFFSET above a volatile select list.
 - Cause: these cursors lock and store all rows at once, and CanRecheckRows() (src/sql/planner/planner.cc) excludes them.
 
-Fix: none yet. [The other forms are fixed](connectors_locking_cursor_returns_row_changed_by_own_transaction.md). Here the check would have to
-run below operators that read ahead.
+Fix: a WITH query with one reader is inlined after the predicate pushdown. The step that locks the rows runs the limits and filters above the
+locks themselves, and a computed LIMIT is evaluated once. The operators of a subquery in the select list do not read ahead, and a volatile input runs once, without the LIMIT.
+These cursors now have the costs of [the other forms](connectors_locking_cursor_returns_row_changed_by_own_transaction.md). Under LIMIT or OFFSET they evaluate
+the select list at each fetch, as PostgreSQL does, and a subquery that aggregates a join runs once per row. [Some forms remain](suspension_cursor_with_inner_locks_returns_changed_rows.md).
 
 Test: `tests/regressions/visibility_eagerly_locking_cursor_returns_changed_rows.py`.

@@ -1,6 +1,5 @@
 """A portal with LIMIT and FOR UPDATE returns a row that its transaction has inserted since its Bind.
 
-Open: see the known issues in README.md.
 Severity: wrong (also at 7fa759d)
 Trigger: plain use of the extended protocol, with another statement between Bind and the first Execute
 Promise: Q1

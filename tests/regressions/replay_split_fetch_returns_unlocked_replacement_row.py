@@ -1,6 +1,5 @@
 """After ROLLBACK TO, a suspended FETCH of a cursor with LIMIT and FOR UPDATE returns a row that is not locked.
 
-Open: see the known issues in README.md.
 Severity: promise (minor: PostgreSQL 15 also loses this lock; 7fa759d returns the deleted row and no replacement)
 Trigger: plain use of the extended protocol. The FETCH replaces a deleted row, after a savepoint that follows its Bind.
 Promise: docs/clients.md, Statements and cursors: if ROLLBACK TO undoes the locks of unreturned rows, the next fetch fails with 55000

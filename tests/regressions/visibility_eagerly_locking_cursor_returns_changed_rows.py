@@ -1,6 +1,5 @@
 """A cursor that locks in a WITH query, or has both LIMIT and a subquery in its select list, returns rows that its transaction has changed since.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1
