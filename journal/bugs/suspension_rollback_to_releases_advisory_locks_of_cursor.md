@@ -12,6 +12,7 @@ Suspected by a model, and reproduced by a model-run random comparison with Postg
 Fix: a lock also records the first command of the earliest query that has requested it, and a rollback to a later savepoint keeps it.
 If the cursor fails in a wait for an advisory lock, the rollback releases those since the savepoint, so that a deadlock ends. After any other
 error of the cursor, they stay until the transaction ends or rolls back to before the cursor, where PostgreSQL releases them.
+A portal that locks all rows at its first Execute counts as opened there, so a rollback to before it releases both kinds of lock, and fails the unread rows.
 A repeated request for a held lock now scans the transaction's locks.
 
 Test: `tests/regressions/suspension_rollback_to_releases_advisory_locks_of_cursor.py`.

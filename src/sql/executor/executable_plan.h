@@ -85,7 +85,8 @@ struct ExecutablePlan {
   // root locks each row again, which omits those that the transaction has written since.
   std::optional<uint32_t> recheck_parameter;
   // With `recheck_parameter` under a LIMIT or OFFSET, the buffer of the locked rows. It grows after
-  // the initial steps only to replace omitted rows.
+  // the initial steps only to replace omitted rows. The last of those steps yields one empty row
+  // per result row.
   std::optional<uint32_t> locked_rows_buffer;
   bool reads_system_tables = false;
   bool returns_rows = true;

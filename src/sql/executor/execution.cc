@@ -88,6 +88,9 @@ class StatementExecution final : public Execution {
 
   bool IsFinished() const override { return is_finished_; }
   bool HasLockedReplacementRow() const override { return has_locked_replacement_row_; }
+  bool HasReturnedSelectedRows() const override {
+    return produced_row_count_ >= selected_row_count_;
+  }
   uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
   std::optional<uint64_t> GetFailedRowIndex() const override {
     std::optional<uint64_t> row_index = coordinator_.failed_row_index;
@@ -131,6 +134,9 @@ class StatementExecution final : public Execution {
         CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
       if (!plan_->initial_steps.empty())
         CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false));
+      if (plan_->locked_rows_buffer)
+        selected_row_count_ =
+            state_.GetBuffer(plan_->initial_steps.back().buffer).rows.GetRowCount();
       root_ = CreateOperator(plan_->root, state_);
     } else if (root_ && NeedsFinishedHolders()) {
       CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
@@ -142,6 +148,7 @@ class StatementExecution final : public Execution {
       const size_t lock_count = GetBufferedLockCount();
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
       has_locked_replacement_row_ |= GetBufferedLockCount() > lock_count;
+      produced_row_count_ += batch.GetRowCount();
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
       if (withholds_rows_) CO_RETURN_IF_ERROR(StoreRows(batch));
@@ -368,6 +375,8 @@ class StatementExecution final : public Execution {
   OperatorPtr root_;
   std::list<RowEvents> event_queue_;  // In the order of the modifications.
   PendingChecks* pending_checks_ = nullptr;
+  uint64_t selected_row_count_ = UINT64_MAX;
+  uint64_t produced_row_count_ = 0;
   bool is_row_work_;
   bool has_current_snapshot_;
   bool is_started_ = false;

@@ -98,6 +98,9 @@ class Execution {
   // Whether a plan that locks all rows in its first read has locked a further one since, to replace
   // an omitted row. From then on, each read locks the rows that it returns.
   virtual bool HasLockedReplacementRow() const = 0;
+  // Whether such a plan, under a LIMIT or OFFSET, has returned as many rows as its first read has
+  // selected. A filter or WITH TIES can leave it unfinished then.
+  virtual bool HasReturnedSelectedRows() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
   virtual uint64_t GetAffectedRowCount() const = 0;
 

@@ -108,7 +108,8 @@ void PortalRows::RollBackTo(uint64_t serial_number) {
   const bool has_stored_row =
       stored_rows_ != nullptr && next_stored_row_index_ < stored_rows_->GetRowCount();
   if (HasBufferedRow() || has_stored_row ||
-      (execution_ != nullptr && taken_row_count_ < locked_row_count_))
+      (execution_ != nullptr && taken_row_count_ < locked_row_count_ &&
+       !execution_->HasReturnedSelectedRows()))
     DiscardRows("a rollback to a savepoint has undone the locks or writes of its remaining rows");
 }
 
