@@ -14,6 +14,7 @@ Found by the model-run tests of the area `adapters`. Line numbers are those of t
 - Repeats: 3 of 3 runs; control, with ORDER BY in the aggregate, 0 of 1.
   5a984fe has the bug. 45c4b11 repeats no row, but returns the updated account 3.
 
-Fix: none yet.
+Fix: an input runs only once, without the LIMIT, if it depends on the row order, or if its joined rows have a column from an aggregate, a subquery
+or a setting. Its sort then keeps all rows, and its scan can report an error of a row beyond the LIMIT.
 
 Test: `tests/regressions/adapters_locking_cursor_repeats_row_with_aggregate.py`.

@@ -1,6 +1,5 @@
 """A cursor with LIMIT and FOR UPDATE OF returns an account twice and loses another, if it joins an aggregate that depends on the row order.
 
-Open: see the known issues in README.md.
 Severity: wrong (regression of c81528dd)
 Trigger: plain use. The joined subquery has array_agg() or string_agg() without ORDER BY, its scan takes over 50 ms, and the transaction
   updates a row ahead of the cursor.

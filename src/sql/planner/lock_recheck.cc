@@ -24,6 +24,28 @@ void AddRechecks(PlanBuilder& builder, Subplan& plan, const LockRows& locks) {
   }
 }
 
+bool HasJoin(const PlanNode& node) {
+  return std::holds_alternative<Join>(node.operation) ||
+         std::ranges::any_of(node.children, HasJoin);
+}
+
+// Adds the columns that can differ between two runs, such as a sum of floating-point numbers, the
+// result of a subquery, or a setting.
+void CollectUnstableColumns(const PlanBuilder& builder, const PlanNode& node, ColumnSet& columns) {
+  for (const PlanNode& child : node.children) CollectUnstableColumns(builder, child, columns);
+  if (const auto* aggregate = std::get_if<Aggregate>(&node.operation)) {
+    for (const AggregateCall& call : aggregate->calls) columns.insert(call.column);
+  } else if (const auto* operation = std::get_if<SetOperation>(&node.operation)) {
+    AddColumns(operation->columns, columns);
+  } else if (const auto* project = std::get_if<Project>(&node.operation)) {
+    for (const auto& [column, value] : project->columns) {
+      if (!builder.IsSelfContained(value) ||
+          Intersects(builder.GetAnalysis().GetReferences(value), columns))
+        columns.insert(column);
+    }
+  }
+}
+
 bool IsStreaming(const PlanNode& node) {
   return std::holds_alternative<Project>(node.operation) ||
          std::holds_alternative<Filter>(node.operation) ||
@@ -173,6 +195,14 @@ void InlineLockingQueries(BoundStatement& statement) {
   }
 }
 
+bool CanRepeatInput(const PlanBuilder& builder, const PlanNode& input, const ColumnSet& columns) {
+  if (HasSideEffects(input) || DependsOnRowOrder(input)) return false;
+  if (!HasJoin(input)) return true;
+  ColumnSet unstable_columns;
+  CollectUnstableColumns(builder, input, unstable_columns);
+  return !Intersects(columns, unstable_columns);
+}
+
 Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request) {
   const physical::Limit limit{.limit = *request.limit, .is_partial = true};
   Subplan plan = builder.Build(node.children[0], request);
@@ -193,11 +223,7 @@ Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const 
     continuation.keys.emplace_back(builder.GetRowKeyColumn(target.table));
   }
   // A join can yield different rows with the same locked keys.
-  bool has_join = false;
-  VisitNodes(node, [&](const PlanNode& part) {
-    has_join |= std::holds_alternative<Join>(part.operation);
-  });
-  if (has_join) {
+  if (HasJoin(node)) {
     for (const ColumnId column : plan.node.columns) continuation.keys.emplace_back(column);
   }
   builder.AddNode(plan, std::move(continuation));

@@ -19,6 +19,8 @@ void InlineLockingQueries(BoundStatement& statement);
 // twice. Requires: InlineLockingQueries() has run.
 bool CanRecheckRows(StatementAnalysis& analysis);
 
+// Whether a second run of `input` yields the same rows, and ContinueAfterLimit recognizes them.
+bool CanRepeatInput(const PlanBuilder& builder, const PlanNode& input, const ColumnSet& columns);
 // Builds the input of a LockRows node on the coordinator. It reads beyond `request.limit`
 // only to replace omitted rows.
 Subplan BuildContinuableInput(PlanBuilder& builder, const PlanNode& node, const Request& request);

@@ -498,8 +498,8 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   }
   const bool replaces_rows = builder.GetPlan().replaces_omitted_rows && child_request.limit;
   builder.GetPlan().has_limited_lock_input |= child_request.limit && !replaces_rows;
-  // BuildContinuableInput() may run the input twice.
-  if (replaces_rows && HasSideEffects(node.children[0])) child_request.limit.reset();
+  if (replaces_rows && !CanRepeatInput(builder, node.children[0], child_request.columns))
+    child_request.limit.reset();
   Subplan plan = replaces_rows && child_request.limit
                      ? BuildContinuableInput(builder, node, child_request)
                      : builder.Build(node.children[0], child_request);
