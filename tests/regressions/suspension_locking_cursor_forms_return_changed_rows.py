@@ -22,6 +22,8 @@ QUERIES = ["SELECT id FROM jobs ORDER BY id FETCH FIRST 3 ROWS WITH TIES FOR UPD
            "SELECT id + (0 * random())::int FROM jobs ORDER BY id LIMIT 3 OFFSET 0 FOR UPDATE",
            "SELECT (SELECT count(*) FROM jobs other WHERE other.id <= jobs.id) FROM jobs ORDER BY id LIMIT 3 FOR UPDATE",
            "SELECT id FROM (SELECT id FROM jobs ORDER BY id LIMIT 4 FOR UPDATE) locked LIMIT 3",
+           "SELECT id FROM (SELECT id FROM jobs ORDER BY id FOR UPDATE) locked WHERE id > -1 LIMIT 3",
+           "SELECT id FROM (SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED) locked WHERE id > -1 LIMIT 3",
            "WITH locked AS (SELECT id FROM jobs ORDER BY id FOR UPDATE) SELECT id FROM locked WHERE id < 6 LIMIT 3"]
 
 

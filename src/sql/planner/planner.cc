@@ -159,17 +159,16 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
   std::optional<BoundStatement> limited_statement;
   const bool can_recheck_rows = StreamsLockedRows(statement);
-  const bool can_lock_on_demand = CanLockOnDemand(statement);
   const bool can_suspend = can_recheck_rows && !IsLimitedToOneRow(statement.root);
   if (!is_cursor && LocksWithoutWriting(statement)) limited_statement = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan,
                    BuildPlanWithFallback(statement, catalog, is_cursor && can_recheck_rows));
   if (is_cursor) plan.can_lock_on_demand = false;  // DECLARE locks all rows.
-  if (limited_statement && can_lock_on_demand && plan.may_lock_unread_rows) {
+  if (limited_statement && plan.can_lock_on_demand && plan.may_lock_unread_rows) {
     MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/true);
     ASSIGN_OR_RETURN(ExecutablePlan variant, BuildPlan(*limited_statement, catalog));
     plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(variant));
-  } else if (limited_statement && !can_lock_on_demand &&
+  } else if (limited_statement && !plan.can_lock_on_demand &&
              (can_suspend || plan.has_limited_lock_input)) {
     ASSIGN_OR_RETURN(ExecutablePlan variant,
                      BuildPlanWithFallback(*limited_statement, catalog, /*rechecks_rows=*/true));
