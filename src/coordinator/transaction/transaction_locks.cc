@@ -583,7 +583,9 @@ std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t cl
 void TransactionLocks::RollBackToCommand(CommandId command_id) {
   if (!HasExplicitLocks()) return;
   std::vector<HeldLock>& locks = explicit_->locks;
-  for (auto lock = locks.end(); lock != locks.begin() && (--lock)->command_id >= command_id;) {
+  for (auto lock = locks.end(); lock != locks.begin();) {
+    --lock;
+    if (lock->command_id < command_id) break;
     const GlobalLockRequest& parameters = lock->parameters;
     if (parameters.owner_command_id != 0 && parameters.owner_command_id < command_id) continue;
     for (const GlobalLockKey& key : parameters.keys)
