@@ -16,6 +16,10 @@ Found by the model-run tests of the area `accounting`.
   rarely written and on the same group, the snapshot moves past the deletion.
 - Repeats: 6 of 6 runs on 5a984fe; control (VALUES instead of SELECT) 0 of 2; 45c4b11 0 of 1.
 
-Fix: none yet.
+Fix: a fragment's list is empty, or has every table that the fragment scans, searches for conflicts or writes (`ListReadTables()`). That covers each
+operator that can report an unlocked read: `Scan`, `FindConflict`, `WriteRow` and `WriteEntry`. `LockKey`, which checks foreign keys, reports none.
+
+Cost, not measured: a fragment that reads a rarely used table and writes a frequently used one now has an ordinary unlocked read. Its transaction
+is repeated if its snapshot has to move, as after a read of the frequently used table.
 
 Test: `tests/regressions/accounting_insert_select_reports_deleted_duplicate.py`.

@@ -1,7 +1,5 @@
 """INSERT ... SELECT behind a row lock gets 23505 for a key that the lock's previous holder has deleted.
 
-Open: see the known issues in README.md.
-
 Severity: wrong
 Trigger: plain use
 Promise: P2, G9, G19

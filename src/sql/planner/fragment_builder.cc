@@ -23,13 +23,20 @@ bool UsesSettings(const PhysicalNode& root) {
   return is_found;
 }
 
-void CollectScannedTables(const PhysicalNode& node, std::vector<ObjectId>& table_ids) {
-  if (const auto* scan = std::get_if<physical::Scan>(&node.operation)) {
-    table_ids.push_back(scan->table->id);
-  } else if (const auto* conflict = std::get_if<physical::FindConflict>(&node.operation)) {
-    table_ids.push_back(conflict->table.GetDefinition().id);
-  }
-  for (const PhysicalNode& child : node.children) CollectScannedTables(child, table_ids);
+// A response does not name the table of its unlocked read, so the list is either complete or empty.
+// A write reads too: it can fail on a row that it has not locked, such as a duplicate key.
+std::vector<ObjectId> ListReadTables(const PhysicalNode& root) {
+  std::vector<ObjectId> table_ids;
+  bool has_search = false;
+  VisitNodes(root, [&](const PhysicalNode& node) {
+    const auto* scan = std::get_if<physical::Scan>(&node.operation);
+    if (scan != nullptr) table_ids.push_back(scan->table->id);
+    has_search |= scan != nullptr || std::holds_alternative<physical::FindConflict>(node.operation);
+  });
+  if (!has_search) return {};
+  VisitTreeFields<StoredTable>(
+      root, [&](const StoredTable& table) { table_ids.push_back(table.GetDefinition().id); });
+  return table_ids;
 }
 
 }  // namespace
@@ -63,10 +70,8 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
       fragment.root, [&](const ParameterBinding& binding) { count_parameter(binding.parameter); });
   fragment.uses_settings = UsesSettings(fragment.root);
   fragment.is_large_scan &= !acquires_locks;
-  std::vector<ObjectId> scanned_table_ids;
-  CollectScannedTables(fragment.root, scanned_table_ids);
   return {.route = std::move(route),
-          .code = FragmentCode::Create(Encode(fragment), std::move(scanned_table_ids)),
+          .code = FragmentCode::Create(Encode(fragment), ListReadTables(fragment.root)),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
           .acquires_locks = acquires_locks};
