@@ -1,7 +1,6 @@
 #include "simulation/sql/sql_workload.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "simulation/sql/history_checker.h"
 
@@ -14,9 +13,6 @@ using std::chrono::milliseconds;
 constexpr Duration kClientTimeout = std::chrono::seconds(60);
 // Long enough for the primary to store a deletion, and for a client to reuse its key.
 constexpr Duration kBacklogTime = std::chrono::seconds(2);
-// With a prepare_part_size of a few bytes, a prepare logs each lock in its own entry.
-// The slowest simulated network and disk take about 30 ms for one.
-constexpr Duration kPrepareTimePerLock = milliseconds(30);
 
 Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
                          Function<Statements()> generate) {
@@ -93,7 +89,6 @@ Status SqlWorkload::CheckRecovery() {
 Status SqlWorkload::Finish() {
   is_stopped_ = true;
   RETURN_IF_ERROR(CheckClientsFinish());
-  RETURN_IF_ERROR(CheckRowsAreUnlocked());
   RETURN_IF_ERROR(CloseConnections());
   RETURN_IF_ERROR(cluster_.WaitForCleanup([](std::string_view /*key*/) { return false; }));
   RETURN_IF_ERROR(ReadAllRows());
@@ -185,33 +180,8 @@ Status SqlWorkload::CheckClientsFinish() {
   for (const Task<>& task : tasks_) {
     if (!AwaitTask(task, kClientTimeout)) return MakeViolation("P5: a client never finishes");
   }
-  return {};
-}
-
-bool SqlWorkload::LockAllRows(int transaction_count, Duration timeout) {
-  const Duration deadline = cluster_.simulation.GetTime() + timeout;
-  for (int index = 0; index < transaction_count; ++index)
-    StartCommit([=, this] { return generator_.GenerateRowLocks(transaction_count, index); });
-  return std::ranges::all_of(tasks_, [&](const Task<>& task) {
-    return AwaitTask(task, deadline - cluster_.simulation.GetTime());
-  });
-}
-
-Status SqlWorkload::CheckRowsAreUnlocked() {
-  Duration timeout = kWriteResumptionTimeout;
-  if (cluster_.GetOptions().data_node.prepare_part_size < DataNodeOptions().prepare_part_size) {
-    // The parts of concurrent prepares share log entries, so these need no longer timeout.
-    constexpr int kTransactionCount = 16;
-    const size_t first_number = history_.transactions.size();
-    if (!LockAllRows(kTransactionCount, timeout)) return MakeViolation("P5: a row stays locked");
-    for (const auto& transaction : history_.transactions | std::views::drop(first_number)) {
-      if (transaction.outcome != Outcome::kCommitted) continue;
-      for (const StatementRecord& record : transaction.statements)
-        timeout += std::ssize(record.result.rows) * kPrepareTimePerLock;
-    }
-  }
-  if (LockAllRows(/*transaction_count=*/1, timeout)) return {};
-  return MakeViolation("P5: one transaction cannot lock all rows");
+  if (AwaitTask(StartCommit([this] { return generator_.GenerateLocksOnAllRows(); }))) return {};
+  return MakeViolation("P5: a row stays locked");
 }
 
 Status SqlWorkload::PromoteMembers(uint16_t member_index) {

@@ -45,11 +45,6 @@ class SqlWorkload {
 
   Status CheckWritesResume();
   Status CheckClientsFinish();
-  // These require that all other clients have finished.
-  Status CheckRowsAreUnlocked();
-  // Divides the rows among concurrent whole transactions. Returns whether all of them have locked
-  // their rows and committed within `timeout`.
-  bool LockAllRows(int transaction_count, Duration timeout);
   Status PromoteMembers(uint16_t member_index);
   Status ReadAllRows();
   Status CloseConnections();

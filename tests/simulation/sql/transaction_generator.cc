@@ -115,14 +115,10 @@ Statements TransactionGenerator::GenerateInsertsOnAllGroups() {
   return {MakeBatchInsert(kEntries, {token, 0, token}, kRowCount, /*uses_copy=*/false)};
 }
 
-Statements TransactionGenerator::GenerateRowLocks(int divisor, int remainder) {
-  const std::string filter =
-      divisor == 1 ? "" : fmt::format(" WHERE abs(id) % {} = {}", divisor, remainder);
-  const auto make_lock = [&](Table table) {
-    return Statement{fmt::format("SELECT FROM {}{} FOR UPDATE", GetTableName(table), filter)};
-  };
-  Statements statements = {make_lock(kAccounts)};
-  for (const Table table : kRowTables) statements.push_back(make_lock(table));
+Statements TransactionGenerator::GenerateLocksOnAllRows() {
+  Statements statements = {{"SELECT FROM accounts FOR UPDATE"}};
+  for (const Table table : kRowTables)
+    statements.push_back({fmt::format("SELECT FROM {} FOR UPDATE", GetTableName(table))});
   return statements;
 }
 

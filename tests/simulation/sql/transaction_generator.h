@@ -21,8 +21,7 @@ class TransactionGenerator {
   // Inserts so many new rows that every group gets one.
   Statements GenerateInsertsOnAllGroups();
   // Requires that no other transaction holds a lock.
-  // Locks the rows of all tables whose ID modulo `divisor` is `remainder`.
-  Statements GenerateRowLocks(int divisor, int remainder);
+  Statements GenerateLocksOnAllRows();
   // Lets later transactions drop the schema objects that `statements` have created.
   void RecordCommit(const Statements& statements);
 
