@@ -136,6 +136,17 @@ TEST_P(SqlHistoryTest, SnapshotFollowsALostConnectionOnlyWithoutAResult) {
   ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
 }
 
+TEST_P(SqlHistoryTest, SnapshotFollowsAnUnknownOutcomeOnlyWithoutAResponse) {
+  TransactionRecord& first_writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  Step second_update = Select(UpdateAccount(1, 2), Fail(UpdateAccount(1, 2).statement,
+                                                        sql_state::kTransactionResolutionUnknown));
+  second_update.result.is_lost = true;
+  AddTransaction({second_update}, Outcome::kUnknown);
+  AddTransaction({ReadAccount(1, "")});
+  End(first_writer);
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
+}
+
 TEST_P(SqlHistoryTest, SnapshotGoesBackward) {
   AddTransaction({InsertRow(kEntries, kRow1)}, Outcome::kUnknown);
   AddTransaction({ReadRows(kEntries, Select({}, std::vector{kRow1}))});
@@ -352,6 +363,16 @@ TEST_P(SqlHistoryTest, DeletionCommitsAfterARewrite) {
   AddTransaction({ReadRows(kParents, Select<std::vector<Row>>({}, {kRow1}))});
   End(deleter);
   ExpectVerdict({}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ParentReappearsAfterARewriteAndUnknownDeletions) {
+  AddTransaction({InsertRow(kParents, kRow1)});
+  for (int count = 0; count < 2; ++count)
+    AddTransaction({DeleteRow(kParents, kRow1)}, Outcome::kUnknown);
+  AddTransaction({{MakeRewrite(kParents)},
+                  Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)},
+                 Outcome::kAborted);
+  ExpectVerdict({ReadRows(kParents, Select<std::vector<Row>>({}, {kRow1}))}, "real time");
 }
 
 // The second rewrite copies the rows of the first, so it misses a deletion between them.

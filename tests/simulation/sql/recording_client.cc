@@ -24,6 +24,11 @@ bool EndsTransaction(const Statement& statement) {
   return statement.type == kCommit || statement.type == kRollBack;
 }
 
+// `statements` are those of the current request, which `record` does not contain yet.
+bool IsImplicit(std::span<const Statement> statements, const TransactionRecord& record) {
+  return record.statements.empty() && statements.front().type != kBegin;
+}
+
 }  // namespace
 
 RecordingClient::RecordingClient(SqlCluster& cluster, EventLoop& loop, History& history,
@@ -149,9 +154,17 @@ void RecordingClient::RecordResponse(std::span<const Statement> statements,
                       completed_count, response.error.ToString(), statements.size()));
   }
   const EventNumber event = history_.AddEvent();
-  // The 08007 of a commit can replace the results of all statements of its request.
-  const bool is_commit_unknown = statements.back().type == kCommit &&
-                                 response.error.HasCode(sql_state::kTransactionResolutionUnknown);
+  const bool is_commit_unknown = response.error.HasCode(sql_state::kTransactionResolutionUnknown);
+  if (is_commit_unknown) {
+    // It replaces either all results of its request, or only the last completion. The commit of an
+    // implicit transaction has no completion of its own.
+    const size_t last_index = statements.size() - (IsImplicit(statements, record) ? 2 : 1);
+    const bool has_result = completed_count > 0 || !response.results.front().rows.empty();
+    if (statements.back().type != kCommit || (has_result && completed_count != last_index)) {
+      history_.violations.push_back(fmt::format("T{} got 08007 after {} of {} statements",
+                                                record.number, completed_count, statements.size()));
+    }
+  }
   const size_t executed_count =
       response.error.IsOk() || is_commit_unknown ? statements.size() : completed_count + 1;
   for (size_t index = 0; index < executed_count; ++index) {

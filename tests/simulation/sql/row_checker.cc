@@ -104,14 +104,19 @@ class StatementChecker {
   // A rewrite copies the newest rows, and its transaction's foreign key checks search that copy.
   Status CheckAbsenceAfterRewrite(const RowVersion& parent) {
     const EventNumber rewrite_event = parents_rewrite_->response_event;
-    const auto may_precede_rewrite = [&](const TransactionRecord* deleter) {
-      return deleter != &reader_ && deleter->commit_request_event < rewrite_event;
-    };
-    if (IsDeletedByReader(parent) || reader_.IsOwnToken(parent.row.token) ||
-        std::ranges::none_of(parent.possible_deleters, may_precede_rewrite))
+    std::vector<const TransactionRecord*> deleters = parent.possible_deleters;
+    std::erase_if(deleters, [&](const TransactionRecord* deleter) {
+      return deleter == &reader_ || deleter->commit_request_event > rewrite_event;
+    });
+    if (parent.outcome != Outcome::kCommitted || IsDeletedByReader(parent) ||
+        reader_.IsOwnToken(parent.row.token) || deleters.empty())
       return CheckAbsence(parent);
-    const TransactionRecord* const deleter = parent.FindDeleter();
-    return deleter == nullptr ? Status() : order_.RequireCommitBefore(*deleter, rewrite_event);
+    // Whichever transaction has deleted the parent, no snapshot after the rewrite contains it.
+    RETURN_IF_ERROR(order_.RequireCommitBefore(*parent.transaction, rewrite_event));
+    for (const TransactionRecord* observer : parent.observers)
+      RETURN_IF_ERROR(order_.RequireSnapshotBefore(*observer, rewrite_event));
+    return deleters.size() == 1 ? order_.RequireCommitBefore(*deleters.front(), rewrite_event)
+                                : Status();
   }
 
   void AddOwnChanges(const StatementRecord& earlier) {

@@ -14,22 +14,28 @@ std::string DescribeInstant(size_t index) {
   return fmt::format("{} of T{}", index % 2 == 0 ? "snapshot" : "commit", index / 2);
 }
 
+// Whether all statements were sent with the commit, and the connection ended before any result.
+bool IsWholeAndUnanswered(const TransactionRecord& transaction) {
+  return transaction.outcome == Outcome::kUnknown &&
+         std::ranges::all_of(transaction.statements, [](const StatementRecord& record) {
+           const StatementResult& result = record.result;
+           return result.status.IsOk() && result.rows.empty() &&
+                  (result.is_lost || record.statement.type == StatementType::kBegin);
+         });
+}
+
 // The result of a statement that locks what it reads is also right under a later snapshot.
 EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const WriteIndex& writes) {
-  bool has_result = false;
+  // It can still commit, and its snapshot then follows the commits of its rows' earlier writers.
+  if (IsWholeAndUnanswered(transaction)) return writes.GetCommitDeadline(transaction);
   for (const StatementRecord& record : transaction.statements) {
     const StatementType type = record.statement.type;
-    has_result |= !record.result.rows.empty();
-    if (!record.result.IsCompleted() || type == StatementType::kBegin) continue;
-    if (type == StatementType::kRead || type == StatementType::kReadAccounts)
+    if (record.result.IsCompleted() &&
+        (type == StatementType::kRead || type == StatementType::kReadAccounts)) {
       return record.response_event;
-    has_result = true;
+    }
   }
-  // A whole transaction that has lost its connection can still commit, and its snapshot then
-  // follows the commits of the earlier writers of its rows.
-  return transaction.outcome == Outcome::kUnknown && !has_result
-             ? writes.GetCommitDeadline(transaction)
-             : transaction.end_event;
+  return transaction.end_event;
 }
 
 }  // namespace
@@ -57,11 +63,19 @@ Status TransactionOrder::RequireCommitOrder(const TransactionRecord& first,
 }
 
 Status TransactionOrder::RequireCommitBefore(const TransactionRecord& writer, EventNumber event) {
-  Instant& commit = instants_[GetCommitIndex(writer)];
-  commit.response_event = std::min(commit.response_event, event);
-  if (commit.earliest_time.first < event) return {};
-  return MakeViolation("real time: the reads imply {}, but that commit preceded event {}",
-                       DescribeChain(GetCommitIndex(writer)), event);
+  return RequireInstantBefore(GetCommitIndex(writer), event);
+}
+
+Status TransactionOrder::RequireSnapshotBefore(const TransactionRecord& reader, EventNumber event) {
+  return RequireInstantBefore(GetSnapshotIndex(reader), event);
+}
+
+Status TransactionOrder::RequireInstantBefore(size_t index, EventNumber event) {
+  Instant& instant = instants_[index];
+  instant.response_event = std::min(instant.response_event, event);
+  if (instant.earliest_time.first < event) return {};
+  return MakeViolation("real time: the reads imply {}, but the last preceded event {}",
+                       DescribeChain(index), event);
 }
 
 std::optional<bool> TransactionOrder::GetVisibility(const TransactionRecord& reader,

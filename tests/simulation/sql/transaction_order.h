@@ -27,6 +27,7 @@ class TransactionOrder {
   Status RequireCommitOrder(const TransactionRecord& first, const TransactionRecord& second,
                             Token token);
   Status RequireCommitBefore(const TransactionRecord& writer, EventNumber event);
+  Status RequireSnapshotBefore(const TransactionRecord& reader, EventNumber event);
 
   // Whether the snapshot of `reader` contains `writer`, if real time or RequireVisibility() has
   // determined that.
@@ -49,6 +50,7 @@ class TransactionOrder {
     std::vector<Edge> outgoing_edges;
   };
 
+  Status RequireInstantBefore(size_t index, EventNumber event);
   Status AddEdge(const Edge& edge);
   Status PropagateTime(const Edge& edge, size_t origin_index);
   std::string DescribeChain(size_t last_index) const;

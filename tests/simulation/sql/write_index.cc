@@ -46,6 +46,7 @@ void WriteIndex::AddObservations(const TransactionRecord& reader) {
       const auto entry = writes_.find(token);
       if (entry == writes_.end() || reader.IsOwnToken(token)) continue;
       Write& write = entry->second;
+      if (write.table == Table::kParents) write.observers.push_back(&reader);
       const size_t number = write.transaction->number;
       if (write.outcome == Outcome::kUnknown) write.outcome = Outcome::kCommitted;
       if (outcomes_[number] == Outcome::kAborted) continue;
