@@ -19,8 +19,10 @@ struct Step {
 struct TestCase {
   std::string_view statement;
   std::array<Step, 2> steps;
-  // A table lock waits for every coordinator, so a stale snapshot cannot be forced by a pause.
+  // A table lock waits for every coordinator, so the pause can start only before the COMMIT.
   bool takes_table_lock = false;
+  // A whole transaction that starts with a range scan does not begin provisionally.
+  bool scans_range = false;
 };
 
 constexpr std::string_view kLockRow = "SELECT n FROM t WHERE id = 1 FOR UPDATE";
@@ -33,7 +35,9 @@ constexpr TestCase kTestCases[] = {
      {{{"UPDATE t SET n = 1", "1;UPDATE 1;Z;"}, {"UPDATE t SET n = 2", "UPDATE 0;Z;"}}}},
     {"DELETE FROM t WHERE id > 1 RETURNING id",
      {{{"INSERT INTO t VALUES (2, 0)", "2;DELETE 1;Z;"},
-       {"INSERT INTO t VALUES (3, 0)", "3;DELETE 1;Z;"}}}},
+       {"INSERT INTO t VALUES (3, 0)", "3;DELETE 1;Z;"}}},
+     /*takes_table_lock=*/false,
+     /*scans_range=*/true},
     {"INSERT INTO t VALUES (1, 0) RETURNING id",
      {{{"DELETE FROM t", "1;INSERT 0 1;Z;"}, {"UPDATE t SET n = 1", "error 23505;Z;"}}}},
     {"UPDATE t SET n = 5 WHERE id = 1 RETURNING n",
@@ -83,7 +87,7 @@ class FirstStatementTest : public testing::TestWithParam<std::tuple<TestCase, bo
 
 TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
   const auto& [test_case, is_interactive] = GetParam();
-  const auto& [statement, steps, takes_table_lock] = test_case;
+  const auto& [statement, steps, takes_table_lock, scans_range] = test_case;
   SqlCluster cluster(ClusterOptions{.coordinator_count = 2});
   const auto writer = cluster.LogIn();
   const auto reader = cluster.LogIn(GetCoordinatorId(1));
@@ -91,24 +95,33 @@ TEST_P(FirstStatementTest, SeesWhatAnotherCoordinatorHasJustCommitted) {
       writer->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)"),
       "CREATE TABLE;INSERT 0 1;Z;");
   ASSERT_EQ(reader->RunQuery(fmt::format("PREPARE first AS {}", statement)), "PREPARE;Z;");
-  const int initial_count = GetEventCount(is_interactive);
+  int event_count = 0;
   for (int round = 0; round < 50; ++round) {
     for (const auto& [change, expected_replies] : steps) {
+      if (takes_table_lock) {
+        ASSERT_EQ(writer->RunQuery("BEGIN"), "BEGIN;Z;");
+        ASSERT_FALSE(writer->RunQuery(change).starts_with("error"));
+      }
       // Only a busy coordinator keeps IDs ahead of use.
       for (int count = 0; count < 20; ++count) reader->RunQuery("SELECT 1");
       // While it is paused, its latest snapshot cannot come to include the change.
       SimulatedNode& coordinator = cluster.deployment.GetNode(GetCoordinatorId(1));
       cluster.simulation.RunFor(std::chrono::milliseconds(20));
-      if (!takes_table_lock) coordinator.Pause();
-      ASSERT_FALSE(writer->RunQuery(change).starts_with("error"));
-      if (!takes_table_lock) coordinator.Resume();
+      coordinator.Pause();
+      ASSERT_FALSE(writer->RunQuery(takes_table_lock ? "COMMIT" : change).starts_with("error"));
+      coordinator.Resume();
+      const int initial_count = GetEventCount(is_interactive);
       if (is_interactive) reader->RunQuery("BEGIN");
       ASSERT_EQ(RunPreparedStatement(*reader), expected_replies) << change;
       if (is_interactive) reader->RunQuery("COMMIT");
+      event_count += GetEventCount(is_interactive) - initial_count;
     }
   }
-  if (takes_table_lock) return;
-  EXPECT_GE(GetEventCount(is_interactive) - initial_count, 20);
+  if (scans_range && !is_interactive) {
+    EXPECT_EQ(event_count, 0);
+  } else {
+    EXPECT_GE(event_count, 20);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AllStatements, FirstStatementTest,
