@@ -11,6 +11,8 @@ Found by the model-run tests of the area `relays`. Line numbers are those of the
   and ConfirmSnapshot() aborts the transaction after any of its errors.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: a transaction with savepoints finishes the wait for the decoding, and reports the interrupt afterwards. Its timeout can be late by that time.
+Fix: a transaction with savepoints decodes the new snapshot's catalog before it moves to that snapshot, so an interrupt leaves both unchanged. A first
+fix (4f535c3) made the wait uninterruptible, which delayed the timeout by the time of the decoding.
 
-Test: `tests/regressions/relays_timeout_during_catalog_decoding_discards_savepoints.py`.
+Test: `tests/regressions/relays_timeout_during_catalog_decoding_discards_savepoints.py`. `SessionTest.TimeoutInterruptsCatalogDecodingAndKeepsSavepoints`
+suspends the decoding for 5 s; with the first fix, its timeout of 50 ms took those 5 s.

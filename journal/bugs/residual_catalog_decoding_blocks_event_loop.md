@@ -12,7 +12,7 @@ Found by the model-run tests of the area `residual`. Line numbers are those of t
 - Repeats: 6 of 6 runs; control 0 of 1.
 
 Fix: `CatalogCache` decodes a change of over 64 KiB on a thread of its own, once per loop. Transactions and logins that need the version wait for it, and a
-statement's wait can be canceled unless its transaction has savepoints. Nothing starts provisionally or early meanwhile. `LOCK TABLE` and the steps of DDL, which decode relative to their own catalog, now do so
+statement's wait can be canceled. Nothing starts provisionally or early meanwhile. `LOCK TABLE` and the steps of DDL, which decode relative to their own catalog, now do so
 in a computation. The check of a sequence's privileges already did, but read the cached image after a preemption without owning it; it now takes a copy.
 
 Cost: new transactions of the loop still wait for the decoding, about 3 s in the script.

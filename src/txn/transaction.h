@@ -137,7 +137,9 @@ class Transaction {
   // Replaces the snapshot and the catalog by ones with every commit that was acknowledged before
   // this call. Each earlier request has then failed, or has the result that it would have under the
   // new snapshot. Otherwise this fails with 40001.
-  virtual Task<Status> ConfirmSnapshot() = 0;
+  // `load_catalog`, if set, must succeed for the new catalog before anything is replaced.
+  using CatalogLoader = Function<Task<Status>(std::shared_ptr<const CatalogImage>)>;
+  virtual Task<Status> ConfirmSnapshot(CatalogLoader load_catalog = nullptr) = 0;
   // The same for a caller that has relied on the catalog. If that has changed, the attempt fails
   // with 40001 and keeps its snapshot.
   virtual Task<Status> ConfirmSnapshotAndCatalog() = 0;

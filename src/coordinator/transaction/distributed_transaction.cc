@@ -154,7 +154,7 @@ Task<Status> DistributedTransaction::WaitForLockingRequests() {
   co_return attempt_.fatal_status;
 }
 
-Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog) {
+Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog) {
   std::shared_ptr<const SharedSnapshot> snapshot;
   uint64_t newer_response_count = 0;
   // The new snapshot must follow all locks of a whole transaction, and a statement that was started
@@ -170,6 +170,7 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog) {
     if (!result.IsOk() && context_.is_whole && !IsSnapshotConfirmed())
       attempt_.fatal_status = result.GetStatus();
     CO_ASSIGN_OR_RETURN(snapshot, std::move(result));
+    if (load_catalog) CO_RETURN_IF_ERROR(co_await load_catalog(snapshot->catalog));
   } while (newer_response_count != attempt_.newer_response_count);
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.

@@ -50,7 +50,9 @@ class DistributedTransaction final : public Transaction {
   Task<Status> WaitForLockingRequests() override;
   void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
   bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
-  Task<Status> ConfirmSnapshot() override { return MoveSnapshot(/*keeps_catalog=*/false); }
+  Task<Status> ConfirmSnapshot(CatalogLoader load_catalog = nullptr) override {
+    return MoveSnapshot(/*keeps_catalog=*/false, std::move(load_catalog));
+  }
   Task<Status> ConfirmSnapshotAndCatalog() override { return MoveSnapshot(/*keeps_catalog=*/true); }
   Task<Status> TakeLatestSnapshot() override;
   void ImportSnapshot(Snapshot snapshot) override;
@@ -110,7 +112,7 @@ class DistributedTransaction final : public Transaction {
   bool AreStableTablesUnused() const;
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
-  Task<Status> MoveSnapshot(bool keeps_catalog);
+  Task<Status> MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog = nullptr);
   void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
   void HandleEarlyPrepareTimeout();
   void AdvanceRequests();

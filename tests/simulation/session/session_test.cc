@@ -149,6 +149,7 @@ class ClientRetryTest : public testing::Test {
   static constexpr std::string_view kFirstQuery = "BEGIN; SELECT n FROM t WHERE id = 3";
   static constexpr std::string_view kUpdateRow1 = "UPDATE t SET n = n + 1 WHERE id = 1";
   static constexpr std::string_view kUpdateRow2 = "UPDATE t SET n = n + 1 WHERE id = 2";
+  static constexpr std::string_view kLockRow1 = "SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT";
   static constexpr std::string_view kFirstReplies = "BEGIN;0;SELECT 1;Z;";
 
   void SetUp() override {
@@ -207,7 +208,17 @@ TEST_F(ClientRetryTest, ReservesTheRowsOfAllItsConflicts) {
 TEST_F(ClientRetryTest, NonWaitingLockRevokesTheReservation) {
   retrier_->RunQuery(kFirstQuery);
   EXPECT_EQ(TryLockRow(1), "error 55P03;Z;");
-  EXPECT_EQ(other_->RunQuery("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"), ";SELECT 1;Z;");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+}
+
+TEST_F(ClientRetryTest, NonWaitingLocksRespectOnlyTheReservedRowsThatAreLocked) {
+  FailWithConflict(kUpdateRow2);
+  EXPECT_EQ(retrier_->RunQuery(kFirstQuery), kFirstReplies);
+  EXPECT_EQ(retrier_->RunQuery(kUpdateRow1), "UPDATE 1;Z;");
+  EXPECT_EQ(TryLockRow(2), "error 55P03;Z;");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), "error 55P03;Z;");
+  EXPECT_EQ(other_->RunQuery("SELECT min(id) FROM (SELECT id FROM t FOR UPDATE SKIP LOCKED) free"),
+            "2;SELECT 1;Z;");
 }
 
 TEST_F(ClientRetryTest, GivesUpItsReservationsToWaitForAnOlderHolder) {
@@ -231,6 +242,7 @@ TEST_F(ClientRetryTest, GivesUpItsReservationsToWaitForAnOlderHolder) {
 TEST_F(ClientRetryTest, DifferentTransactionReservesNothing) {
   retrier_->RunQuery("BEGIN; SELECT n FROM t WHERE id = 4");
   EXPECT_EQ(TryLockRow(1), ";SELECT 1;Z;");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
 }
 
 TEST_F(ClientRetryTest, UnusedReservationExpires) {
@@ -251,6 +263,35 @@ TEST_F(ClientRetryTest, CancellationLeavesTheQueue) {
   EXPECT_EQ(retrier_->RunQuery(kFirstQuery), "BEGIN;error 57014;Z;");
   other_->RunQuery("COMMIT");
   EXPECT_EQ(TryLockRow(1), ";SELECT 1;Z;");
+  EXPECT_EQ(other_->RunQuery(kLockRow1), ";SELECT 1;Z;");
+}
+
+TEST(SessionTest, TimeoutInterruptsCatalogDecodingAndKeepsSavepoints) {
+  // The lock gives the transaction a snapshot, which `statement` then has to replace.
+  for (const char* start : {"BEGIN", "BEGIN; SELECT pg_advisory_xact_lock(1)"}) {
+    for (const char* statement : {"TABLE t", "INSERT INTO t VALUES (9, 0)", "LOCK TABLE t",
+                                  "DROP TABLE t", "SELECT pg_advisory_lock(2)"}) {
+      SCOPED_TRACE(fmt::format("{}; {}", start, statement));
+      SqlCluster cluster(ClusterOptions{.coordinator_count = 2});
+      const auto migrator = cluster.LogIn();
+      const auto client = cluster.LogIn(GetCoordinatorId(1));
+      migrator->RunQuery(kSetup);
+      client->RunQuery(start);
+      client->RunQuery("SAVEPOINT s; SET LOCAL statement_timeout = 50");
+      cluster.GetNode(GetCoordinatorId(1)).GetLoop().HangWorker("catalog", std::chrono::seconds(5));
+      ASSERT_EQ(migrator->RunQuery(fmt::format(
+                    "CREATE TABLE large (note text DEFAULT '{}'); INSERT INTO large VALUES ('new')",
+                    std::string(100'000, 'x'))),
+                "CREATE TABLE;INSERT 0 1;Z;");
+      const Duration start_time = cluster.simulation.GetTime();
+      EXPECT_EQ(client->RunQuery(statement), "error 57014;Z;");
+      EXPECT_EQ(client->RunQuery("ROLLBACK TO s"), "ROLLBACK;Z;");
+      EXPECT_LT(cluster.simulation.GetTime() - start_time, std::chrono::milliseconds(100));
+      EXPECT_EQ(client->RunQuery("TABLE large; SELECT count(*) FROM t; COMMIT"),
+                "new;SELECT 1;8;SELECT 1;COMMIT;Z;");
+      EXPECT_EQ(migrator->RunQuery("SELECT pg_try_advisory_lock(2)"), "t;SELECT 1;Z;");
+    }
+  }
 }
 
 TEST(SessionTest, SilentConnectionIsClosedBeforeLogin) {

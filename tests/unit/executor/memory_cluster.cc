@@ -214,7 +214,9 @@ class MemoryTransaction final : public Transaction {
                                                                 Function<void()>) override {
     Panic("unexpected call");
   }
-  Task<Status> ConfirmSnapshot() override { Panic("unexpected call"); }
+  Task<Status> ConfirmSnapshot(CatalogLoader /*load_catalog*/) override {
+    Panic("unexpected call");
+  }
   Task<Status> ConfirmSnapshotAndCatalog() override { Panic("unexpected call"); }
   Status RollBackToCommand(CommandId) override { Panic("unexpected call"); }
   void Interrupt(Status) override { Panic("unexpected call"); }

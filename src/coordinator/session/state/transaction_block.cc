@@ -1,10 +1,20 @@
 #include "coordinator/session/state/transaction_block.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/ddl/deferred_constraints.h"
 
 namespace snapshard {
+namespace {
+
+Task<Status> DecodeCatalog(CatalogCache* cache, std::shared_ptr<const sql::Catalog>* catalog,
+                           std::shared_ptr<const CatalogImage> image) {
+  CO_ASSIGN_OR_RETURN(*catalog, co_await cache->LoadCatalog(std::move(image)));
+  co_return Status();
+}
+
+}  // namespace
 
 void TransactionBlock::StartImplicit(int64_t timestamp) {
   const VariableValues& values = variables_.GetValues();
@@ -61,15 +71,8 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
 Task<Status> TransactionBlock::LoadCatalog() {
   CatalogCache& cache = host_.GetCatalogCache();
   auto catalog = cache.FindCatalog(*transaction_->GetCatalog());
-  if (catalog.IsOk() && *catalog == nullptr) [[unlikely]] {
-    auto load = cache.LoadCatalog(transaction_->GetCatalog());
-    // Savepoints survive an interrupt, and then need the catalog of the confirmed snapshot.
-    if (HasSavepoints()) {
-      catalog = co_await std::move(load);
-    } else {
-      catalog = co_await interrupter_.RunInterruptibly(std::move(load));
-    }
-  }
+  if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
+    catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
   catalog_.reset();
   if (!catalog.IsOk()) co_return catalog.GetStatus();
   CO_RETURN_IF_ERROR(roles_.CheckRolesExist(**catalog, variables_));
@@ -148,8 +151,14 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
   const bool keeps_catalog =
       catalog_->HasUncommittedChange() || (is_whole_ && HasUnconfirmedSnapshot());
+  // Savepoints survive an interrupt, so the snapshot must not move until its catalog is decoded.
+  std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
+  Transaction::CatalogLoader load_catalog;
+  if (HasSavepoints())
+    load_catalog = std::bind_front(DecodeCatalog, &host_.GetCatalogCache(), &new_catalog);
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
-      keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog() : transaction_->ConfirmSnapshot()));
+      keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
+                    : transaction_->ConfirmSnapshot(std::move(load_catalog))));
   snapshot_input_position_ = connection_.GetInputEndPosition();
   if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
     if (Status status = co_await LoadCatalog(); !status.IsOk()) {
