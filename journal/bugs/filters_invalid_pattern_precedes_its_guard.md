@@ -11,6 +11,6 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
 - Repeats: 3 of 3 runs; control (a guard without a function) 0 of 1; 7fa759d 0 of 1.
 
 Fix: `HasInvalidPattern()` makes such a match fallible. It costs the compilation of short regular expressions during planning.
-The other patterns remain open as `filters_unchecked_pattern_precedes_its_guard.md`. `FoldConstants()` cannot serve, since it skips all regular expressions.
+For the other patterns, see `filters_unchecked_pattern_precedes_its_guard.md`. `FoldConstants()` cannot serve, since it skips all regular expressions.
 
 Test: `tests/regressions/filters_invalid_pattern_precedes_its_guard.py`.

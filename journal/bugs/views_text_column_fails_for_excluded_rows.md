@@ -11,6 +11,10 @@ Found by the model-run tests of the area `views`. Line numbers are those of the 
 - Repeats: every run.
 
 Fix: none yet. Delaying such columns sends their large inputs between nodes (`archives_view_column_of_jsonb_fails_for_excluded_rows.md`).
-Extending CatchEarlyErrors() to large results has not been tried. Compute the expression in the joining query instead.
+Compute the expression in the joining query instead.
+
+An attempt extended CatchEarlyErrors() to large results, wrapped arrays to distinguish them from caught errors, and kept non-strict columns below outer joins
+and grouping sets, as PostgreSQL does. Of 13,718 random queries, 512 came to agree with PostgreSQL 15, but 15 stopped agreeing: one failed with 22012,
+eight returned rows where PostgreSQL fails, and six reported another error. It also changes the plan of every join with a computed text column, so it was dropped.
 
 Test: `tests/regressions/views_text_column_fails_for_excluded_rows.py`.

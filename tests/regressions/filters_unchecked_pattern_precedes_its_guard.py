@@ -1,6 +1,5 @@
 """A match with an invalid pattern that the planner does not check precedes an earlier conjunct that rejects every row.
 
-Open: see the known issues in README.md.
 Severity: needless failure, minor (a regression of "Test the conjuncts that cannot fail first")
 Trigger: plain use
 Promise: Q1

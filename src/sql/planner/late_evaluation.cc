@@ -65,6 +65,30 @@ bool CanRaiseError(const Expression& node) {
          (node.kind == ExpressionKind::kCast && node.type.modifier != Type::kNoModifier);
 }
 
+// A long pattern, a character class or a bound can be too expensive to compile during planning.
+bool IsCheapToCompile(std::string_view pattern) {
+  constexpr size_t kMaxCompiledPatternSize = 100;
+  return pattern.size() <= kMaxCompiledPatternSize &&
+         pattern.find_first_of("\\{") == std::string_view::npos &&
+         pattern.find("[:") == std::string_view::npos;
+}
+
+// Whether `conjunct` has a match whose pattern HasInvalidPattern() cannot check.
+bool HasUncheckedPattern(const Expression& conjunct) {
+  bool is_found = false;
+  VisitExpression(conjunct, [&](const Expression& part) {
+    if (part.kind != ExpressionKind::kCall) return;
+    const std::string_view name = part.function.definition->name;
+    if (name.find('~') == std::string_view::npos) return;
+    const Expression& pattern = *part.arguments.back();
+    if (pattern.type.GetCategory() != TypeCategory::kString) return;
+    is_found |= pattern.kind != ExpressionKind::kConstant ||
+                (name.find("~~") == std::string_view::npos && !pattern.value.IsNull() &&
+                 !IsCheapToCompile(pattern.value.AsString()));
+  });
+  return is_found;
+}
+
 class EvaluationDelayer {
  public:
   explicit EvaluationDelayer(BoundStatement& statement) : analysis_(statement) {}
@@ -156,6 +180,20 @@ class EvaluationDelayer {
     });
   }
 
+  // If `is_separate_query`, PostgreSQL does not merge `node` into its outer query, and tests its
+  // conditions on the outer row first, as written. A match with an unchecked pattern counts as
+  // infallible and overtakes them, so a copy of them that cannot fail must precede it.
+  void GuardUncheckedPatterns(PlanNode& node, bool is_separate_query) {
+    auto* filter = std::get_if<Filter>(&node.operation);
+    if (filter != nullptr && is_separate_query && CanGrow(*filter->condition) &&
+        HasUncheckedPattern(*filter->condition))
+      filter->condition = AddPatternGuards(filter->condition, GetDefinedColumns(node));
+    is_separate_query = std::holds_alternative<Limit>(node.operation) ||
+                        std::holds_alternative<Aggregate>(node.operation) ||
+                        (is_separate_query && !std::holds_alternative<Join>(node.operation));
+    for (PlanNode& child : node.children) GuardUncheckedPatterns(child, is_separate_query);
+  }
+
  private:
   static bool CanFail(const Expression& expression) {
     return expression.Has(Expression::kUsesColumns) &&
@@ -220,10 +258,35 @@ class EvaluationDelayer {
     std::ranges::move(columns, std::back_inserter(deferred));
   }
 
+  bool ReadsOnlyOuterRow(const ExpressionPtr& expression, const ColumnSet& own_columns) {
+    const ColumnSet references = analysis_.GetReferences(expression);
+    return !references.empty() && !Intersects(references, own_columns);
+  }
+
+  ExpressionPtr AddPatternGuards(const ExpressionPtr& condition, const ColumnSet& own_columns) {
+    Conjuncts guards;  // Each holds if its original is TRUE or fails.
+    Conjuncts conjuncts;
+    for (const ExpressionPtr& conjunct : SplitConjuncts(condition)) {
+      if (CanCopy(*conjunct) && ReadsOnlyOuterRow(conjunct, own_columns)) {
+        if (MayNeedGuard(*conjunct, analysis_)) {
+          guards.push_back(MakeBooleanTest(conjunct, true));
+        } else if (!guards.empty() && HasUncheckedPattern(*conjunct)) {
+          // The new conjunct holds if the guards are TRUE or fail.
+          const ExpressionPtr true_or_null =
+              MakeConditional(MakeAnd(std::exchange(guards, {})), MakeBoolConstant(true),
+                              MakeConstant({}, TypeId::kBool));
+          conjuncts.push_back(MakeIsNotNull(
+              MakeInternalCall(kCatchErrorFunctionName, true_or_null, TypeId::kInternal)));
+        }
+      }
+      conjuncts.push_back(conjunct);
+    }
+    return MakeAnd(std::move(conjuncts));
+  }
+
   ExpressionPtr GuardOuterOperands(const ExpressionPtr& condition, const ColumnSet& own_columns) {
     const auto reads_only_outer_row = [&](const ExpressionPtr& expression) {
-      const ColumnSet references = analysis_.GetReferences(expression);
-      return !references.empty() && !Intersects(references, own_columns);
+      return ReadsOnlyOuterRow(expression, own_columns);
     };
     Conjuncts guards;
     Conjuncts conjuncts;
@@ -258,12 +321,7 @@ bool HasInvalidPattern(const Expression& call) {
     while (text.ends_with(R"(\\)")) text.remove_suffix(2);
     return text.ends_with('\\');
   }
-  // A long pattern, a character class or a bound can be too expensive to compile during planning.
-  constexpr size_t kMaxCompiledPatternSize = 100;
-  if (text.size() > kMaxCompiledPatternSize ||
-      text.find_first_of("\\{") != std::string_view::npos ||
-      text.find("[:") != std::string_view::npos)
-    return false;
+  if (!IsCheapToCompile(text)) return false;
   Expression match = call;
   match.arguments[0] = MakeConstant(Value::FromString(""), call.arguments[0]->type);
   return !Evaluate(*MakeExpression(std::move(match)), {}, {}).IsOk();
@@ -284,6 +342,10 @@ bool AcceptsAnyFirstArgument(const Expression& expression) {
 }  // namespace
 
 bool MayNeedGuard(const Expression& expression, const StatementAnalysis& analysis) {
+  if (expression.kind == ExpressionKind::kIsNotNull &&
+      expression.arguments[0]->kind == ExpressionKind::kCall &&
+      expression.arguments[0]->function.definition->name == kCatchErrorFunctionName)
+    return false;
   bool is_found = !CanRunOnDataNode(expression);
   VisitExpression(expression, [&](const Expression& part) {
     if (part.kind == ExpressionKind::kColumn) {
@@ -314,6 +376,11 @@ void DelayEvaluation(BoundStatement& statement) {
     delayer.PullUpColumns(root, /*can_defer=*/false);
     VisitNodes(root, [&](PlanNode& node) { delayer.GuardOuterKeys(node); });
   });
+  for (CommonTable& table : statement.common_tables)
+    delayer.GuardUncheckedPatterns(table.plan, /*is_separate_query=*/true);
+  for (Subquery& subquery : statement.subqueries)
+    delayer.GuardUncheckedPatterns(subquery.plan, subquery.kind != SubqueryKind::kExists);
+  delayer.GuardUncheckedPatterns(statement.root, /*is_separate_query=*/false);
 }
 
 }  // namespace snapshard::sql

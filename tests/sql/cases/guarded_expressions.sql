@@ -43,3 +43,14 @@ select id from attributes where value::int > 100 and ${guard};
 
 -- NULLIF of equal types keeps that type.
 select nullif(date '2024-01-05', date '2024-01-07'), nullif(timestamp '2024-01-05', timestamp '2024-01-05'), nullif(timestamptz '2024-01-05', timestamptz '2024-01-06');
+
+-- A pattern that the planner cannot check fails only after its guard, and still guards a cast.
+create table memos (id int primary key, body text);
+insert into memos values (1, 'text'), (2, '12');
+-- let min_length: 1 ; 100
+-- parameters: ["("]
+select id from memos, lateral (select from memos other where length(memos.body) > ${min_length} and memos.body ~ $1 limit 1) matches;
+-- parameters: ["t\\"]
+select (select count(*) from memos other where length(memos.body) > ${min_length} and memos.body like $1) from memos;
+-- parameters: ["^[0-9]+$"]
+select count(*) from memos where body::int > 1 and body ~ $1;
