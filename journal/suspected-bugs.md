@@ -4,11 +4,15 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds.
+- Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds, and an `UPDATE` the reverse.
 - A bound portal resolves `regclass` and enum parameters at its Execute. `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
 - A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
-- One random `UPDATE` succeeded where PostgreSQL gives 23503, and `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
-- Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records. An exchange of unique keys passes beyond `work_mem`, or through both a local and a global index.
+- PostgreSQL gives 23503 when a transaction updates a row twice that violates a `NOT VALID` foreign key. Here both updates succeed.
+- `UPDATE t SET code = code - 1` on a unique column can give 23505, depending on the order of the groups, where PostgreSQL succeeds in insertion order.
+- One random statement gave 40001 for 23503, beside `ON DELETE SET DEFAULT` and `ON UPDATE CASCADE`. One with nested locking `WITH` queries updated another row.
+- `EXISTS (SELECT FROM u WHERE t.a::int > 1 AND t.a <> 'text')` gives 22P02, where PostgreSQL tests the comparison first.
+- `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
+- Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records.
 - PostgreSQL refuses the dump of a view with a `record` column or a `bigint` subscript of `jsonb`, and of a view of 0.1.0 that selects a field by a column alias or has a `regclass` literal without a schema.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
 

@@ -17,7 +17,7 @@ Apply yields its earlier rows before its first run. That costs one more round tr
 row modifications that are always read keep their plans. Of the same 3,780 statements, 40 still differ, and none newly.
 Interleaving also beside joins left 5, but made some differ that had agreed. Scanning in index order was not enough, because a
 table whose primary key is global stores its rows by row ID. [The remaining
-forms](statements_with_query_beside_cascade_runs_whole.md) keep the static order. `tests/sql/cases/interleaved_queries.sql` has
+forms](ordering_with_query_beside_join_runs_whole.md) keep the static order. `tests/sql/cases/interleaved_queries.sql` has
 further cases.
 Of 6,000 other random statements, 2 newly differ from PostgreSQL with index scans disabled. Its own result for them depends on its plan.
 

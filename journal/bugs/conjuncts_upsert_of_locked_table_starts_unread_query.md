@@ -10,6 +10,9 @@ Found by the model-run tests of the area `conjuncts`. Line numbers are those of 
 - Cause: VisitInsert() (src/sql/planner/modification_order.cc) counts DO UPDATE as certain if another node uses the table, because
   a query that runs on demand could change the conflicting row between its lock and its write.
 
-Fix: none yet.
+Fix: DO UPDATE reads its queries on demand whenever rows can be interleaved. If one changes the conflicting row, `WriteRow` skips that row, as PostgreSQL does.
+Random statements showed two further mistakes, which this would have exposed more often: the assignments were visited before the condition, and an unread
+modification was not interleaved with a query that the statement had skipped. Of 33,654 random statements, 459 now agree with PostgreSQL 15.
+Two that fail with 21000 there, and did here, now fail with another SQLSTATE. `tests/sql/cases/interleaved_queries.sql` has further cases.
 
 Test: `tests/regressions/conjuncts_upsert_of_locked_table_starts_unread_query.py`.

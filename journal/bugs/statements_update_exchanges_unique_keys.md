@@ -12,6 +12,7 @@ Suspected by a model that read the code, and reproduced by the model that fixed 
 
 Fix: the CheckKeyCycles operator looks for a cycle of rows that each take a key which the next one releases. Without a cycle,
 PostgreSQL's result depends on its physical row order, so a chain such as `id = id + 1` behaves as before. The operator keeps the
-changed keys in memory, and ignores the rows beyond `work_mem`. `tests/sql/cases/key_cycles.sql` has further cases.
+changed keys in memory, and [ignores the rows beyond `work_mem`](ordering_large_update_exchanges_unique_keys.md). A cycle can pass through
+both a global and a local index, so it reads all changed unique keys. `tests/sql/cases/key_cycles.sql` has further cases.
 
 Test: `tests/regressions/statements_update_exchanges_unique_keys.py`.

@@ -1,6 +1,5 @@
 """An upsert without a conflict starts the WITH query of its DO UPDATE, if the statement also locks the upsert's table.
 
-Open: see the known issues in README.md.
 Severity: wrong, in an order that PostgreSQL documents as unpredictable
 Trigger: plain use
 Promise: Q1

@@ -1,6 +1,5 @@
 """Beside ON UPDATE CASCADE, a join or a set operation, a modifying WITH query runs as a whole, and changes other rows than in PostgreSQL.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

@@ -274,6 +274,7 @@ class StatementExecution final : public Execution {
   }
 
   Task<Status> RunDeferredSteps() {
+    CO_RETURN_IF_ERROR(MergeChainedCascades(event_queue_));
     RowEvents events;
     const auto take_queue = [&](const DeferredStep& step) { return TakeQueue(step, events); };
     while (!event_queue_.empty() || std::ranges::any_of(plan_->deferred_steps, take_queue)) {

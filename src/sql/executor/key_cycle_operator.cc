@@ -84,7 +84,9 @@ class KeyCycleOperator final : public NodeOperator<physical::CheckKeyCycles> {
         keys.pop_back();
         const auto releaser = releasing_rows_.find(taken.key);
         if (releaser == releasing_rows_.end()) continue;
-        if (is_on_path[releaser->second]) return MakeDuplicateError(path.back(), *taken.index);
+        if (is_on_path[releaser->second] ||
+            (operation_.is_ordered && releaser->second > path.back()))
+          return MakeDuplicateError(path.back(), *taken.index);
         path.push_back(releaser->second);
       }
     }

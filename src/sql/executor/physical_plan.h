@@ -426,7 +426,9 @@ struct CheckKeyCycles : CoordinatorOnly {
   Position old_key;  // NULL for a row that an upsert has inserted.
   std::vector<ColumnSource> old_values;
   std::vector<ColumnSource> new_values;
-  SNAPSHARD_FIELDS(old_key, old_values, new_values)
+  // The rows arrive in PostgreSQL's order, so none may take a key that a later one releases.
+  bool is_ordered = false;
+  SNAPSHARD_FIELDS(old_key, old_values, new_values, is_ordered)
 };
 
 // Yields the rows that ApplyKind::kCollect has put into an array.

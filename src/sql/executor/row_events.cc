@@ -1,5 +1,6 @@
 #include "sql/executor/row_events.h"
 
+#include <map>
 #include <numeric>
 
 #include "sql/executor/row_keys.h"
@@ -32,6 +33,27 @@ Result<bool> CanFireNextEvent(StepEvents& events, std::span<StepEvents* const> c
   return true;
 }
 
+// Whether an old key in one of `parts`, the events of one ON UPDATE CASCADE, is a new key in an
+// earlier part.
+Result<bool> HasChainAcrossParts(std::span<StepEvents* const> parts) {
+  std::vector<Position> positions(parts[0]->step->cascaded_column_count);
+  std::iota(positions.begin(), positions.end(), 0U);
+  KeySet new_keys(positions);
+  for (StepEvents* part : parts) {
+    const size_t earlier_key_count = new_keys.GetKeyCount();
+    for (size_t index = 0; index < part->rows.GetRowCount(); ++index) {
+      ASSIGN_OR_RETURN(const RowView row, part->rows.GetRow(index));
+      AddWork(GetMemorySize(row));
+      const uint32_t key_index = new_keys.Find(row);
+      if (key_index != HashIndex::kNoRow && key_index < earlier_key_count) return true;
+      const RowView new_key = row.subspan(positions.size());
+      if (part != parts.back() && new_keys.Find(new_key) == HashIndex::kNoRow)
+        new_keys.Add(new_key);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool NeedsOrdering(const StepEvents& step_events, const RowEvents& events) {
@@ -54,6 +76,30 @@ Status SetOrderedRows(StepEvents& step_events, RowBuffer rows) {
     if (step_events.is_indivisible) break;
     const RowView new_key = row.subspan(positions.size());
     if (new_keys.Find(new_key) == HashIndex::kNoRow) new_keys.Add(new_key);
+  }
+  return {};
+}
+
+Status MergeChainedCascades(std::list<RowEvents>& queue) {
+  if (queue.size() < 2) return {};
+  std::map<const DeferredStep*, std::vector<StepEvents*>> parts_by_step;
+  for (RowEvents& events : queue) {
+    for (StepEvents& part : events) {
+      if (part.step->cascaded_column_count > 0) parts_by_step[part.step].push_back(&part);
+    }
+  }
+  for (const auto& [step, parts] : parts_by_step) {
+    if (parts.size() < 2) continue;
+    ASSIGN_OR_RETURN(const bool has_chain, HasChainAcrossParts(parts));
+    if (!has_chain) continue;
+    for (StepEvents* part : std::span(parts).first(parts.size() - 1)) {
+      for (size_t index = 0; index < part->rows.GetRowCount(); ++index) {
+        ASSIGN_OR_RETURN(const RowView row, part->rows.GetRow(index));
+        AddWork(GetMemorySize(row));
+        RETURN_IF_ERROR(parts.back()->rows.AddRow(row));
+      }
+      part->rows.Clear();
+    }
   }
   return {};
 }

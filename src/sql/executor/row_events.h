@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -27,6 +28,10 @@ bool NeedsOrdering(const StepEvents& step_events, const RowEvents& events);
 
 // Replaces the rows of `step_events` by `rows`, the result of DeferredStep::ordering_node.
 Status SetOrderedRows(StepEvents& step_events, RowBuffer rows);
+
+// An interleaved WITH query divides the events of an update among several elements of `queue`. If
+// an ON UPDATE CASCADE would then move a reference twice, moves its events to its last element.
+Status MergeChainedCascades(std::list<RowEvents>& queue);
 
 // Removes and returns the longest run of one step's events that no pending event of a conflicting
 // step precedes. Returns nothing if no event remains.

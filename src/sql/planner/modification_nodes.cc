@@ -350,6 +350,11 @@ bool ReadsStoredRows(const PlanNode& node) {
          std::ranges::any_of(node.children, ReadsStoredRows);
 }
 
+bool ReadsInterleavedScan(const PlanNode& node) {
+  if (const auto* scan = std::get_if<TableScan>(&node.operation)) return scan->is_interleaved;
+  return node.children.size() == 1 && ReadsInterleavedScan(node.children[0]);
+}
+
 // Returns the stored row.
 RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subplan& plan,
                    const RowImage& proposed_row) {
@@ -460,6 +465,7 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
   const RowImage old_row{operation.target.columns, builder.GetRowKeyColumn(operation.target)};
   RowChange change{.table = operation.target.table, .old_row = old_row, .new_row = old_row};
   if (table.FindClusteredIndex() != nullptr) change.new_row->key.reset();
+  change.is_in_key_order = ReadsInterleavedScan(node);
   std::vector<ComputedColumn> new_values;
   for (const Assignment& assignment : operation.assignments) {
     const ColumnDefinition& column = table.columns[assignment.position];

@@ -144,6 +144,7 @@ class ReadOrderVisitor {
       if (ModifiesTable(table.plan)) VisitCommonTable(index);
     }
     statement_.following_modifications = std::move(modifications_);
+    if (can_interleave_) OrderKeyUpdates();
     statement_.has_interleaved_rows = !interleaved_nodes_.empty();
   }
 
@@ -155,12 +156,11 @@ class ReadOrderVisitor {
     std::optional<uint32_t> common_table_index;  // Of a query that can run it as an initial step.
   };
 
-  // Whether PostgreSQL's order of the rows of `node`, a part of `root`, is known and safe to
-  // follow.
+  // Whether PostgreSQL's order of the rows of `node`, a part of `root`, is known.
   bool CanInterleaveRows(const PlanNode& node, PlanNode& root) {
     if (std::holds_alternative<SetOperation>(node.operation) || BecomesJoin(node, analysis_))
       return !ReachesConflict(root);
-    if (!std::holds_alternative<LockRows>(node.operation)) return !CascadesUpdate(node);
+    if (!std::holds_alternative<LockRows>(node.operation)) return true;
     return (&node == FindOutermostLocks(root) &&
             !std::holds_alternative<Sort>(node.children[0].operation)) ||
            !HasUnfinishedSelectList(node);
@@ -207,9 +207,8 @@ class ReadOrderVisitor {
 
   void CountTableUses(const PlanNode& node) {
     unvisited_lock_count_ += std::holds_alternative<LockRows>(node.operation);
-    // Another modification must not divide the events of a cascading update.
-    keeps_static_order_ |= CascadesUpdate(node);
     if (can_interleave_) return;
+    keeps_static_order_ |= CascadesUpdate(node);
     // RETURNING, and a select list above locks, follow a whole batch of writes or locks.
     std::vector<std::pair<const Subquery*, Demand>> late_subqueries;
     const auto collect = [&](const ExpressionPtr& expression) {
@@ -316,6 +315,24 @@ class ReadOrderVisitor {
     if (IsPipelined(node)) MarkInterleavedSources(node.children[0]);
   }
 
+  // The row order decides whether an update can take a unique key that another row releases.
+  void OrderKeyUpdates() {
+    const auto runs_on_demand = [](const CommonTable& table) {
+      return table.on_demand_prerequisites.has_value();
+    };
+    if (interleaved_nodes_.empty() &&
+        std::ranges::none_of(statement_.common_tables, runs_on_demand))
+      return;
+    VisitTrees(statement_, [&](PlanNode& root) {
+      VisitNodes(root, [&](PlanNode& node) {
+        const auto* update = std::get_if<Update>(&node.operation);
+        if (update != nullptr && AssignsUniqueKey(*update) && !HasAtMostOneRow(node, analysis_) &&
+            !BecomesJoin(node.children[0], analysis_))
+          MarkInterleavedSources(node);
+      });
+    });
+  }
+
   void MarkPartialRead(CommonTableScan& scan) {
     CommonTable& table = statement_.common_tables[scan.index];
     if (!table.on_demand_prerequisites || IsFinished(scan.index) ||
@@ -409,11 +426,11 @@ class ReadOrderVisitor {
     const auto& insert = std::get<Insert>(node.operation);
     const auto visit = [&](const ExpressionPtr& expression) { VisitSubqueries(expression); };
     std::ranges::for_each(insert.values, visit);
-    // Only a conflict evaluates DO UPDATE, but no query may change the row between its lock and its
-    // write.
-    VisitWithDemand(
-        can_interleave_ && !conflicts_.SharesTable(node) ? Demand::kUnknown : Demand::kCertain,
-        [&] { VisitFields<ExpressionPtr>(insert.on_conflict, visit); });
+    // Only a conflict evaluates DO UPDATE, whose condition precedes its assignments.
+    VisitWithDemand(can_interleave_ ? Demand::kUnknown : Demand::kCertain, [&] {
+      if (can_interleave_ && insert.on_conflict) visit(insert.on_conflict->condition);
+      VisitFields<ExpressionPtr>(insert.on_conflict, visit);
+    });
   }
 
   void VisitLocks(PlanNode& node) {
@@ -498,6 +515,8 @@ class ReadOrderVisitor {
   void VisitScan(CommonTableScan& scan) {
     VisitCommonTable(scan.index);
     if (!statement_.common_tables[scan.index].on_demand_prerequisites) return;
+    // The statement can have skipped the query, and left its start to an unread modification.
+    runs_on_demand_ |= can_interleave_ && !IsFinished(scan.index);
     if (is_partly_read_) MarkPartialRead(scan);
     if (!scan.is_partly_read) prerequisites_.push_back(scan.index);
   }

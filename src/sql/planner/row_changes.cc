@@ -74,19 +74,29 @@ void AddKeyReleaseSplit(PlanBuilder& builder, Subplan& plan, const RowChange& ch
   if (!split.keys.empty()) builder.AddNode(plan, std::move(split));
 }
 
-// Moved rows and global entries are deleted for a whole batch before any is inserted.
+// Moved rows and global entries are deleted for a whole batch before any is inserted. A cycle
+// through one of those keys can also pass through a local index.
+std::vector<const IndexDefinition*> ListKeyCycleIndexes(const RowChange& change) {
+  std::vector<const IndexDefinition*> indexes;
+  for (const IndexDefinition& index : change.table->indexes) {
+    if (ChangesUniqueKey(change, index) && !index.NeedsRebuild() &&
+        index.state == BuildState::kValid)
+      indexes.push_back(&index);
+  }
+  if (!CanMoveRow(change) && std::ranges::none_of(indexes, &IndexDefinition::is_global)) return {};
+  return indexes;
+}
+
 void AddKeyCycleCheck(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   physical::CheckKeyCycles check;
   std::vector<ColumnPosition> all_positions;
-  for (const IndexDefinition& index : change.table->indexes) {
-    if (!ChangesUniqueKey(change, index) || (!index.is_global && !CanMoveRow(change)) ||
-        index.NeedsRebuild() || index.state != BuildState::kValid)
-      continue;
-    check.index_ids.push_back(index.id);
-    std::ranges::copy(ListKeyPositions(index), std::back_inserter(all_positions));
+  for (const IndexDefinition* index : ListKeyCycleIndexes(change)) {
+    check.index_ids.push_back(index->id);
+    std::ranges::copy(ListKeyPositions(*index), std::back_inserter(all_positions));
   }
   if (check.index_ids.empty()) return;
   check.table = StoredTable(*change.table);
+  check.is_ordered = change.is_in_key_order;
   check.old_key = *change.old_row->key;
   check.old_values = MakeColumnSources(*change.old_row, all_positions);
   check.new_values = MakeColumnSources(*change.new_row, all_positions);
@@ -282,6 +292,8 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
     if (index.is_global) add_if_affected(ListEntryPositions(table, index));
     if (index.is_deferrable && change.new_row) add_if_affected(ListKeyPositions(index));
   }
+  for (const IndexDefinition* index : ListKeyCycleIndexes(change))
+    add_if_affected(ListKeyPositions(*index));
   if (change.new_row) add_if_affected(ListReferencingPositions(table));
   for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
     if (change.old_row) add_if_affected(key.referenced_columns);

@@ -25,6 +25,7 @@ struct RowChange {
   ExpressionPtr is_update;
   // Set if the statement specifies the order of the rows: a key that ascends in that order.
   std::optional<ColumnId> sequence_key;
+  bool is_in_key_order = false;  // The old rows come from a scan with TableScan::is_interleaved.
   // If it is set, an update adds it: whether the transaction had already written the old row.
   std::optional<ColumnId> rewrite_flag;
 

@@ -4,7 +4,6 @@
 #include "sql/planner/row_changes.h"
 
 namespace snapshard::sql {
-namespace {
 
 bool AssignsUniqueKey(const Update& update) {
   RowChange change{.table = update.target.table};
@@ -12,8 +11,6 @@ bool AssignsUniqueKey(const Update& update) {
     change.assigned_positions.push_back(assignment.position);
   return AssignsUniqueKey(change);
 }
-
-}  // namespace
 
 const TableDefinition* FindOverwrittenTable(const PlanNode& node) {
   if (const auto* update = std::get_if<Update>(&node.operation)) return update->target.table.get();

@@ -10,6 +10,8 @@ namespace snapshard::sql {
 // Returns the table in which `node` can update or delete rows, or null.
 const TableDefinition* FindOverwrittenTable(const PlanNode& node);
 
+bool AssignsUniqueKey(const Update& update);
+
 // Whether `node` itself, and not only a node below it, writes or locks rows.
 bool IsLockingNode(const PlanNode& node);
 

@@ -51,3 +51,27 @@ truncate jobs, totals; insert into jobs values (1, 1, 0), (2, 2, 0); insert into
   deleted as (delete from jobs returning id), updated as (update jobs set amount = 9 returning id),
   upserted as (insert into totals values (${proposed_id}, 0) on conflict (id) do update set total = (select count(*) from deleted))
   select (select count(*) from updated) from archive; table jobs;
+
+-- Its condition precedes its assignments, and the query can change the conflicting row.
+truncate jobs, totals; insert into jobs values (1, 1, 0); insert into totals values (1, 0); with
+  deleted as (delete from jobs returning id), updated as (update jobs set amount = 9 returning id)
+  insert into totals values (1, 0) on conflict (id) do update set total = (select count(*) + 5 from deleted)
+  where (select count(*) from updated) > 0 returning *;
+truncate jobs; insert into jobs values (1, 1, 0), (3, 3, 0); with w as (${writer})
+  insert into jobs values (${proposed_id}, 2, 5) on conflict (id) do update set amount = (select count(*) from w); table jobs;
+
+-- An unread modification is interleaved with a query that the statement has skipped.
+truncate jobs; insert into jobs select n, n, 0 from generate_series(1, 4) n; with w as (${writer}),
+  unread as (delete from jobs where id <= 2 or (select count(*) from w) > 9 returning id, (select count(*) from w))
+  select (select count(*) from w) from archive; table jobs;
+
+-- Rows are interleaved beside ON UPDATE CASCADE, and take their keys in key order.
+drop table jobs;
+create table jobs (id int primary key, code int unique, amount int);
+create table steps (id int primary key, job_id int references jobs on update cascade on delete set null);
+-- let step: + 10 ; + 1 ; - 1
+truncate jobs, steps; insert into jobs select n, n, 0 from generate_series(1, 4) n; insert into steps select id, id from jobs; with
+  w as (update jobs set id = id ${step} returning id) ${reader}; table steps union all select -id, amount from jobs;
+truncate jobs, steps; insert into jobs select n, n, 0 from generate_series(1, 4) n; insert into steps select id, id from jobs; with
+  w as (update jobs set amount = 7 where id <> 3 returning id)
+  update jobs set id = id ${step} where exists (table w); table steps;

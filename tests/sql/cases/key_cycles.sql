@@ -20,3 +20,8 @@ truncate seats; insert into seats select n, n from generate_series(1, 5000) n;
 update seats set id = id % 5000 + 1;
 update seats set code = code % 5000 + 1;
 update seats set id = -id, code = -code;
+
+-- One row takes a global key of the other, which takes its local key.
+create table tickets (hall int, id int, code int unique, rank int, primary key (hall, id), unique (hall, rank));
+-- let steps: code = code + 1, rank = rank - 1 ; code = code + 10, rank = rank + 10 ; code = code + 10, rank = rank
+truncate tickets; insert into tickets values (1, 1, 1, 1), (1, 2, 2, 2); update tickets set ${steps}; table tickets;
