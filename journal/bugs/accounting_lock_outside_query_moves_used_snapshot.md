@@ -14,6 +14,7 @@ Found by the model-run tests of the area `accounting`.
   RefreshSnapshotWithinQuery() take the earlier query for its own.
 - Repeats: 3 of 3 runs on 5a984fe; control 0 of 1; 45c4b11 1 of 1. CREATE TABLE AS was not shown.
 
-Fix: none yet.
+Fix: `TransactionBlock::FixUsedSnapshot()` ends that state before DDL and before the arguments of `EXECUTE`. A lock in them then counts as one
+after the first query. Cost: such a transaction can get 40001, as the control does.
 
 Test: `tests/regressions/accounting_lock_outside_query_moves_used_snapshot.py`.

@@ -1,7 +1,5 @@
 """After a query of the system catalogs, an advisory lock in an argument of EXECUTE replaces the transaction's snapshot.
 
-Open: see the known issues in README.md.
-
 Severity: wrong, minor
 Trigger: plain use, but an unusual statement
 Promise: G15, C15, P2 (docs/locks.md: "The transaction's first query fixes its snapshot")

@@ -131,7 +131,15 @@ class TransactionBlock {
   // REVOKE that was acknowledged before the client sent the current statement.
   bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
   void RecordPrivilegeCheck(const TableAccessSet& accesses);
-  void RecordDdl() { has_run_query_or_ddl_ = has_run_ddl_ = true; }
+  // Precedes expressions that are evaluated without RecordQuery(), so that
+  // RefreshSnapshotWithinQuery() does not attribute their advisory locks to an earlier query.
+  void FixUsedSnapshot() {
+    if (!IsSnapshotUnused()) snapshot_use_ = SnapshotUse::kFixed;
+  }
+  void RecordDdl() {
+    has_run_query_or_ddl_ = has_run_ddl_ = true;
+    FixUsedSnapshot();
+  }
   void RecordQuery(bool accesses_tables) {
     has_run_query_or_ddl_ = true;
     snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables

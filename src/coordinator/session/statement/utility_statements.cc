@@ -483,6 +483,7 @@ class UtilityRunner {
                                                   {.catalog = session_.GetCatalog(),
                                                    .access = session_.GetAccessContext(),
                                                    .allows_parameters = false}));
+    block_.FixUsedSnapshot();
     const sql::EvaluationContext context = session_.GetEvaluationContext();
     portal_.parameters.clear();
     portal_.enum_inputs.clear();
