@@ -15,6 +15,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records.
 - PostgreSQL refuses the dump of a view with a `record` column or a `bigint` subscript of `jsonb`, and of a view of 0.1.0 that selects a field by a column alias or has a `regclass` literal without a schema.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
+- Equal random delays on all links may rarely make `PrimaryPlacement` hand over: 1 of 1,500 simulated seeds did, with a [version of the routing code](bugs/replay_paused_local_relays_delay_failover.md) that was not kept.
 
 ## Stops, hangs and needless failures
 

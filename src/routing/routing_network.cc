@@ -112,11 +112,14 @@ void RoutingNetwork::RecordLateAnswer(NodeId peer) {
   congestion.end_time = now + std::clamp(2 * (now - congestion.start_time), kMinCongestionDuration,
                                          kMaxCongestionDuration);
   has_late_answer_ = true;
+  uncongested_input_time_.reset();
 }
 
 void RoutingNetwork::RecordSharedInput(NodeId peer) {
-  congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)].shared_input_time =
-      environment_.loop.GetTime();
+  const TimePoint now = environment_.loop.GetTime();
+  Congestion& congestion = congestions_[environment_.get_topology()->GetFirstNodeOfHost(peer)];
+  congestion.shared_input_time = now;
+  if (now >= congestion.end_time) uncongested_input_time_ = now;
 }
 
 bool RoutingNetwork::AreSharedRoutesSlow(NodeId peer) {
@@ -128,6 +131,15 @@ bool RoutingNetwork::AreSharedRoutesSlow(NodeId peer) {
   return now < congestion.end_time &&
          now - congestion.shared_input_time <
              (is_repeated ? kMaxCongestedSilence : kMaxSilenceAfterLateAnswer);
+}
+
+bool RoutingNetwork::IsNodeFailureLikely() const {
+  if (uncongested_input_time_ &&
+      environment_.loop.GetTime() - *uncongested_input_time_ < kRelayedForwarderInterval) {
+    return true;
+  }
+  return environment_.get_topology()->HasRelays(environment_.node_id) &&
+         trunks_.ListResponsiveRelays(environment_.node_id).empty();
 }
 
 bool RoutingNetwork::AdmitProbeUnderCongestion(const Destination& destination) {
@@ -189,8 +201,12 @@ std::vector<NodeId> RoutingNetwork::ListFallbackForwarders(NodeId peer) const {
 }
 
 std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidate_count) {
+  trunks_.PingLocalRelays();
   if (AreSharedRoutesSlow(peer)) return {};
   const TimePoint now = environment_.loop.GetTime();
+  const bool is_node_failure_likely = IsNodeFailureLikely();
+  // A link to a manager is abandoned before its second search.
+  if (is_node_failure_likely) candidate_count = std::max(candidate_count, 1);
   if (candidate_count > 0 && now >= fallback_.end_time) {
     fallback_ = {now + kFallbackForwarderInterval, environment_.loop.GenerateRandom(),
                  fallback_.interval_count + 1};
@@ -204,7 +220,15 @@ std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidat
     auto& [forwarder, connect_time] =
         fallback_.attempts.try_emplace(candidate, first_choice, std::nullopt).first->second;
     const bool may_connect = candidate_count-- > 0;
-    if (!trunks_.HasRemoteTrunk({{forwarder}, peer})) {
+    if (may_connect && is_node_failure_likely && !AreSharedRoutesSlow(forwarder)) {
+      if (!connect_time) connect_time = now;
+      const std::vector<NodeId> relays = trunks_.ListResponsiveRelays(forwarder);
+      if (now - *connect_time >= kRelayedForwarderInterval &&
+          std::ranges::count(relays, forwarder) == 0) {
+        forwarder = relays.empty() ? topology->GetNextNodeOfHost(forwarder) : relays.front();
+        connect_time = now;
+      }
+    } else if (!trunks_.HasRemoteTrunk({{forwarder}, peer})) {
       if (!may_connect) continue;
       if (connect_time) {
         const Duration age = now - *connect_time;
@@ -215,6 +239,10 @@ std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidat
     }
     routes.push_back({RouteKind::kForwarded, {forwarder}});
   }
+  if (!is_node_failure_likely) return routes;
+  // The fallback forwarder of other peers also reaches the nodes of its own host.
+  for (const NodeId relay : trunks_.ListResponsiveRelays(peer))
+    routes.push_back({RouteKind::kForwarded, {relay}});
   return routes;
 }
 

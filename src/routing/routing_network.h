@@ -56,6 +56,9 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   void RecordSharedInput(NodeId peer);
   // Whether the path to the host of `peer` is congested, but its shared routes still deliver.
   bool AreSharedRoutesSlow(NodeId peer);
+  // Whether a timeout is more likely a node's than that of this host's network: no relay of this
+  // host answers, or a shared route delivers without congestion.
+  bool IsNodeFailureLikely() const;
   // Returns false if the probe needs a connection that the congestion of the path forbids.
   bool AdmitProbeUnderCongestion(const Destination& destination);
   // Limits the rate of the connections that probes open. Half of a burst is reserved for urgent
@@ -70,6 +73,7 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::vector<NodeId> ListFallbackForwarders(NodeId peer) const;
   // Returns forwarded routes that bypass the relays of both ends. It may connect to the first
   // `candidate_count` forwarders, to each at most once per interval. One that refuses is replaced.
+  // If IsNodeFailureLikely(), so is a silent one, and `candidate_count` is at least 1.
   std::vector<Route> AdmitFallbackRoutes(NodeId peer, int candidate_count);
 
   // For incoming circuits that no channel has selected.
@@ -90,6 +94,7 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   TimePoint probe_refill_time_;               // When a whole burst is available again.
   std::map<NodeId, Congestion> congestions_;  // By the first node of a host.
   bool has_late_answer_ = false;              // Since the last tick.
+  std::optional<TimePoint> uncongested_input_time_;
   uint64_t shared_forwarder_seed_ = 0;
   TimePoint next_seed_time_;
   FallbackForwarders fallback_;

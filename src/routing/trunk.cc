@@ -76,6 +76,12 @@ std::unique_ptr<Circuit> Trunk::OpenCircuit(Destination destination) {
   return std::make_unique<Circuit>(*this, id);
 }
 
+void Trunk::SendPing() {
+  if (ping_time_) return;
+  ping_time_ = loop_.GetTime();
+  Send(Ping());
+}
+
 void Trunk::ResetCircuits() {
   std::vector<uint64_t> ids;  // A handler may destroy any circuit.
   ids.reserve(circuits_.size());
@@ -136,9 +142,8 @@ void Trunk::WriteWhenAllowed() {
     }
     pacer_.RecordWrite(now);
     if (!ping_time_ && now >= next_ping_time_) {
-      ping_time_ = now;
       next_ping_time_ = now + kPingInterval;
-      Send(Ping());
+      SendPing();
     }
   }
   is_write_pending_ = false;

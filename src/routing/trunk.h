@@ -82,6 +82,9 @@ class Trunk final : private LinkHandler {
   bool IsRemote() const { return is_remote_; }
   bool HasCircuits() const { return !circuits_.empty(); }
   bool HasReceivedMessage() const { return has_received_message_; }
+  // Has no effect while a ping is unanswered.
+  void SendPing();
+  bool HasUnansweredPingBefore(TimePoint time) const { return ping_time_ && *ping_time_ < time; }
   void ResetCircuits();
 
  private:

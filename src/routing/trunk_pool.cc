@@ -6,6 +6,7 @@ namespace snapshard::routing {
 namespace {
 
 constexpr Duration kUsageCheckInterval = std::chrono::seconds(5);
+constexpr Duration kPingTimeout = std::chrono::milliseconds(450);
 
 }  // namespace
 
@@ -59,6 +60,28 @@ int TrunkPool::CountPendingTrunks(const Destination& destination) const {
   });
 }
 
+void TrunkPool::PingLocalRelays() {
+  for (const auto& [key, entry] : next_hops_) {
+    if (key.second == Service::kRelay && !entry->trunk.IsRemote()) entry->trunk.SendPing();
+  }
+}
+
+std::vector<NodeId> TrunkPool::ListResponsiveRelays(NodeId node) const {
+  const auto topology = environment_.get_topology();
+  const TimePoint overdue_time = environment_.loop.GetTime() - kPingTimeout;
+  std::vector<NodeId> relays;
+  for (const auto& [key, entry] : next_hops_) {
+    if (key.second != Service::kRelay || topology->AreOnDifferentHosts(key.first, node)) continue;
+    const Trunk& trunk = entry->trunk;
+    const bool requires_answer = trunk.IsRemote() || failed_keys_.contains(key);
+    if ((trunk.HasReceivedMessage() || !requires_answer) &&
+        !trunk.HasUnansweredPingBefore(overdue_time)) {
+      relays.push_back(key.first);
+    }
+  }
+  return relays;
+}
+
 void TrunkPool::CloseAbandonedTrunks() {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = *position++;
@@ -98,6 +121,11 @@ void TrunkPool::HandleClose(Trunk& trunk) {
       std::ranges::find_if(entries_, [&](const Entry& other) { return &other.trunk == &trunk; });
   const auto next_hop = next_hops_.find(entry->key);
   if (next_hop != next_hops_.end() && next_hop->second == &*entry) next_hops_.erase(next_hop);
+  if (trunk.HasCircuits()) {
+    failed_keys_.insert(entry->key);
+  } else {
+    failed_keys_.erase(entry->key);
+  }
   trunk.ResetCircuits();
   entries_.erase(entry);
 }

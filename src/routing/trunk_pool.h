@@ -4,7 +4,9 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
+#include <vector>
 
 #include "routing/topology.h"
 #include "routing/trunk.h"
@@ -35,6 +37,11 @@ class TrunkPool final : private TrunkHandler {
   }
   // Counts the unanswered trunks to the host of the first hop of `destination`.
   int CountPendingTrunks(const Destination& destination) const;
+  // The answers distinguish a paused relay of this host from a failure further along a route.
+  void PingLocalRelays();
+  // Returns the nodes on the host of `node` whose relays have answered on an open trunk, and have
+  // no overdue ping. A relay of this host needs no answer unless its previous trunk has failed.
+  std::vector<NodeId> ListResponsiveRelays(NodeId node) const;
   // Closes the trunks to other hosts that have no circuits. Must not be called from a
   // trunk's callback.
   void CloseAbandonedTrunks();
@@ -62,6 +69,7 @@ class TrunkPool final : private TrunkHandler {
   AcceptCircuit accept_circuit_;
   std::list<Entry> entries_;
   std::map<Key, Entry*> next_hops_;  // The trunks on which this end opens circuits.
+  std::set<Key> failed_keys_;        // Their last trunk closed while it had circuits.
   std::unique_ptr<Timer> usage_timer_;
 };
 

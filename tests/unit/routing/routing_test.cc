@@ -215,6 +215,18 @@ TEST(RoutingTest, LinkSurvivesAPartitionWithoutBothRelaysOfAnEnd) {
   }
 }
 
+TEST(RoutingTest, LinkSkipsAPausedFallbackForwarder) {
+  for (const size_t paused_forwarder : {8, 11}) {
+    SCOPED_TRACE(paused_forwarder);
+    TestNetwork network;
+    ASSERT_TRUE(network.Connect());
+    network.PartitionHosts(0, 1);
+    for (const size_t index : {0, 3}) network.GetNode(index).Pause();
+    network.GetNode(paused_forwarder).Pause();
+    EXPECT_TRUE(network.Exchange(1200ms));
+  }
+}
+
 // Counts connections, none of which is ever answered.
 struct SilentNetwork final : Network {
   struct SilentLink final : Link {
