@@ -187,6 +187,7 @@ void Channel::HandleProbeFailure(const Probe& probe) {
       refusal_timer_ =
           network_.environment_.loop.CreateTimer([this] { ReportForwardingFailure(); });
       refusal_timer_->Start(kRefusalTimeout);
+      if (generation_ > 0 && probe.tick_count < kSlowTickLimit) ProbeAllThirdHosts();
     }
     ProbeForwardedRoutes();
   }
@@ -287,6 +288,16 @@ void Channel::ProbeForwardedRoutes() {
                                              : failed_search_count_ + (generation_ > 0 ? 1 : 0);
   for (Route& route : network_.AdmitFallbackRoutes(peer_, candidate_count))
     StartProbe(std::move(route));
+}
+
+// Each crash causes this too, so it probes only one of the two routes through each host.
+void Channel::ProbeAllThirdHosts() {
+  const NodeId source = network_.environment_.node_id;
+  const auto topology = network_.environment_.get_topology();
+  for (const NodeId forwarder : topology->ListThirdHosts(source, peer_)) {
+    const std::vector<Route> routes = topology->GetForwardedRoutes(source, peer_, {forwarder});
+    StartProbe(route_.kind == RouteKind::kSecondRelays ? routes.back() : routes.front());
+  }
 }
 
 std::optional<Channel::Probe> Channel::TakeProbe(const Circuit& circuit) {

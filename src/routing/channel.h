@@ -66,6 +66,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   void ProbeRelayedRoutes();
   void ProbeSharedForwarders();
   void ProbeForwardedRoutes();
+  void ProbeAllThirdHosts();
   std::optional<Probe> TakeProbe(const Circuit& circuit);
   void CancelWorseProbes();
   bool IsProgressing() const;

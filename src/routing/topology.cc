@@ -83,6 +83,14 @@ std::vector<NodeId> Topology::ChooseForwarders(NodeId source, NodeId destination
   return forwarders;
 }
 
+std::vector<NodeId> Topology::ListThirdHosts(NodeId source, NodeId destination) const {
+  std::vector<NodeId> first_nodes;
+  for (const std::vector<NodeId>& nodes : nodes_by_host_) {
+    if (IsOnThirdHost(nodes.front(), source, destination)) first_nodes.push_back(nodes.front());
+  }
+  return first_nodes;
+}
+
 NodeId Topology::GetNextNodeOfHost(NodeId node) const {
   const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
   const auto next = std::ranges::upper_bound(nodes, node);

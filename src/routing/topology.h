@@ -53,6 +53,8 @@ class Topology {
   // `random`. With `includes_members`, the other members of both nodes' groups come first.
   std::vector<NodeId> ChooseForwarders(NodeId source, NodeId destination, uint64_t random,
                                        bool includes_members) const;
+  // Returns the first node of each third host.
+  std::vector<NodeId> ListThirdHosts(NodeId source, NodeId destination) const;
   // Returns the routes through the hosts of `forwarders`: along the first relays of all three
   // hosts, and along their second relays.
   std::vector<Route> GetForwardedRoutes(NodeId source, NodeId destination,

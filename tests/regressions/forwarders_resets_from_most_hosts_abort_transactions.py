@@ -1,6 +1,5 @@
 """When a filter resets the connections to seven of nine hosts, open transactions abort, although two hosts reach both sides. Needs root.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault. No node fails. With --control, the filter drops the packets instead.
 Promise: G8 (docs/guarantees.md: "Its open transactions continue")
