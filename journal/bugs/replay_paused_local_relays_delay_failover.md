@@ -17,8 +17,8 @@ congestion refused no direct probe of the last loop to recover. Lifting some lim
 
 Fix: the limits protect a host whose network has failed or is congested, so they remain for that case. A search now pings the relays of its own host.
 If none answers, or if a shared route delivers without congestion, it replaces a fallback forwarder after 0.45 s of silence, and a new channel's first search may connect to one.
-That gave 2.8 to 4.0 s. A connected fallback forwarder then also serves the nodes of its own host, which gave 1.9 to 2.8 s.
-With the clients on another host, so that the paused relays are those of the destination, the delay was 4.5 s in one run before, and 2.2 to 2.9 s in four after.
+That gave 2.8 to 4.0 s. A connected fallback forwarder then also serves the nodes of its own host, which gave 1.8 to 2.8 s in 15 runs.
+With the clients on another host, so that the paused relays are those of the destination, the delay was 4.5 s in one run before, and 1.7 to 3.2 s in five after.
 
 A first version pinged with each new circuit. That changed the packets of healthy clusters too, and seed 9 of `HealthyClusterHasNoDeadlockFailoverOrExpiry`, alone among 1,500,
 had a handover for slow round trips. A healthy cluster now sends no ping unless a probe takes 0.1 s.
