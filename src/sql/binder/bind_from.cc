@@ -271,6 +271,7 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                                    !checks_view_owners_ || catalog_.FindRole(owner) == nullptr};
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
+  const ScopedValue view_flag(resolver_.GetViewFlag(), true);
   const ScopedValue legacy_nullif(uses_legacy_nullif_, view != nullptr && view->is_legacy);
   const ScopedValue recording(recorded_references_, nullptr);
   Scope barrier(nullptr);  // The view sees no name of the enclosing query.

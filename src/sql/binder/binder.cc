@@ -111,6 +111,7 @@ Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& vie
   std::vector<std::pair<ViewReference, NamedExpressions>> references;
   const ScopedValue recording(recorded_references_, &references);
   is_view_definition_ = true;
+  resolver_.GetViewFlag() = true;
   uses_legacy_nullif_ = view.has_legacy_nullif;
   checks_view_owners_ = false;  // Each query of the view does.
   BoundQuery query;

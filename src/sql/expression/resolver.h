@@ -52,6 +52,9 @@ class ExpressionResolver {
   // Whether a literal has been converted with `time_zone`.
   bool UsesTimeZone() const { return uses_time_zone_; }
 
+  // While this flag is set, date and time literals pass through SeparateDateOffset().
+  bool& GetViewFlag() { return is_in_view_; }
+
   struct TrackedLiteral {
     uint32_t position = 0;
     // Null while its type is unknown. A kRow of its values if it is used with several types.
@@ -125,6 +128,7 @@ class ExpressionResolver {
   const SessionSettings* settings_;
   std::optional<TimeZone> time_zone_;
   bool uses_time_zone_ = false;
+  bool is_in_view_ = false;
   std::map<ExpressionPtr, TrackedLiteral> tracked_literals_;
 };
 

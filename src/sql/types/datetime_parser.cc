@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "sql/types/date_offset.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
 
@@ -69,6 +70,9 @@ class DateTimeParser {
     return MakeTimestamp(local_time - offset * kMicrosecondsPerSecond);
   }
 
+  // The index in `text` of the hyphen for which Parse() failed, if it failed for that reason.
+  std::optional<size_t> GetAmbiguousHyphenIndex() const { return ambiguous_hyphen_index_; }
+
  private:
   Error MakeFormatError() const {
     return MakeError(sql_state::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"",
@@ -84,6 +88,18 @@ class DateTimeParser {
 
   bool HasDate() const { return date_ || date_fields_.size() + (month_ != 0 ? 1 : 0) >= 3; }
 
+  // A hyphen directly after a date can precede a time, an offset or, in "today-1", a day count.
+  // PostgreSQL reads an offset only if slashes or periods separate the date's fields.
+  bool IsAtAmbiguousHyphen() const {
+    if (rest_[0] != '-' || !HasDate() || time_) return false;
+    if (type_ == TypeId::kDate && !date_) return false;  // A time and an offset give the same date.
+    const std::string_view date(text_.begin(), rest_.begin());
+    const auto separator = std::find_if(
+        date.rbegin(), date.rend(), [](char byte) { return !IsDigit(byte) && !IsLetter(byte); });
+    if (separator == date.rbegin()) return false;
+    return separator == date.rend() || (*separator != '/' && *separator != '.');
+  }
+
   Status ParseToken() {
     if (IsDigit(rest_[0])) return ParseNumber();
     if (IsLetter(rest_[0])) return ParseWord();
@@ -91,6 +107,10 @@ class DateTimeParser {
     if (is_date_incomplete && std::string_view("-/.").find(rest_[0]) != std::string_view::npos) {
       rest_.remove_prefix(1);
       return {};
+    }
+    if (IsAtAmbiguousHyphen()) {
+      ambiguous_hyphen_index_ = text_.size() - rest_.size();
+      return MakeFormatError();
     }
     if (rest_[0] == '+' || rest_[0] == '-') return ParseOffset();
     return MakeFormatError();
@@ -214,7 +234,8 @@ class DateTimeParser {
   }
 
   Status ApplyMeridiem() {
-    if (!meridiem_hour_ || !time_) return {};
+    if (!meridiem_hour_ || (!time_ && type_ == TypeId::kTime)) return {};
+    time_ = time_.value_or(0);
     if (*time_ >= 13 * kMicrosecondsPerHour) return MakeRangeError();
     *time_ = *time_ % (12 * kMicrosecondsPerHour) + *meridiem_hour_ * kMicrosecondsPerHour;
     return {};
@@ -260,12 +281,22 @@ class DateTimeParser {
   std::optional<TimeZone> zone_;
   bool is_before_christ_ = false;
   int infinity_sign_ = 0;
+  std::optional<size_t> ambiguous_hyphen_index_;
 };
 
 }  // namespace
 
 Result<int64_t> ParseDateTime(TypeId type, std::string_view text, const SessionSettings& settings) {
   return DateTimeParser(type, text, settings).Parse();
+}
+
+std::string SeparateDateOffset(std::string_view text) {
+  const SessionSettings settings;
+  DateTimeParser parser(TypeId::kTimestamp, text, settings);
+  std::string result(text);
+  if (parser.Parse().IsOk()) return result;
+  if (const auto index = parser.GetAmbiguousHyphenIndex()) result.insert(*index, " ");
+  return result;
 }
 
 }  // namespace snapshard::sql
