@@ -191,6 +191,8 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Parameter& n
   }
   std::vector<Type>& types = statement_.parameter_types;
   if (types.size() < node.number) types.resize(node.number);
+  has_reused_untyped_parameter_ |= untyped_parameter_numbers_.contains(node.number);
+  if (types[node.number - 1].Is(TypeId::kUnknown)) untyped_parameter_numbers_.insert(node.number);
   return MakeParameter(node.number - 1, types[node.number - 1]);
 }
 

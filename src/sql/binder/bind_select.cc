@@ -127,8 +127,10 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   ASSIGN_OR_RETURN(
       clauses.having,
       BindCondition(scope, {"HAVING", Clause::kSubqueries | Clause::kAggregates}, select.having));
-  RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
+  has_reordered_clauses_ |= select.has_group_by && !query.order_by.empty();
+  if (!is_inference_only_) RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
   RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
+  if (is_inference_only_) RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
   RETURN_IF_ERROR(BindDistinct(scope, select, output.columns, clauses));
   output.has_aggregates = !scope.aggregates.empty();
   output.lock_info.restriction = GetLockRestriction(scope, select);
@@ -150,7 +152,8 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   AddSortAndDistinct(scope, clauses, is_distinct_on, output);
   AddSetCallNodes(std::move(scope.set_calls), output.plan);
   RETURN_IF_ERROR(AddLocking(scope, query, output));
-  return AddLimit(scope, query, std::move(clauses.order), output);
+  RETURN_IF_ERROR(AddLimit(scope, query, std::move(clauses.order), output));
+  return is_inference_only_ ? BindDeferredWindows(scope) : Status();
 }
 
 Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, BoundQuery& output) {

@@ -94,9 +94,14 @@ ExpressionResult StatementBinder::BindWindowCall(Scope& scope, const ast::Functi
     definition = &(*scope.window_definitions)[visible_count];
   }
   const ScopedValue clause(scope.clause, kWindowClause);
-  RETURN_IF_ERROR(
-      AddPosition(BindWindow(scope, *definition, visible_count, pending), definition->position));
-  RETURN_IF_ERROR(AddPosition(BindFrame(scope, *definition, pending), definition->position));
+  has_reordered_clauses_ = true;
+  if (!is_inference_only_) {
+    RETURN_IF_ERROR(
+        AddPosition(BindWindow(scope, *definition, visible_count, pending), definition->position));
+    RETURN_IF_ERROR(AddPosition(BindFrame(scope, *definition, pending), definition->position));
+  } else if (definition->name.empty()) {
+    scope.deferred_windows.push_back(definition);
+  }
 
   const Type type = pending.call.function.result_type;
   for (const PendingWindowCall& other : scope.window_calls) {
@@ -115,6 +120,20 @@ ExpressionResult StatementBinder::BindWindowCall(Scope& scope, const ast::Functi
   return result;
 }
 
+Status StatementBinder::BindDeferredWindows(Scope& scope) {
+  const ScopedValue clause(scope.clause, kWindowClause);
+  const size_t named_count = scope.window_definitions->size();
+  for (size_t index = 0; index < named_count + scope.deferred_windows.size(); ++index) {
+    const ast::WindowDefinition& definition = index < named_count
+                                                  ? (*scope.window_definitions)[index]
+                                                  : *scope.deferred_windows[index - named_count];
+    PendingWindowCall pending;
+    RETURN_IF_ERROR(BindWindow(scope, definition, std::min(index, named_count), pending));
+    RETURN_IF_ERROR(BindFrame(scope, definition, pending));
+  }
+  return {};
+}
+
 Status StatementBinder::BindWindow(Scope& scope, const ast::WindowDefinition& definition,
                                    size_t visible_count, PendingWindowCall& output) {
   const ScopedValue depth(depth_, depth_ + 1);
@@ -125,12 +144,13 @@ Status StatementBinder::BindWindow(Scope& scope, const ast::WindowDefinition& de
     RETURN_IF_ERROR(BindWindow(scope, base, index, output));
     RETURN_IF_ERROR(CheckWindowCopy(definition, base, !output.order.empty()));
   }
+  RETURN_IF_ERROR(BindSortKeys(scope, definition.order_by, output.order));
   for (const ast::ExpressionPointer& node : definition.partition_by) {
     ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(scope, *node));
     ASSIGN_OR_RETURN(output.partition.emplace_back(),
                      PrepareKey(std::move(key), false, node->position));
   }
-  return BindSortKeys(scope, definition.order_by, output.order);
+  return {};
 }
 
 Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& definition,

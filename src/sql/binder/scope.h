@@ -168,6 +168,7 @@ struct Scope {
   // The calls that this level's expressions have replaced by columns.
   std::vector<AggregateCall> aggregates;
   std::vector<PendingGroupingMask> grouping_masks;
+  std::vector<const ast::WindowDefinition*> deferred_windows;  // Of InferParameterTypes().
   std::vector<PendingWindowCall> window_calls;
   std::vector<PendingSetCall> set_calls;
 

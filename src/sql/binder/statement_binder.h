@@ -20,6 +20,13 @@ class StatementBinder {
   explicit StatementBinder(const BindContext& context);
 
   Result<BindResult> BindStatement(const ast::Query& query);
+  // Binds the clauses of `query` in PostgreSQL's order, only to infer GetParameterTypes().
+  Status InferParameterTypes(const ast::Query& query);
+  const std::vector<Type>& GetParameterTypes() const { return statement_.parameter_types; }
+  // Whether InferParameterTypes() can give other types than the preceding BindStatement().
+  bool IsInferenceOrderDependent() const {
+    return has_reordered_clauses_ && has_reused_untyped_parameter_;
+  }
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
   // Returns its columns.
@@ -195,6 +202,7 @@ class StatementBinder {
   ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);
   Status BindWindow(Scope& scope, const ast::WindowDefinition& definition, size_t visible_count,
                     PendingWindowCall& output);
+  Status BindDeferredWindows(Scope& scope);
   Status BindFrame(Scope& scope, const ast::WindowDefinition& definition,
                    PendingWindowCall& output);
   ExpressionResult BindRangeBound(ExpressionPtr offset, SortKey& key, bool is_preceding,
@@ -354,7 +362,11 @@ class StatementBinder {
   bool allows_parameters_;
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
-  bool uses_legacy_nullif_ = false;  // See ViewDefinition::is_legacy.
+  std::set<uint32_t> untyped_parameter_numbers_;  // Those bound so far.
+  bool has_reused_untyped_parameter_ = false;
+  bool has_reordered_clauses_ = false;  // Relative to PostgreSQL's order of analysis.
+  bool is_inference_only_ = false;      // See InferParameterTypes().
+  bool uses_legacy_nullif_ = false;     // See ViewDefinition::is_legacy.
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;
