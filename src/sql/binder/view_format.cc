@@ -34,7 +34,8 @@ bool NeedsOriginalColumns(const std::vector<std::string>& current_names,
   const bool uses_all_columns =
       std::ssize(reference.used_columns) + std::ranges::count(original_names, "") ==
       std::ssize(original_names);
-  if (syntax.has_implicit_matching || syntax.column_aliases.contains(reference.text_offset) ||
+  if (syntax.has_natural_join || syntax.has_implicit_matching ||
+      syntax.column_aliases.contains(reference.text_offset) ||
       (syntax.has_star && uses_all_columns)) {
     return true;
   }
@@ -66,9 +67,10 @@ std::string FormatOriginalColumns(const std::vector<std::string>& current_names,
 }
 
 bool CanExpandStars(const ViewUses& uses, const ColumnSyntax& syntax) {
-  // NeedsOriginalColumns() keeps only the names in the query unambiguous.
+  // Without NATURAL, NeedsOriginalColumns() keeps only the names in the query unambiguous.
   const auto is_unambiguous = [&](const StarColumn& column) {
-    return !column.range_name.empty() || syntax.unqualified_names.contains(column.name);
+    return syntax.has_natural_join || !column.range_name.empty() ||
+           syntax.unqualified_names.contains(column.name);
   };
   return uses.is_complete && !uses.has_unexpandable_star &&
          std::ranges::all_of(uses.stars, [&](const auto& star) {
@@ -92,8 +94,10 @@ std::vector<std::string> ListAliasedNames(const ViewReference& reference,
 
 // Returns the column aliases that give the columns their names in the query, and the later columns
 // names that the query lacks. The result is empty if none are written and no name has to change.
+// `view_column_names` has the names that NATURAL could match, and receives the new ones.
 std::string FormatColumnAliases(const std::vector<std::string>& current_names,
-                                const ViewReference& reference, const ColumnSyntax& syntax) {
+                                const ViewReference& reference, const ColumnSyntax& syntax,
+                                std::set<std::string>& view_column_names) {
   const std::vector<std::string> original_names = ListAliasedNames(reference, syntax);
   std::vector<std::string> aliases;
   bool is_changed = syntax.column_aliases.contains(reference.text_offset);
@@ -102,8 +106,11 @@ std::string FormatColumnAliases(const std::vector<std::string>& current_names,
     if (current_names[index].empty()) continue;
     const bool is_later = index >= original_names.size();
     std::string alias = is_later ? current_names[index] : original_names[index];
+    // NATURAL also matches names that the query does not spell, such as column1 of VALUES.
+    if (is_later && syntax.has_natural_join) alias = fmt::format("column {}", ++number);
     while (is_later && (syntax.unqualified_names.contains(alias) ||
-                        std::ranges::count(original_names, alias) > 0)) {
+                        std::ranges::count(original_names, alias) > 0 ||
+                        (syntax.has_natural_join && !view_column_names.insert(alias).second))) {
       alias = fmt::format("column {}", ++number);
     }
     is_changed |= alias != current_names[index];
@@ -159,6 +166,11 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
                                      !view_uses.has_field_selection &&
                                      CanExpandStars(view_uses, syntax);
   bool expands_stars = false;
+  std::set<std::string> view_column_names;
+  if (syntax.has_natural_join) {
+    for (const ViewReference& reference : view.references)
+      view_column_names.insert(reference.column_names.begin(), reference.column_names.end());
+  }
   std::vector<RelationReplacement> replacements;
   replacements.reserve(view.references.size());
   for (const ViewReference& reference : view.references) {
@@ -189,7 +201,8 @@ std::string FormatViewQuery(const Catalog& catalog, const AccessContext& access,
       // In PostgreSQL, a subquery has neither the relation's whole row nor its primary key.
       if (allows_column_aliases && !uses.is_in_whole_row_select &&
           (uses.has_whole_row || syntax.unqualified_names.contains("group"))) {
-        replacement.column_aliases = FormatColumnAliases(current_names, reference, syntax);
+        replacement.column_aliases =
+            FormatColumnAliases(current_names, reference, syntax, view_column_names);
         replacement.is_name = replacement.column_aliases->empty();
         expands_stars = true;
       } else {

@@ -221,7 +221,7 @@ class QueryRewriter {
       if (IsToken(index - 1, ".")) continue;
       if (IsReplaceableStar(index)) syntax.replaceable_star_offsets.insert(token.offset);
       if (token.is_word) syntax.unqualified_names.insert(ParseName(index));
-      syntax.has_implicit_matching |= token.Is("natural");
+      syntax.has_natural_join |= token.Is("natural");
       if (token.Is("join")) last_join = index;
       if (token.Is("(")) openings.push_back(index);
       if (!token.Is(")")) continue;

@@ -45,7 +45,8 @@ std::vector<std::string> ReadRelationNames(std::string_view query_text,
 struct ColumnSyntax {
   std::set<std::string> unqualified_names;  // Including keywords.
   bool has_star = false;                    // Or TABLE.
-  bool has_implicit_matching = false;  // NATURAL, a join's alias, or UESCAPE in column aliases.
+  bool has_natural_join = false;
+  bool has_implicit_matching = false;  // A join's alias, or UESCAPE in column aliases.
   std::map<uint32_t, std::vector<std::string>> column_aliases;  // By the offset of their relation.
   std::set<uint32_t> replaceable_star_offsets;  // A list can replace these. It errs towards fewer.
 };
