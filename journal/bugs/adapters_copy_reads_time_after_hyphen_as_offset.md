@@ -11,6 +11,10 @@ Found by the model-run tests of the area `adapters`. Line numbers are those of t
   date has hyphens itself, PostgreSQL reads a fourth date field there, and refuses it.
 - Repeats: 3 of 3 runs; control, with a space before the time, 0 of 1. Both 5a984fe and 45c4b11 have the bug.
 
-Fix: none yet.
+Fix: such a hyphen gives 22007, also in `today-1`. The type `date` still accepts it after a written date, whose value it cannot change.
+A comparison with PostgreSQL 15 also found that `2024-03-04 PM` was midnight. It is now noon.
+
+Cost: stored views and backups must stay valid, so a literal in any view, even a new one, is still read with an offset. A stored check that casts such text fails.
+The comparison left obscure differences, such as `epoch 10:30`, `Mar 4 -02 2024` and `10:30 PM-02`.
 
 Test: `tests/regressions/adapters_copy_reads_time_after_hyphen_as_offset.py`.

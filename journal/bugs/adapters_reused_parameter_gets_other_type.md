@@ -12,6 +12,9 @@ Found by the model-run tests of the area `adapters`. Line numbers are those of t
   first, and BindWindowCall() binds a definition with its call.
 - Repeats: 3 of 3 runs; control, which casts the parameter to numeric, 0 of 1. Both 5a984fe and 45c4b11 have the bug.
 
-Fix: none yet.
+Fix: if a statement has such clauses and reuses an untyped parameter, `BindQuery()` infers the types in PostgreSQL's order in a second pass, and binds again if they differ.
+`tests/sql/cases/reused_parameters.sql` compares more forms.
+
+Cost: such a statement is bound up to three times.
 
 Test: `tests/regressions/adapters_reused_parameter_gets_other_type.py`.

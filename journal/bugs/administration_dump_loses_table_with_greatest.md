@@ -11,6 +11,7 @@ Found by the model-run tests of the area `administration`. 5a984fe and 45c4b11 b
   keyword. PostgreSQL has no function "greatest" or "least".
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: both are printed as keywords. The resolver still has the quoted names of earlier backups. Of 916 calls, operators, casts and constructs that were tried in definitions,
+PostgreSQL 15 refused the printed text of no others, apart from [those that it does not consider immutable](administration_dump_loses_table_with_to_char.md).
 
 Test: `tests/regressions/administration_dump_loses_table_with_greatest.py`.

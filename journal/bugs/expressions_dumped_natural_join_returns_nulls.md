@@ -10,7 +10,7 @@ Suspected by a model that read the code, and reproduced by a model-run test.
 - Cause: FormatViewQuery() (src/sql/binder/view_format.cc) hides the later columns by a subquery, which has no primary key.
 - Repeats: every run.
 
-Fix: none yet, and none was implemented. docs/clients.md lists the affected forms. Column aliases cannot hide a column, so each form needs its own rewrite,
-such as `USING` for `NATURAL`. Replace the view before the dump.
+Fix: with `NATURAL`, each later column gets an alias that is unique in the whole view, so the join cannot match it and the table keeps its primary key.
+[Other forms](literals_dumped_join_alias_returns_nulls.md) remain open.
 
 Test: `tests/regressions/expressions_dumped_natural_join_returns_nulls.py`.

@@ -1,6 +1,5 @@
 """COPY stores midnight for the timestamp 2024-03-04-10:30:15.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use. A hyphen joins the date and a time before 16:00, as in the output of `date +%F-%T`.
 Promise: Q1, C12
@@ -30,9 +29,18 @@ def check_server(url, is_control):
     return [f"{text}: expected 22007 or the time 10:30:15, got {time}" for time in times if time != "10:30:15"]
 
 
+def check_released_view(url):
+    """A view from a backup of a release must keep its meaning."""
+    connection = support.connect(url)
+    connection.execute("""CREATE VIEW released AS SELECT '2024-03-04-05:00' = timestamptz '2024-03-04 05:00+00' AS scalar_matches,
+        '{2024-03-04-05,NULL}' = '{2024-03-04 05:00+00,NULL}'::timestamptz[] AS array_matches, 'today-1' <= current_date AS word_matches""")
+    row = connection.execute("TABLE released").fetchone()
+    return [] if all(row) else [f"the view returns {row}; expected only true"]
+
+
 def reproduce(is_control):
     with support.start_cluster(coordinator_count=1) as cluster:
-        return check_server(cluster.urls[0], is_control)
+        return check_server(cluster.urls[0], is_control) + check_released_view(cluster.urls[0])
 
 
 support.run_reproduction(reproduce)

@@ -1,6 +1,5 @@
 """An untyped parameter that two clauses use gets another type than in PostgreSQL, so an UPDATE stores another value.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use. One clause combines the parameter with an integer, and the other with a numeric.
 Promise: Q1

@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a pg_dump lacks each table that has GREATEST or LEAST in a check, a default or a generated column.
 
-Open: see the known issues in README.md.
 Severity: promise (the copy lacks the table and its rows; psql prints errors and exits with 0)
 Trigger: plain use
 Promise: C3

@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a dumped view that groups by a primary key and has NATURAL returns one row of NULLs.
 
-Open: see the known issues in README.md.
 Severity: wrong (psql prints an error)
 Trigger: ADD COLUMN or RENAME COLUMN after CREATE VIEW
 Promise: C3
@@ -16,6 +15,11 @@ import support
 
 VIEWS = {
     "matches": "SELECT balance FROM accounts a NATURAL JOIN (SELECT 1 AS id) s GROUP BY a.id",
+    "self_join": "SELECT * FROM accounts a NATURAL JOIN accounts b GROUP BY a.id",
+    "full_join": "SELECT * FROM accounts a NATURAL FULL JOIN accounts b GROUP BY a.id, b.id",
+    "later_name": "SELECT balance, note FROM accounts NATURAL JOIN (SELECT 'x' AS note) s GROUP BY id, note",
+    "implicit_name": "SELECT balance FROM accounts NATURAL JOIN (VALUES (1)) s GROUP BY id",
+    "inner_star": "SELECT a.balance FROM accounts a NATURAL JOIN (SELECT * FROM accounts) s GROUP BY a.id",
 }
 
 
@@ -26,7 +30,8 @@ def reproduce(is_control):
             "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
             "INSERT INTO accounts VALUES (1, 5)",
             *(f"CREATE VIEW {name} AS {query}" for name, query in VIEWS.items()),
-            "SELECT" if is_control else "ALTER TABLE accounts ADD COLUMN note text"])
+            "SELECT" if is_control else "ALTER TABLE accounts ADD COLUMN note text",
+            "SELECT" if is_control else "ALTER TABLE accounts ADD COLUMN column1 int"])
         violations = operations_support.load_dump(cluster.urls[0], target_url, "--no-owner")
         for name in VIEWS:
             expected, actual = (operator_support.fetch_outcome(url, f"TABLE {name}") for url in (cluster.urls[0], target_url))

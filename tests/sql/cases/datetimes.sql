@@ -69,3 +69,9 @@ SELECT '4. 3. 2024 10:30'::timestamptz;
 SELECT to_char(term, '<Qth>') FROM unnest('{1 hour, 1 year, 4 months, -4 months}'::interval[]) term;
 -- expect: 22023
 SELECT timestamptz '2024-01-01 12:00+00' AT TIME ZONE '5.5';
+-- let hyphenated_date: '2024-03-04' ; '03-04-24' ; '04-Mar-2024' ; '2024/03/04' ; '2024.03.04' ; '2024-03-04 ' ; 'today'
+-- let hyphenated_time: '-10:30:15' ; '-10:30' ; '-1030' ; '-10' ; '+10' ; ' 10:30-05'
+SELECT (${hyphenated_date} || ${hyphenated_time})::timestamptz;
+SELECT 'today-1'::date;
+SELECT '2024-03-04 PM'::timestamp, '2024-03-04 AM'::timestamp, '2024-03-04 PM'::date;
+SELECT 'PM'::time;
