@@ -14,6 +14,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `RANGE '1 month' PRECEDING` differs at a month's end, where PostgreSQL never moves a frame's start back.
 - Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records.
 - PostgreSQL refuses the dump of a view with a `record` column or a `bigint` subscript of `jsonb`, and of a view of 0.1.0 that selects a field by a column alias or has a `regclass` literal without a schema.
+- A released view's `timestamptz` literal without a zone stops following the session's time zone after a restore. Its `NULLIF` in an unused `WINDOW` clause is dumped without a cast.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
 - Equal random delays on all links may rarely make `PrimaryPlacement` hand over: 1 of 1,500 simulated seeds did, with a [version of the routing code](bugs/replay_paused_local_relays_delay_failover.md) that was not kept.
 
@@ -38,6 +39,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Decoded fragments of up to 32 MiB and decoded definitions are not charged. Canceled regular expression matches run to their end.
 - `COPY ... WHERE` refuses `schema.table.column`. `PREPARE ... AS SELECT ... INTO` gives 42601, and `COMMENT` on a view's column 42809.
 - With `query_memory_mb = 64` and `spill_limit_mb = 1`, a backup could not check a unique index over values of 6 MB, and exited with 1. A restore of 5,000 empty tables took over 240 s.
+- Under faults, `cluster verify` twice exited with "no longer retained". A lost coordinator explains that, but a data failover was not ruled out.
+- `verify` reports that an address belongs to another node if `replace-member` reuses its ports during the check.
+- Numeric `gcd` and `lcm`, and `btrim(bytea)`, give 42883. Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
 - Trailing spaces in the files `password` and `cluster.key` silently become part of the secret.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 
