@@ -11,6 +11,7 @@ Found by the model-run tests of the area `upserts`.
   (src/sql/planner/modification_nodes.cc) have written the global index entry of the first row.
 - Repeats: every run; the control (the query is not read) passes. 5a984fe passes, and 45c4b11 passes.
 
-Fix: none yet.
+Fix: none yet, and none was implemented. The change stays, because [the bug that it fixed](conjuncts_upsert_of_locked_table_starts_unread_query.md) silently changed other rows,
+and did so in far more of the random statements.
 
 Test: `tests/regressions/upserts_global_key_check_follows_with_query.py`.
