@@ -14,6 +14,14 @@ Found by the model-run tests of the area `accounting`.
   although their sender can no longer commit them. So the group has no primary until the queue is empty.
 - Repeats: 6 of 6 runs on 5a984fe; control 0 of 1; 45c4b11 1 of 1. At 200 kbit/s, 1 of 2 runs.
 
-Fix: none yet.
+A message trace showed that the handover is incidental. Appends arrive 3 to 6 s late, mostly less than 1.4 s apart, and so also prevent an election
+after a primary has stepped down without a handover.
 
-Test: `tests/regressions/accounting_handover_on_slow_link_leaves_no_primary.py`.
+Fix: a standby tracks how much the transit time of appends has recently grown (`Raft::UpdateAppendDelay()`). From 1.4 s on, an append neither restarts its election timeout nor
+makes it refuse pre-votes. It still stores and acknowledges the entries. The rules for votes, commits and the third copy are unchanged, as are the messages.
+The first two runs had outages of 3.4 and 4.1 s.
+
+Cost, from reading: congestion that delays small appends to both standbys by over 1.4 s causes an election, even if all hosts have it. So can a series of pauses of the primary
+of about 1 s each, because its clock stops. A delay that grows by less than 1 s in 8 s, or behind appends of 30 KB/s or more, is not detected.
+
+Test: `tests/regressions/accounting_handover_on_slow_link_leaves_no_primary.py`, and `DelayedAppendTest` in `tests/unit/replication/raft_test.cc`.

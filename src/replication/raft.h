@@ -242,6 +242,7 @@ class Raft {
   void HandleCampaignRequest(const CampaignRequest& request);
 
   // raft_standby.cc
+  void UpdateAppendDelay(const AppendRequest& request);
   void HandleAppendRequest(Peer& peer, const AppendRequest& request);
   void RejectAppend(const Peer& peer, const AppendRequest& request);
   void AppendEntries(const AppendRequest& request);
@@ -295,6 +296,8 @@ class Raft {
   std::optional<LogIndex> catch_up_index_;
   // Of a standby: the last request's send_time, less the time of its arrival.
   Duration primary_clock_offset_{};
+  // Of a standby: the recent growth of the time that appends take to arrive.
+  Duration append_delay_{};
   std::optional<Duration> standby_probe_time_;  // Of a standby, to the other standby.
   ProbeReply next_probe_reply_;                 // Of a standby, to the primary.
   // The term for which this member was asked to campaign, and what came with the request.

@@ -4,6 +4,32 @@
 #include "replication/raft.h"
 
 namespace snapshard::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A pause of the primary stops its clock, and so looks like a lasting delay. One gap therefore
+// stays below kElectionTimeout, and the delay decays by a fraction of the elapsed time.
+constexpr Duration kMaxDelayIncrease = 1s;
+constexpr int kDelayDecayDivisor = 8;
+constexpr Duration kMaxAppendDelay = 2 * kElectionTimeout;
+// Appends that wait only behind each other, at 30 KB/s or more, do not count as delayed.
+constexpr Duration kMaxTransferTimePerByte = 33us;
+
+}  // namespace
+
+void Raft::UpdateAppendDelay(const AppendRequest& request) {
+  const Duration clock_offset = request.send_time_us * 1us - now_;
+  const Duration increase = std::min(primary_clock_offset_ - clock_offset, kMaxDelayIncrease);
+  const Duration decrease =
+      (now_ - message_time_) / kDelayDecayDivisor +
+      static_cast<int64_t>(GetTotalSize(request.entries)) * kMaxTransferTimePerByte;
+  append_delay_ = std::clamp(append_delay_ + increase - decrease, Duration(), kMaxAppendDelay);
+  // The first append of a term can come from another member's clock.
+  if (!recovery_index_) append_delay_ = {};
+  primary_clock_offset_ = clock_offset;
+  message_time_ = now_;
+}
 
 void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   CHECK(!IsPrimary());
@@ -12,9 +38,12 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   has_seen_primary_ = true;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
-  contact_time_ = message_time_ = now_;
-  primary_clock_offset_ = std::chrono::microseconds(request.send_time_us) - now_;
-  ScheduleElection(kElectionTimeout);
+  UpdateAppendDelay(request);
+  // An older request does not show that its sender is still the primary.
+  if (append_delay_ < kElectionTimeout) {
+    contact_time_ = now_;
+    ScheduleElection(kElectionTimeout);
+  }
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.
   if (!recovery_index_) recovery_index_ = request.last_index;

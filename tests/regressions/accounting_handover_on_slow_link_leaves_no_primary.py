@@ -1,7 +1,5 @@
 """A primary that leaves a host with a slow uplink steps down long before its successor is elected. Needs root.
 
-Open: see the known issues in README.md.
-
 Severity: promise
 Trigger: rare fault. Under transfers, the uplink of one of three hosts falls to 100 kbit/s.
 Promise: P5, O10

@@ -346,6 +346,60 @@ TEST_F(RaftTest, StandbyAcknowledgesOnlyWhatItHasFlushed) {
   EXPECT_FALSE(model_.IsCommitted("x"));
 }
 
+TEST(DelayedAppendTest, StandbysElectASuccessorOnlyIfBothLinksFallBehind) {
+  using namespace std::chrono_literals;
+  constexpr int kHeartbeatCount = 20;
+  const struct {
+    std::string_view name;
+    Duration interval_at_b, interval_at_c;  // Between the arrivals of the first heartbeats.
+    int delayed_heartbeat_count;
+    size_t payload_size;
+    bool expects_successor;
+  } kTestCases[] = {
+      {"both links are slow", 1s, 1s, 5, 1, true},
+      {"one link is slow", 1s, kHeartbeatInterval, kHeartbeatCount, 1, false},
+      {"one gap", 1300ms, 1300ms, 1, 1, false},
+      {"the primary's clock is slow", 275ms, 275ms, kHeartbeatCount, 1, false},
+      {"large entries", 1s, 1s, kHeartbeatCount, 50'000, false},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    RaftModel model;
+    model.Settle();
+    // A keeps its role through duplicates of one reply, while all of its packets stay queued.
+    model.AdvanceTime(kA, kHeartbeatInterval);
+    model.Settle({kA, kB, kC}, [](const Packet& packet) { return packet.receiver == kA; });
+    const Packet reply = model.TakePackets(kB, kA).at(0);
+    std::vector<std::vector<Packet>> queued_batches;
+    for (int index = 0; index < kHeartbeatCount; ++index) {
+      model.GetPackets().clear();
+      model.Deliver(reply);
+      model.AdvanceTime(kA, kHeartbeatInterval);
+      queued_batches.push_back(std::exchange(model.GetPackets(), {}));
+    }
+    model.ExpireElectionTimeout(kA);
+    ASSERT_FALSE(model.GetRaft(kA).IsPrimary());
+
+    const std::string payload(test_case.payload_size, 'x');
+    for (int index = 0; index < kHeartbeatCount; ++index) {
+      const bool is_delayed = index < test_case.delayed_heartbeat_count;
+      model.AdvanceTime(kB, is_delayed ? test_case.interval_at_b : kHeartbeatInterval);
+      model.AdvanceTime(kC, is_delayed ? test_case.interval_at_c : kHeartbeatInterval);
+      model.Settle({kB, kC});
+      for (const Packet& packet : queued_batches[index]) {
+        // The model's send window is too small for these entries, so they are added here.
+        Message message = *Decode<Message>(packet.bytes);
+        auto& request = std::get<AppendRequest>(message.body);
+        request.previous.index += index;
+        request.entries = {{message.term, payload}};
+        model.Deliver({kA, packet.receiver, Encode(message)});
+      }
+    }
+    EXPECT_EQ(model.GetRaft(kB).IsPrimary() || model.GetRaft(kC).IsPrimary(),
+              test_case.expects_successor);
+  }
+}
+
 // Figure 8 of the Raft paper.
 TEST_F(RaftTest, EntryOfAnEarlierTermIsNotCommittedByCountingCopies) {
   model_.Propose(kA, "w");
