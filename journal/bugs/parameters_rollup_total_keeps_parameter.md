@@ -1,0 +1,16 @@
+# The total row of a ROLLUP over an untyped parameter has the parameter's value instead of NULL
+
+Found by the model-run tests of the area `parameters`.
+
+- Severity: wrong, minor
+- Trigger: plain use. The same parameter without a type is a select item and a grouping key.
+- Promise: Q1
+- Expected: NULL in the total row, as in PostgreSQL 15.
+- Got: the parameter's value, so the total looks like a duplicate of the subtotal.
+- Cause: not traced. Probably the key becomes text while the select item stays untyped until Materialize() (src/sql/binder/binder.cc),
+  so AddGrouping() does not match them.
+- Repeats: every run, also on 5a984fe, but not on 45c4b11. The control casts the parameter to text.
+
+Fix: none yet. Cast the parameter to text.
+
+Test: `tests/regressions/parameters_rollup_total_keeps_parameter.py`.
