@@ -6,8 +6,8 @@ Trigger: plain use. The same parameter without a type is a select item and a gro
 Promise: Q1
 Expected: NULL in the total row, as in PostgreSQL 15.
 Got: the parameter's value, so the total looks like a duplicate of the subtotal.
-Cause: not traced. Probably the key becomes text while the select item stays untyped until Materialize() (src/sql/binder/binder.cc),
-  so AddGrouping() does not match them.
+Cause: ApplyGrouping() (src/sql/binder/bind_grouping.cc) recognizes a constant key by its address. BindKey() makes the key text while the
+  select item stays untyped, so BindGroupBy() finds no equal output whose address the key could take.
 Repeats: every run, also on 5a984fe, but not on 45c4b11. The control casts the parameter to text.
 """
 
