@@ -1,6 +1,5 @@
 """A locking cursor or portal raises the error of an inner LIMIT or OFFSET that it never reaches.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

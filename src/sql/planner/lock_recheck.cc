@@ -78,6 +78,7 @@ bool HasLimit(std::span<const PlanNode* const> path) {
 }
 
 // Replaces `row_count` by a parameter, unless each of its evaluations has the same result anyway.
+// An error is deferred to the Limit node, which may never run.
 void EvaluateInInitialStep(PlanBuilder& builder, ExpressionPtr& row_count) {
   if (!row_count || (CanRunOnDataNode(*row_count) && !row_count->Has(Expression::kUsesColumns)))
     return;
@@ -87,8 +88,10 @@ void EvaluateInInitialStep(PlanBuilder& builder, ExpressionPtr& row_count) {
   Subplan plan = builder.Build(MakeNode(values), {.columns = {values.columns[0]}});
   builder.Gather(plan);
   const uint32_t parameter = builder.AddParameter("row_count");
-  builder.GetPlan().initial_steps.push_back({.node = std::move(plan.node), .parameter = parameter});
-  row_count = MakeParameter(parameter, row_count->type);
+  const uint32_t error_parameter = builder.AddParameter("row_count_error");
+  builder.GetPlan().initial_steps.push_back(
+      {.node = std::move(plan.node), .parameter = parameter, .error_parameter = error_parameter});
+  row_count = builder.MakeParameterRead(parameter, row_count->type);
 }
 
 // The nodes above the locks run twice. An initial step runs them without the select list, which

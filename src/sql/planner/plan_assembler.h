@@ -81,6 +81,8 @@ class PlanAssembler {
   ColumnId AddColumn(std::string name, Type type);
   uint32_t AddBuffer(std::string name);
   uint32_t AddParameter(std::string name);
+  // The result raises the error of the initial step that sets `parameter`, if that has failed.
+  ExpressionPtr MakeParameterRead(uint32_t parameter, Type type) const;
 
   // Returns a subplan that runs `operation`, a node without children, at `site`.
   Subplan MakeLeaf(PhysicalNode::Operation operation, std::vector<ColumnId> columns, Site site);
@@ -154,8 +156,6 @@ class PlanAssembler {
   void ResolveOperation(PhysicalNode::Operation& operation, std::span<const ColumnId> input);
   ExpressionPtr ResolveExpression(const ExpressionPtr& expression, std::span<const ColumnId> input);
   uint32_t ResolveOuterColumn(ColumnId column);
-  // The result raises the error of the initial step that sets `parameter`, if that has failed.
-  ExpressionPtr MakeParameterRead(uint32_t parameter, Type type) const;
   void Wrap(Subplan& plan, PhysicalNode::Operation operation, std::vector<ColumnId> columns);
   void AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
                       std::vector<ColumnId> columns);
