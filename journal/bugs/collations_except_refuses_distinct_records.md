@@ -11,6 +11,6 @@ Found by the model-run tests of the area `collations`.
   fails only for two records that are equal in all earlier fields.
 - Repeats: every run.
 
-Fix: none yet. Cast the fields to one type.
+Fix: that part of a4fc854e is reverted. Cost: [the missing error](expressions_union_compares_dissimilar_record_columns.md) is open again.
 
 Test: `tests/regressions/collations_except_refuses_distinct_records.py`.

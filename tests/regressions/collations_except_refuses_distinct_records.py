@@ -1,6 +1,5 @@
 """EXCEPT and INTERSECT give 42804 for record columns that differ before their first dissimilar field.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use. An operand has DISTINCT or LIMIT, or reads the record from a subquery.
 Promise: Q1

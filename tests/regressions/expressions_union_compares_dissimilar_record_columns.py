@@ -1,11 +1,12 @@
 """A set operation compares the record columns of subqueries despite different field types, and can drop a row.
 
+Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1
 Expected: 42804, as in PostgreSQL 15.
 Got: (0) equals (2000-01-01).
-Cause: UnionFieldCheck and CombineOperands() (src/sql/binder/bind_common_table.cc) examined only row constructors and whole rows.
+Cause: UnionFieldCheck and CombineOperands() (src/sql/binder/bind_common_table.cc) examine only row constructors and whole rows.
 Repeats: every run.
 """
 

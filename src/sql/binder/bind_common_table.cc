@@ -85,48 +85,31 @@ std::optional<FieldMismatch> FindFieldMismatch(ExpressionResolver& resolver,
 class UnionFieldCheck {
  public:
   // If `operands` have such a field, adds two columns to each: the earlier fields, and its type.
-  // `find_row` is FindRowStructure().
-  UnionFieldCheck(ExpressionResolver& resolver,
-                  absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> find_row,
-                  std::span<BoundQuery> operands) {
+  UnionFieldCheck(ExpressionResolver& resolver, std::span<BoundQuery> operands) {
     for (; column_index_ < operands[0].columns.size(); ++column_index_) {
       std::vector<ExpressionPtr> rows;
       for (const BoundQuery& operand : operands) {
         if (operand.columns.size() != operands[0].columns.size()) return;
         const ExpressionPtr& cell = operand.columns[column_index_].expression;
-        if (find_row(cell) == nullptr || cell->Has(Expression::kVolatile)) break;
-        rows.push_back(find_row(cell));
+        if (cell->kind != ExpressionKind::kRow || cell->Has(Expression::kVolatile)) break;
+        rows.push_back(cell);
       }
       if (rows.size() == operands.size()) mismatch_ = FindFieldMismatch(resolver, rows);
       if (mismatch_) break;
     }
     if (!mismatch_) return;
     for (BoundQuery& operand : operands) {
-      const ExpressionPtr cell = operand.columns[column_index_].expression;
-      const ExpressionPtr row = find_row(cell);
-      // NULL records are equal whatever their field types, and differ from all other records.
-      const ExpressionPtr has_record =
-          cell == row ? MakeBoolConstant(true)
-                      : MakeExpression({.kind = ExpressionKind::kIsDistinct,
-                                        .type = TypeId::kBool,
-                                        .arguments = {cell, MakeConstant({}, TypeId::kRecord)}});
-      const size_t field_count = std::min(mismatch_->field_index, row->arguments.size());
-      const ExpressionPtr type_id = MakeConstant(
-          Value::FromInteger(
-              field_count < row->arguments.size() ? row->arguments[field_count]->type.GetOid() : 0),
-          TypeId::kInt8);
-      std::vector<ExpressionPtr> fields = {has_record};
-      for (size_t index = 0; index < field_count; ++index) {
-        const ExpressionPtr& field = row->arguments[index];
-        fields.push_back(cell == row ? field : MakeRecordField(cell, index, field->type));
+      std::vector<ExpressionPtr> fields = operand.columns[column_index_].expression->arguments;
+      Value type_id;
+      if (mismatch_->field_index < fields.size()) {
+        type_id = Value::FromInteger(fields[mismatch_->field_index]->type.GetOid());
+        fields.resize(mismatch_->field_index);
       }
-      operand.columns.push_back({"earlier_fields", MakeRow(std::move(fields))});
       operand.columns.push_back(
-          {"field_type",
-           MakeExpression({.kind = ExpressionKind::kCase,
-                           .type = TypeId::kInt8,
-                           .arguments = {has_record, type_id,
-                                         MakeConstant(Value::FromInteger(0), TypeId::kInt8)}})});
+          {"earlier_fields", MakeExpression({.kind = ExpressionKind::kRow,
+                                             .type = TypeId::kRecord,
+                                             .arguments = std::move(fields)})});
+      operand.columns.push_back({"field_type", MakeConstant(type_id, TypeId::kInt8)});
     }
   }
 
@@ -338,8 +321,7 @@ Status StatementBinder::BindSetOperands(Scope& scope, const ast::SetOperation& o
   }
   if (operation.kind != ast::SetOperation::Kind::kUnion || operation.is_all)
     return CombineOperands(scope, operation, operands, output);
-  const auto check = std::make_unique<UnionFieldCheck>(
-      resolver_, [&](const ExpressionPtr& cell) { return FindRowStructure(cell); }, operands);
+  const auto check = std::make_unique<UnionFieldCheck>(resolver_, operands);
   RETURN_IF_ERROR(CombineOperands(scope, operation, operands, output));
   return check->AddNodes(
       resolver_, [&](Type type) { return AddColumn(scope, "field_type", type); }, output);
@@ -366,13 +348,7 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
     }
     if (operation.kind != ast::SetOperation::Kind::kUnion) {
-      // This error precedes any comparison, so it must not invalidate a stored or restored view.
-      const bool is_in_view = current_view_ != nullptr || is_view_definition_;
-      Expressions rows = cells;
-      for (ExpressionPtr& row : rows) {
-        if (!is_in_view && FindRowStructure(row) != nullptr) row = FindRowStructure(row);
-      }
-      if (const auto mismatch = FindFieldMismatch(resolver_, rows))
+      if (const auto mismatch = FindFieldMismatch(resolver_, cells))
         return AddPosition(mismatch->error, position);
     }
     Collation& collation = operands[0].columns[column].collation;

@@ -18,10 +18,7 @@ create view pairs as select count(*) from (select (1, 2) union select (2, 2.0) u
 table pairs;
 
 -- The record columns of subqueries.
-select r from (select ${left}) a (r) union select r from (select ${right}) b (r) order by 1;
-with a (r) as materialized (select ${left}) table a union select ${right} order by 1;
 -- let operation: union ; intersect ; except
-select r from (select row(0) r) a ${operation} select r from (select row(date '2000-01-01') r) b;
 select r from (select (id, whole) r from amounts) a ${operation} select r from (select (1, 1) r) b order by 1;
 select r from amounts left join (select row(1) r) a on false union select r from amounts left join (select row(1.0) r) b on id = 1;
 select r from amounts left join (select (1, 1) r) a on false union select (null::int, 1.0);
