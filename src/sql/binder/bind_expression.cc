@@ -43,8 +43,12 @@ ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expres
   ExpressionResult result =
       std::visit([&](const auto& node) { return Bind(scope, node); }, expression.node);
   if (!result.IsOk()) return AddPosition(result.GetStatus(), expression.position);
-  const Collation collation =
-      DeriveCollation((*result)->type, std::span(collations_).subspan(first_collation));
+  const std::span<Collation> operands = std::span(collations_).subspan(first_collation);
+  // These convert their literals to the type of the result.
+  if (expression.GetIf<ast::Conditional>() != nullptr || expression.GetIf<ast::Case>() != nullptr) {
+    for (Collation& operand : operands) operand = DeriveCollation((*result)->type, {&operand, 1});
+  }
+  const Collation collation = DeriveCollation((*result)->type, operands);
   collations_.resize(first_collation);
   collations_.push_back(collation);
   return result;

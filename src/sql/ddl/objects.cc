@@ -31,6 +31,27 @@ Status CheckViewReplacement(const ViewDefinition& view, const std::vector<NamedC
   return {};
 }
 
+bool HasOtherCollation(const ViewDefinition& view, const std::vector<NamedColumn>& columns) {
+  return !std::ranges::equal(view.columns, std::span(columns).first(view.columns.size()), {},
+                             &NamedColumn::collation, &NamedColumn::collation);
+}
+
+// Returns new definitions for the views whose stored collations came from a replaced view.
+std::vector<ViewDefinition> UpdateViewCollations(const Catalog& catalog) {
+  const AccessContext access{.is_administrator = true};
+  const auto is_view = [&](const ViewReference& reference) {
+    return catalog.FindRelation(reference.relation_id).view != nullptr;
+  };
+  std::vector<ViewDefinition> updated_views;
+  for (const auto* view : catalog.List<ViewDefinition>()) {
+    if (view->is_legacy || std::ranges::none_of(view->references, is_view)) continue;
+    std::vector<NamedColumn> columns = ListCollatedColumns(*view, {catalog, access});
+    if (HasOtherCollation(*view, columns))
+      updated_views.emplace_back(*view).columns = std::move(columns);
+  }
+  return updated_views;
+}
+
 // The kind that the relation of `object` must have. ALTER TABLE accepts any.
 std::optional<ObjectKind> GetRequiredKind(const ast::ObjectName& object) {
   if (object.kind == ObjectKind::kConstraint) return ObjectKind::kTable;
@@ -93,12 +114,15 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   }
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(statement.name));
   std::optional<OwnedObject> header;
+  bool may_change_collation = false;
   if (statement.has_or_replace &&
       catalog_->FindRelation(schema->id, statement.name.name).Exists()) {
     ASSIGN_OR_RETURN(const Relation existing,
                      OpenRelation({schema->name, statement.name.name}, ObjectKind::kView));
     RETURN_IF_ERROR(CheckViewReplacement(*existing.view, bound.columns));
     header = *existing.view;
+    may_change_collation =
+        existing.view->is_legacy || HasOtherCollation(*existing.view, bound.columns);
   } else {
     ASSIGN_OR_RETURN(header, PrepareRelation(statement.name, false));
   }
@@ -111,6 +135,8 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   Store(view.id,
         UpdateObjectLiterals(view, {*catalog_, options_.access}, {*catalog_, {.search_path = {}}})
             .value_or(view));
+  if (!may_change_collation) return {};
+  for (const ViewDefinition& updated : UpdateViewCollations(*catalog_)) Store(updated.id, updated);
   return {};
 }
 

@@ -77,7 +77,12 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
 // Binding a view is slow, and pg_dump declares its columns only if it groups by a primary key.
 void AddLegacyCollations(const Catalog& catalog, const ViewDefinition& view,
                          std::vector<ColumnDefinition>& columns) {
-  if (!view.is_legacy || !boost::icontains(view.query_text, "group")) return;
+  const auto is_table = [&](const ViewReference& reference) {
+    return catalog.FindRelation(reference.relation_id).IsTable();
+  };
+  if (!view.is_legacy || std::ranges::none_of(view.references, is_table) ||
+      !boost::icontains(view.query_text, "group"))
+    return;
   const AccessContext access{.is_administrator = true};
   size_t index = 0;
   for (const NamedColumn& column : ListCollatedColumns(view, {catalog, access}))
