@@ -15,6 +15,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Records with different field types are compared without 42804 by operators, by `INTERSECT` and `EXCEPT` of record columns in a view, and by set operations on computed records.
 - PostgreSQL refuses the dump of a view with a `record` column or a `bigint` subscript of `jsonb`, and of a view of 0.1.0 that selects a field by a column alias or has a `regclass` literal without a schema.
 - A released view's `timestamptz` literal without a zone stops following the session's time zone after a restore. Its `NULLIF` in an unused `WINDOW` clause is dumped without a cast.
+- `EXECUTE` under a driver's row limit omits the errors and the `nextval()` calls of its later rows. `epoch PM` is noon, and midnight in PostgreSQL.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
 - Equal random delays on all links may rarely make `PrimaryPlacement` hand over: 1 of 1,500 simulated seeds did, with a [version of the routing code](bugs/replay_paused_local_relays_delay_failover.md) that was not kept.
 
@@ -42,6 +43,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Under faults, `cluster verify` twice exited with "no longer retained". A lost coordinator explains that, but a data failover was not ruled out.
 - `verify` reports that an address belongs to another node if `replace-member` reuses its ports during the check.
 - Numeric `gcd` and `lcm`, and `btrim(bytea)`, give 42883. Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
+- After an upgrade, each scan of `pg_attribute` binds the earlier views that read a table and have `GROUP BY`. A view with `'2024-03-04-05:00'::text::timestamptz` gives 22007.
+- `GROUP BY i + $1::checked_domain` gives 42803, as does the dump of a grouped view with `NATURAL JOIN (TABLE t)` after a column has changed.
 - Trailing spaces in the files `password` and `cluster.key` silently become part of the secret.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 

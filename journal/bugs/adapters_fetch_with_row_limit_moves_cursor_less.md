@@ -11,6 +11,6 @@ Found by the model-run tests of the area `adapters`. Line numbers are those of t
   src/coordinator/session/protocol/extended_query.cc:288 extracts them only if the cursor locks rows.
 - Repeats: 3 of 3 runs; control, without a row limit, 0 of 1. Both 5a984fe and 45c4b11 have the bug.
 
-Fix: none yet.
+Fix: a FETCH under a row limit stores its whole result first. EXECUTE still omits the effects of its later rows, which is among the [suspected bugs](../suspected-bugs.md).
 
 Test: `tests/regressions/adapters_fetch_with_row_limit_moves_cursor_less.py`.

@@ -14,6 +14,7 @@ Found by the model-run tests of the area `collations`.
   a literal that CASE or COALESCE converts to name, the collation "C".
 - Repeats: every run.
 
-Fix: none yet. Create the view again in PostgreSQL.
+Fix: a replacement that changes a collation derives the collations of the views above it again. Refusing it, as PostgreSQL does, would break migrations that work in 45c4b11.
+The literals of CASE and COALESCE, and a cast to a domain over name, now have the collation of their type.
 
 Test: `tests/regressions/collations_dumped_view_declares_other_collation.py`.

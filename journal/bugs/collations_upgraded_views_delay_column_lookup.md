@@ -11,6 +11,6 @@ Found by the model-run tests of the area `collations`.
   whichever rows and columns the query needs. The result is not cached.
 - Repeats: every run.
 
-Fix: none yet. Replace the views after the upgrade.
+Fix: only a view that itself reads a table can group by a primary key, so no other view is bound. Each scan still binds those views, until they are replaced.
 
 Test: `tests/regressions/collations_upgraded_views_delay_column_lookup.py`.

@@ -11,6 +11,6 @@ Found by the model-run tests of the area `parameters`.
   parameter's first use. has_reused_untyped_parameter_ is then still false, and BindQuery() (binder.cc) skips the inference pass.
 - Repeats: every run. The control casts the parameter.
 
-Fix: none yet. Cast the parameter.
+Fix: only the inference pass binds a window's ORDER BY first. The first pass has its earlier order again.
 
 Test: `tests/regressions/parameters_window_order_refuses_reused_parameter.py`.

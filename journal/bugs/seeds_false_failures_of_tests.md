@@ -9,7 +9,7 @@ prepare parts at the deadline: that seed has a `prepare_part_size` of 4 bytes, a
 when a lock and its marker began to take separate parts once a part is full. That doubles the parts at such sizes, and changes nothing at the real 256 KiB.
 
 Fix: with the real part size, the check is unchanged. With a reduced one, 16 concurrent whole transactions must lock all rows and commit within the same 10 s,
-which is possible because their parts share log entries. The single transaction follows, with 30 ms more per lock: only keys over 1 MiB still take two parts, but the old check took up to 8.4 s of its 10. A first fix sent `COMMIT` separately
+which is possible because their parts share log entries. The single transaction follows, with 30 ms more per lock: only keys over 1 MiB still take two parts, but the old check took up to 8.4 s of its 10. [The old check has since been restored](../loosened-checks.md). A first fix sent `COMMIT` separately
 and gave it that allowance; an independent review rejected it as weaker.
 
 ## "real time: ... the last was complete before the first was requested"

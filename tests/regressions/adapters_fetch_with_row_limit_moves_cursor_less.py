@@ -1,6 +1,5 @@
 """FETCH 3 under a row limit of 1 advances its cursor by one row, so the next FETCH returns other rows than in PostgreSQL.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use. A driver sends FETCH with a smaller row limit, as asyncpg's fetchrow() does.
 Promise: Q1, C7

@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a view that groups by a primary key returns NULLs, because the dump declares another collation.
 
-Open: see the known issues in README.md.
 Severity: wrong (psql prints an error)
 Trigger: CREATE OR REPLACE VIEW changes the collation of a column that the view reads, which PostgreSQL refuses. Or the view casts text to a
   domain over name, or to name beside a literal in CASE or COALESCE.

@@ -1,6 +1,5 @@
 """After an upgrade, a query for one table's columns binds every earlier view with GROUP BY, and can exceed statement_timeout.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: an upgrade from f82de28 or 45c4b11 with many or complex views that contain the word "group"
 Promise: C14, O24

@@ -1,6 +1,5 @@
 """The total row of a ROLLUP over an untyped parameter has the parameter's value instead of NULL.
 
-Open: see the known issues in README.md.
 Severity: wrong, minor
 Trigger: plain use. The same parameter without a type is a select item and a grouping key.
 Promise: Q1

@@ -1,6 +1,5 @@
 """A window is refused if its PARTITION BY and ORDER BY share an untyped parameter.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use. A later select item or WHERE determines the parameter's type, and the window's ORDER BY alone cannot.
 Promise: Q1

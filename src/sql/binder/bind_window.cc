@@ -144,13 +144,13 @@ Status StatementBinder::BindWindow(Scope& scope, const ast::WindowDefinition& de
     RETURN_IF_ERROR(BindWindow(scope, base, index, output));
     RETURN_IF_ERROR(CheckWindowCopy(definition, base, !output.order.empty()));
   }
-  RETURN_IF_ERROR(BindSortKeys(scope, definition.order_by, output.order));
+  if (is_inference_only_) RETURN_IF_ERROR(BindSortKeys(scope, definition.order_by, output.order));
   for (const ast::ExpressionPointer& node : definition.partition_by) {
     ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(scope, *node));
     ASSIGN_OR_RETURN(output.partition.emplace_back(),
                      PrepareKey(std::move(key), false, node->position));
   }
-  return {};
+  return is_inference_only_ ? Status() : BindSortKeys(scope, definition.order_by, output.order);
 }
 
 Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& definition,
