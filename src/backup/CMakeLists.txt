@@ -1,1 +1,1 @@
-snapshard_add_library(backup cluster pgclient external::zstd)
+snapshard_add_library(backup cluster pgclient external::re2 external::zstd)

@@ -1,6 +1,9 @@
+#include <absl/strings/numbers.h>
 #include <boost/algorithm/string/predicate.hpp>
+#include <re2/re2.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "backup/archive.h"
 #include "backup/backup.h"
@@ -119,11 +122,43 @@ std::string AddLegacyNullIfOption(std::string statement) {
   return statement;
 }
 
+// Backups of formats 1 and 2 omit the type of an identity sequence. If `statement` is a dumped
+// CREATE TABLE, adds the narrowest type to each sequence whose bounds exceed its column's type.
+std::string AddIdentitySequenceTypes(const std::string& statement) {
+  if (!statement.starts_with("CREATE TABLE ")) return statement;
+  // The first two alternatives skip literals and quoted identifiers.
+  static const RE2 kPattern(
+      R"re('[^']*'|"[^"]*"| (smallint|integer)(?: NOT NULL)? GENERATED (?:ALWAYS|BY DEFAULT))re"
+      R"re( AS IDENTITY \(SEQUENCE NAME (?:"[^"]*"|[^" ])+)re"
+      R"re(( INCREMENT \S+ MINVALUE (\S+) MAXVALUE (\S+)))re",
+      RE2::Latin1);
+  std::string result = statement;
+  re2::StringPiece remainder(statement);
+  std::string column_type;
+  std::string options;
+  std::string minimum_text;
+  std::string maximum_text;
+  while (RE2::FindAndConsume(&remainder, kPattern, &column_type, &options, &minimum_text,
+                             &maximum_text)) {
+    int64_t minimum = 0;
+    int64_t maximum = 0;
+    if (!absl::SimpleAtoi(minimum_text, &minimum) || !absl::SimpleAtoi(maximum_text, &maximum))
+      continue;
+    const bool fits_smallint = std::in_range<int16_t>(minimum) && std::in_range<int16_t>(maximum);
+    const bool fits_integer = std::in_range<int32_t>(minimum) && std::in_range<int32_t>(maximum);
+    if (column_type == "smallint" ? fits_smallint : fits_integer) continue;
+    result.insert(result.size() - remainder.size() - options.size(),
+                  fits_integer ? " AS integer" : " AS bigint");
+  }
+  return result;
+}
+
 Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
                   RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
   size_t statement_count = 0;
-  for (const std::string& statement : manifest.statements_before_data) {
+  for (const std::string& saved_statement : manifest.statements_before_data) {
+    const std::string statement = AddIdentitySequenceTypes(saved_statement);
     RETURN_IF_ERROR(rejected.RunStatements(
         {manifest.has_legacy_nullif ? AddLegacyNullIfOption(statement) : statement}));
     // Of two concurrent restores, only the one that creates the first object continues.
