@@ -315,7 +315,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Between& node) {
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::InList& node) {
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindComparedOperand(scope, node.operand));
   ASSIGN_OR_RETURN(Expressions elements, BindList(scope, node.elements));
-  return resolver_.ResolveIn(std::move(operand), std::move(elements), node.is_negated);
+  return resolver_.ResolveIn(std::move(operand), std::move(elements), node.is_negated,
+                             uses_legacy_in_);
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison& node) {

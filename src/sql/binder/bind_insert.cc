@@ -61,6 +61,25 @@ bool IsSubset(std::span<const ExpressionPtr> subset, std::span<const ExpressionP
   });
 }
 
+// Rewrites the nodes whose text in a backup of format 1 or 2 binds to a different, equivalent tree.
+ExpressionPtr NormalizeRestoredNodes(const ExpressionPtr& expression) {
+  Expression node = *expression;
+  std::vector<ExpressionPtr>& operands = node.arguments;
+  for (ExpressionPtr& operand : operands) operand = NormalizeRestoredNodes(operand);
+  if (node.kind == ExpressionKind::kCast && node.function.definition != nullptr &&
+      node.type.is_array && node.type.modifier == Type::kNoModifier &&
+      operands[0]->kind == ExpressionKind::kArray) {
+    const Result<ExpressionPtr> array =
+        ExpressionResolver().ResolveArray(operands[0]->arguments, node.type.GetElementType());
+    if (array.IsOk()) return *array;
+  } else if (node.kind == ExpressionKind::kIsDistinct &&
+             std::ranges::any_of(operands, IsNullLiteral)) {
+    const ExpressionPtr& operand = operands[IsNullLiteral(operands[0]) ? 1 : 0];
+    if (!operand->type.Is(TypeId::kRecord)) return MakeIsNotNull(operand);
+  }
+  return MakeExpression(std::move(node));
+}
+
 // Equal text can have other casts in an index than in a statement: an index ignores IntervalStyle,
 // and format 1 converted dates and "char" otherwise. The result is only for comparison.
 ExpressionPtr NormalizeCasts(const ExpressionPtr& expression) {
@@ -78,6 +97,14 @@ ExpressionPtr NormalizeCasts(const ExpressionPtr& expression) {
       node.function.definition = cast->function;
   }
   return MakeExpression(std::move(node));
+}
+
+ExpressionPtr NormalizeKey(const ExpressionPtr& key) {
+  return NormalizeCasts(NormalizeRestoredNodes(key));
+}
+
+ExpressionPtr NormalizePredicate(const ExpressionPtr& predicate) {
+  return NormalizeCasts(FoldConstants(NormalizeRestoredNodes(predicate)));
 }
 
 Result<std::vector<ObjectId>> CheckArbiters(const TableDefinition& table,
@@ -245,6 +272,7 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
   if (arbiters.GetStatus().HasCode(sql_state::kInvalidColumnReference)) {
     // The target may repeat the text with which an earlier release created the index.
     const ScopedValue legacy_nullif(uses_legacy_nullif_, true);
+    const ScopedValue legacy_in(uses_legacy_in_, true);
     if (auto legacy_arbiters = InferArbiters(scope, node, existing); legacy_arbiters.IsOk())
       arbiters = std::move(legacy_arbiters);
   }
@@ -298,7 +326,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
                      element.expression != nullptr
                          ? BindExpression(scope, *element.expression)
                          : Bind(scope, ast::ColumnReference{.names = {element.column}}));
-    keys.back() = NormalizeCasts(keys.back());
+    keys.back() = NormalizeKey(keys.back());
   }
   ASSIGN_OR_RETURN(const ExpressionPtr predicate,
                    BindCondition(scope, {"index predicates", 0}, node.target_predicate));
@@ -307,14 +335,12 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     if (!(index.is_unique || index.is_deferrable) || index.state != BuildState::kValid) continue;
     Expressions index_keys;
     for (size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
-      index_keys.push_back(
-          NormalizeCasts(SubstituteColumns(index.GetQueryKey(key_index), columns)));
+      index_keys.push_back(NormalizeKey(SubstituteColumns(index.GetQueryKey(key_index), columns)));
     }
     const bool is_predicate_implied =
         index.predicate == nullptr ||
-        ImpliesPredicate(
-            SplitConjuncts(predicate ? NormalizeCasts(FoldConstants(predicate)) : nullptr),
-            NormalizeCasts(FoldConstants(SubstituteColumns(index.GetQueryPredicate(), columns))));
+        ImpliesPredicate(SplitConjuncts(predicate ? NormalizePredicate(predicate) : nullptr),
+                         NormalizePredicate(SubstituteColumns(index.GetQueryPredicate(), columns)));
     if (is_predicate_implied && IsSubset(keys, index_keys) && IsSubset(index_keys, keys)) {
       arbiters.push_back(index.id);
     }

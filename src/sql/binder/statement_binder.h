@@ -367,6 +367,7 @@ class StatementBinder {
   bool has_reordered_clauses_ = false;  // Relative to PostgreSQL's order of analysis.
   bool is_inference_only_ = false;      // See InferParameterTypes().
   bool uses_legacy_nullif_ = false;     // See ViewDefinition::is_legacy.
+  bool uses_legacy_in_ = false;         // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;

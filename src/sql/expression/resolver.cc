@@ -85,6 +85,29 @@ bool SharesInListType(const Expression& item, Type left_type) {
   return !left_type.Is(kFloat4) && widen(item.type) == widen(left_type);
 }
 
+// Whether converting every item of `list` to the common type is known to change no comparison.
+bool IsCommonInListTypeExact(Type left_type, std::span<const ExpressionPtr> list) {
+  using enum TypeId;
+  std::vector<Type> types = {left_type};
+  for (const ExpressionPtr& item : list) types.push_back(item->type);
+  const Result<Type> common = SelectCommonType(types, "IN");
+  if (!common.IsOk()) return false;
+  if (common->Is(kInt4) || common->Is(kInt8) || common->Is(kNumeric)) return true;
+  if (left_type.Is(kFloat8) || left_type.Is(kText) || left_type.Is(kTimestamp))
+    return common->Is(left_type.id);
+  return std::ranges::all_of(list, [&](const ExpressionPtr& item) {
+    const Type type = item->type;
+    if (left_type.Is(kVarchar)) return type.Is(kUnknown) || type.Is(kVarchar) || type.Is(kText);
+    if (left_type.Is(kBpchar)) return type.Is(kUnknown) || type.Is(kVarchar) || type.Is(kBpchar);
+    if (!left_type.Is(kDate)) return false;
+    if (type.Is(kDate) || type.Is(kTimestamp) || IsNullLiteral(item)) return true;
+    // A date ignores the time of day in a literal, and a timestamp does not.
+    return type.Is(kUnknown) && item->kind == kConstant &&
+           item->value.AsString().size() == std::string_view("YYYY-MM-DD").size() &&
+           item->value.AsString().find_first_not_of("0123456789-") == std::string_view::npos;
+  });
+}
+
 }  // namespace
 
 bool IsNullLiteral(const ExpressionPtr& expression) {
@@ -269,14 +292,15 @@ Result<ExpressionPtr> ExpressionResolver::ResolveQuantified(std::string_view nam
 
 Result<ExpressionPtr> ExpressionResolver::ResolveIn(ExpressionPtr left,
                                                     std::vector<ExpressionPtr> list,
-                                                    bool is_negated) {
+                                                    bool is_negated, bool is_legacy) {
   const std::string_view name = is_negated ? "<>" : "=";
   if (list.size() == 1) return ResolveOperator(name, std::move(left), list[0]);
   // As in PostgreSQL, only the items that read no column are converted to a common type. The others
   // join the array if that changes no comparison.
+  const bool converts_all_items = is_legacy && IsCommonInListTypeExact(left->type, list);
   std::vector<Type> types = {left->type};
   for (const ExpressionPtr& item : list) {
-    if (SharesInListType(*item, left->type)) types.push_back(item->type);
+    if (converts_all_items || SharesInListType(*item, left->type)) types.push_back(item->type);
   }
   const Result<Type> common = SelectCommonType(types, "IN");
   if (types.size() > 2 && common.IsOk() && !common->is_array && !common->Is(TypeId::kRecord) &&

@@ -88,8 +88,10 @@ class ExpressionResolver {
   // `left name ANY (array)`, or ALL.
   Result<ExpressionPtr> ResolveQuantified(std::string_view name, bool is_all, ExpressionPtr left,
                                           ExpressionPtr array);
+  // With `is_legacy`, all items share a common type, as they did in data formats 1 and 2,
+  // provided that the result is equivalent.
   Result<ExpressionPtr> ResolveIn(ExpressionPtr left, std::vector<ExpressionPtr> list,
-                                  bool is_negated);
+                                  bool is_negated, bool is_legacy = false);
   Result<ExpressionPtr> ResolveIsDistinct(ExpressionPtr left, ExpressionPtr right);
   // With `widens_dates`, a date or timestamp result takes the type of `right` if that is wider.
   Result<ExpressionPtr> ResolveNullIf(ExpressionPtr left, ExpressionPtr right,
