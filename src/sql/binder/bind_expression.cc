@@ -339,12 +339,22 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   ASSIGN_OR_RETURN(const Type type, user_type != nullptr
                                         ? GetValueType(*user_type, node.type)
                                         : ResolveTypeName(catalog_, *access_, node.type));
+  const size_t first_collation = collations_.size();
   ExpressionPtr operand;
   if (const auto* array = node.operand->GetIf<ast::ArrayConstructor>(); array && type.is_array) {
     ASSIGN_OR_RETURN(Expressions elements, BindList(scope, array->elements));
     ASSIGN_OR_RETURN(operand, resolver_.ResolveArray(std::move(elements), type.GetElementType()));
   } else {
     ASSIGN_OR_RETURN(operand, BindExpression(scope, *node.operand));
+  }
+  // PostgreSQL moves a COLLATE clause above a cast, and omits a cast to the operand's own domain.
+  const ast::Expression* uncast_operand = node.operand.get();
+  while (const auto* cast = uncast_operand->GetIf<ast::Cast>())
+    uncast_operand = cast->operand.get();
+  if (user_type != nullptr && FindCollationId(user_type->collation) > Collation::Id::kDefault &&
+      uncast_operand->GetIf<ast::Collate>() == nullptr && GetDomainId(*operand) != user_type->id) {
+    collations_.resize(first_collation);
+    collations_.push_back({FindCollationId(user_type->collation)});
   }
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
   ExpressionResult result = resolver_.Coerce(operand, type, CoercionContext::kExplicit);

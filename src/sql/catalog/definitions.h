@@ -330,11 +330,13 @@ struct UserTypeDefinition : OwnedObject {
   bool is_not_null = false;
   ExpressionPtr default_value;          // Of `type`, or null.
   std::vector<CheckDefinition> checks;  // In order of name. VALUE is position 0.
+  std::string collation;                // As declared, or empty. Its columns store a copy.
 
   // The table against which its expressions are bound and printed.
   TableDefinition MakeValueTable() const;
 
   SNAPSHARD_OBJECT_FIELDS(type, is_domain, is_not_null, default_value, checks)
+  SNAPSHARD_ADDED_FIELDS(collation)
 };
 
 struct RoleDefinition {

@@ -38,6 +38,8 @@ Status DdlEditor::Apply(const ast::CreateDomain& statement) {
   domain.is_not_null = statement.value.is_not_null;
   ASSIGN_OR_RETURN(domain.type, ResolveTypeName(*catalog_, options_.access, statement.value.type));
   RETURN_IF_ERROR(CheckColumnType(domain.name, domain.type));
+  if (domain.type.GetElementType().GetCategory() == TypeCategory::kString)
+    domain.collation = statement.value.collation;
   RETURN_IF_ERROR(SetDomainDefault(domain, statement.value.default_value.get()));
   for (const ast::Constraint& constraint : statement.constraints)
     RETURN_IF_ERROR(AddDomainCheck(domain, constraint));
@@ -143,7 +145,7 @@ Status DdlEditor::ResolveColumnType(const ast::ColumnDefinition& node,
                                     : ResolveTypeName(*catalog_, options_.access, name));
   column.domain_id = type != nullptr && type->is_domain ? type->id : 0;
   if (std::exchange(column.has_domain_default, false)) column.default_value = nullptr;
-  column.collation = node.collation;
+  column.collation = node.collation.empty() && type != nullptr ? type->collation : node.collation;
   if (node.collation.empty() || column.type.GetElementType().GetCategory() == TypeCategory::kString)
     return {};
   return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",

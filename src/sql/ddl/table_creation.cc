@@ -250,6 +250,8 @@ Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
     RETURN_IF_ERROR(
         AppendColumn(table, is_renamed ? statement.column_names[index] : column.name, column.type));
     table.columns.back().domain_id = column.domain_id;
+    if (const auto* domain = catalog_->Find<UserTypeDefinition>(column.domain_id))
+      table.columns.back().collation = domain->collation;
   }
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
   StoreTable(std::move(table));

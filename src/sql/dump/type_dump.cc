@@ -25,6 +25,8 @@ void DumpType(const Catalog& catalog, const UserTypeDefinition& type, TableState
   statements.creation.push_back(fmt::format("CREATE DOMAIN {} AS {}{}", name,
                                             QualifyType(catalog, access, type.type).ToSql(),
                                             type.is_not_null ? " NOT NULL" : ""));
+  if (!type.collation.empty())
+    statements.creation.back() += " COLLATE " + QuoteIdentifier(type.collation);
   const TableDefinition table = type.MakeValueTable();
   for (const CheckDefinition& check : type.checks) {
     const bool is_valid = check.state == BuildState::kValid;

@@ -45,7 +45,7 @@ void WriteType(RowWriter& writer, const UserTypeDefinition& object, bool is_arra
                  {"typnotnull", object.is_not_null},
                  {"typbasetype", object.is_domain ? type.GetOid() : 0},
                  {"typtypmod", type.modifier},
-                 {"typcollation", GetCollationId(type)},
+                 {"typcollation", GetCollationId(type, object.collation)},
                  {"typdefaultbin", default_text},
                  {"typdefault", default_text}});
   if (!is_array && !object.is_domain && definition.array_oid != 0) WriteType(writer, object, true);
