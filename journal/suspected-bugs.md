@@ -45,6 +45,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Numeric `gcd` and `lcm`, and `btrim(bytea)`, give 42883. Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
 - After an upgrade, each scan of `pg_attribute` binds the earlier views that read a table and have `GROUP BY`. A view with `'2024-03-04-05:00'::text::timestamptz` gives 22007.
 - `GROUP BY i + $1::checked_domain` gives 42803, as does the dump of a grouped view with `NATURAL JOIN (TABLE t)` after a column has changed.
+- After an upgrade from either release, a view with `(ARRAY[a, b])[1:2][1]` gives XX001. Inserts into a table with such an expression in an index gave 0A000 in one run, and succeeded in another with integer columns and constant bounds.
+- After an upgrade from either release, a view that casts text such as `'4/3-2024'` to `date` gives 22007.
 - Trailing spaces in the files `password` and `cluster.key` silently become part of the secret.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 
