@@ -11,6 +11,6 @@ Found by the model-run tests of the area `parameters`.
   select item stays untyped, so BindGroupBy() finds no equal output whose address the key could take.
 - Repeats: every run, also on 5a984fe, but not on 45c4b11. The control casts the parameter to text.
 
-Fix: BindSelect() gives the select items the types of their parameters before it matches them with the grouping keys.
+Fix: BindGroupBy() gives the select items the types of their parameters before it matches them with the grouping keys.
 
 Test: `tests/regressions/parameters_rollup_total_keeps_parameter.py`.

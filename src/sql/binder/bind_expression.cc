@@ -351,10 +351,14 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   const ast::Expression* uncast_operand = node.operand.get();
   while (const auto* cast = uncast_operand->GetIf<ast::Cast>())
     uncast_operand = cast->operand.get();
-  if (user_type != nullptr && FindCollationId(user_type->collation) > Collation::Id::kDefault &&
-      uncast_operand->GetIf<ast::Collate>() == nullptr && GetDomainId(*operand) != user_type->id) {
-    collations_.resize(first_collation);
-    collations_.push_back({FindCollationId(user_type->collation)});
+  if (user_type != nullptr && uncast_operand->GetIf<ast::Collate>() == nullptr &&
+      GetDomainId(*operand) != user_type->id) {
+    const Collation declared{FindCollationId(user_type->collation)};
+    const Collation collation = DeriveCollation(type, {&declared, 1});
+    if (collation.id > Collation::Id::kDefault) {
+      collations_.resize(first_collation);
+      collations_.push_back(collation);
+    }
   }
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
   ExpressionResult result = resolver_.Coerce(operand, type, CoercionContext::kExplicit);

@@ -94,6 +94,8 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
                          "window functions are not allowed in GROUP BY");
     }
 
+    // The key may have given a type to a parameter that is also an output.
+    for (NamedExpression& column : outputs) column.expression = RefreshParameter(column.expression);
     ASSIGN_OR_RETURN(const NamedExpression* named, FindOutput(scope, *node, outputs));
     const auto output = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
       return named != nullptr ? &candidate == named : AreEqual(candidate.expression, key);

@@ -137,9 +137,6 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
 
   if (select.has_group_by || select.having != nullptr || !scope.aggregates.empty() ||
       !scope.grouping_masks.empty()) {
-    // An untyped parameter must match the grouping key that has since given it a type.
-    for (NamedExpression& column : output.columns)
-      column.expression = RefreshParameter(column.expression);
     RETURN_IF_ERROR(AddGrouping(scope, clauses, output));
   }
   RETURN_IF_ERROR(AddWindowNodes(scope, output.plan));
