@@ -4,6 +4,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
+- SQL simulation seed 319257 of 6840979 violates P2. A whole transaction returns a row without one writer's commit, and then gets 23514 from the version of a second writer,
+  although another snapshot has the first writer without the second. It commits nothing. The cause is unknown.
 - Foreign key actions follow key order, not insertion order, so a `DELETE` can give 23503 where PostgreSQL succeeds, and an `UPDATE` the reverse.
 - A bound portal resolves `regclass` and enum parameters at its Execute. `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
 - A data primary that runs through an [exchange of the managers' directories](lost-manager-state.md) accepts reads and aborts from the other history until its first heartbeat.
@@ -47,11 +49,15 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `GROUP BY i + $1::checked_domain` gives 42803, as does the dump of a grouped view with `NATURAL JOIN (TABLE t)` after a column has changed.
 - After an upgrade from either release, a view with `(ARRAY[a, b])[1:2][1]` gives XX001. Inserts into a table with such an expression in an index gave 0A000 in one run, and succeeded in another with integer columns and constant bounds.
 - After an upgrade from either release, a view that casts text such as `'4/3-2024'` to `date` gives 22007.
+- In SQL simulation seed 305121 of 6840979, the final transaction that locks all rows does not commit within 10 s. The cause is unknown.
+- Under faults, two transactions waited 20 s for an advisory lock whose holder ran `CREATE INDEX` and got 40001.
 - Trailing spaces in the files `password` and `cluster.key` silently become part of the secret.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 
 ## Tests
 
+- No suite of the mutation run detects five of its 156 entries: "A member that lost committed entries elects no log without them", "A counter operation depends on its owner's definition",
+  "An online build that loses a deadlock releases its builder's locks", "Index entries are passed on with their row" and "The lost primaries of a waiting request do not end its retries".
 - DDL or a lock before a transaction's first query renews its snapshot, while the SQL simulation's checker assumes one snapshot.
 
 ## Slower than 45c4b11, each measured at most once on a loaded machine
