@@ -8,9 +8,9 @@ was fixed as far as a running node can have evidence.
 
 | Bug | Evidence that was unused, or misused |
 |---|---|
-| [Old managers serve while the written group is down](bugs/restart_old_managers_serve_while_written_group_is_down.md) | The other groups had exchanged heartbeats with the newest managers |
-| [The last frame and `log/end` are damaged](bugs/restart_damaged_frame_and_end_file_lose_commit.md) | A power loss cannot tear both |
-| [A decision under old managers stops the newest](bugs/restart_decision_under_old_managers_stops_newest.md) | The version of a reply proves no commit |
+| [Old managers serve while the written group is down](bugs/manager/old_managers_serve_while_written_group_is_down.md) | The other groups had exchanged heartbeats with the newest managers |
+| [The last frame and `log/end` are damaged](bugs/manager/damaged_frame_and_end_file_lose_commit.md) | A power loss cannot tear both |
+| [A decision under old managers stops the newest](bugs/manager/decision_under_old_managers_stops_newest.md) | The version of a reply proves no commit |
 
 An earlier entry had called the first case undetectable. That was wrong: it compared what the groups stored, not what they could store.
 
@@ -29,14 +29,14 @@ managers can then give right answers, so the newest ones stop too, and a backup 
 
 ## Undecided writes
 
-Two histories issue the same IDs, so one could [decide a prepare of the other](bugs/residual_prepare_under_old_managers_commits_half_a_transfer.md). A group therefore logs the
+Two histories issue the same IDs, so one could [decide a prepare of the other](bugs/manager/prepare_under_old_managers_commits_half_a_transfer.md). A group therefore logs the
 positions that heartbeat replies bring, and stops if the managers lack that of its undecided writes.
 
 Those positions can be older than the write, so each prepare and bulk load also has the position of the coordinator that holds its ID. That covers
-[a copy of running managers](bugs/visibility_copy_of_running_managers_commits_half_a_transfer.md) and
-[a data primary that runs throughout the exchange](bugs/visibility_primary_that_outlives_managers_commits_half_a_transfer.md).
+[a copy of running managers](bugs/manager/copy_of_running_managers_commits_half_a_transfer.md) and
+[a data primary that runs throughout the exchange](bugs/manager/primary_that_outlives_managers_commits_half_a_transfer.md).
 
-A transaction that is in flight in the copy belongs to both histories. The copy [aborts it although the newest managers may have committed it](bugs/visibility_old_managers_abort_half_a_committed_transfer.md).
+A transaction that is in flight in the copy belongs to both histories. The copy [aborts it although the newest managers may have committed it](bugs/manager/old_managers_abort_half_a_committed_transfer.md).
 The group remembers such aborts, and stops under managers that have committed one.
 
 A data primary that runs throughout the exchange still accepts the coordinators of the other history until its first heartbeat reaches those managers. Their writes are recognized

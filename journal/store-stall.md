@@ -19,7 +19,7 @@ Limits:
 
 - A demoted primary joins its read threads. If one of them hangs, its loop stops before the request to campaign has left, and the standbys elect
   after their 1.4 s. This is from the code; the simulator's workers do not block.
-- A slice of a scan can run for long at its low priority, so scans have [another rule](bugs/storage_scan_on_hung_store_causes_no_handover.md).
+- A slice of a scan can run for long at its low priority, so scans have [another rule](bugs/storage/scan_on_hung_store_causes_no_handover.md).
 - Only the simulator has run this. No test hangs a real RocksDB apart from its log.
 
 **The manager** needs no rule. It only saves its state in the background, so a hung save delays nothing (31 ms in `OutageTest`) while its log grows.

@@ -19,7 +19,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A released view's `timestamptz` literal without a zone stops following the session's time zone after a restore. Its `NULLIF` in an unused `WINDOW` clause is dumped without a cast.
 - `EXECUTE` under a driver's row limit omits the errors and the `nextval()` calls of its later rows. `epoch PM` is noon, and midnight in PostgreSQL.
 - If `host` is edited without raising `generation`, another node's relay can forward for the old machine.
-- Equal random delays on all links may rarely make `PrimaryPlacement` hand over: 1 of 1,500 simulated seeds did, with a [version of the routing code](bugs/replay_paused_local_relays_delay_failover.md) that was not kept.
+- Equal random delays on all links may rarely make `PrimaryPlacement` hand over: 1 of 1,500 simulated seeds did, with a [version of the routing code](bugs/links/paused_local_relays_delay_failover.md) that was not kept.
 
 ## Stops, hangs and needless failures
 

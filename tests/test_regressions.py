@@ -15,6 +15,8 @@ import pytest
 from support.cluster import BINARY
 from support.ports import reserve_ports
 
+ROOT_DIRECTORY = Path(__file__).parent.parent
+SCRIPT_DIRECTORY = ROOT_DIRECTORY / "tests/regressions"
 PORT_COUNT = 200
 TIMEOUT_S = 600
 MAX_RESIDENT_BYTES = 8 * 2**30
@@ -24,10 +26,10 @@ SKIPPED_EXIT_STATUS = 77
 
 
 def list_scripts():
-    for path in sorted((Path(__file__).parent / "regressions").glob("*.py")):
-        if re.search(r"^\s*(\w+\.)?run_reproduction\(", path.read_text(), re.MULTILINE):
-            group = "large-memory" if re.search(LARGE_MEMORY_PATTERN, path.stem) else path.stem
-            yield pytest.param(path, id=path.stem, marks=pytest.mark.xdist_group(group))
+    for path in sorted(SCRIPT_DIRECTORY.glob("*/*.py")):
+        name = f"{path.parent.name}/{path.stem}"
+        group = "large-memory" if re.search(LARGE_MEMORY_PATTERN, path.stem) else name
+        yield pytest.param(path, id=name, marks=pytest.mark.xdist_group(group))
 
 
 def is_open(path):
@@ -54,7 +56,8 @@ def run_script(path):
         process = subprocess.Popen(
             [sys.executable, "-B", path, "--binary", BINARY, "--port", str(port),
              "--parent-directory", directory],
-            env={**os.environ, "SNAPSHARD_TEST_DIRECTORY": directory},
+            env={**os.environ, "SNAPSHARD_TEST_DIRECTORY": directory,
+                 "PYTHONPATH": SCRIPT_DIRECTORY},
             stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         deadline = time.monotonic() + TIMEOUT_S
         try:
@@ -93,6 +96,6 @@ def test_the_bug_does_not_show(path):
 
 
 def test_the_known_issues_are_the_open_bugs():
-    readme = (Path(__file__).parent.parent / "README.md").read_text()
+    known_issues = (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
     open_names = [script.id for script in list_scripts() if is_open(*script.values)]
-    assert sorted(re.findall(r"journal/bugs/(\w+)\.md", readme)) == sorted(open_names)
+    assert sorted(re.findall(r"journal/bugs/([\w/]+)\.md", known_issues)) == sorted(open_names)

@@ -1,4 +1,4 @@
-"""Shared code of the links_* reproductions: hosts in network namespaces (these need root, ip, tc and nft), and client probes."""
+"""Hosts in network namespaces (these need root, ip, tc and nft), and client probes."""
 
 import collections
 import contextlib

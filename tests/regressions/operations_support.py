@@ -1,4 +1,4 @@
-"""Shared code of the operations_* reproductions."""
+"""Shared code of the reproductions of dumps."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Shared code of the operator_* reproductions: backups, upgrades, and hosts in network namespaces (these need root)."""
+"""Backups, upgrades, and hosts in network namespaces (these need root)."""
 
 import collections
 import contextlib
@@ -19,7 +19,7 @@ import support
 
 CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000
-BRIDGE_ADDRESS = "10.77.0.254"
+BRIDGE_ADDRESS = "198.51.100.254"
 
 
 def run_program(*command, check=True, timeout_s=300):
@@ -89,7 +89,7 @@ class Host:
 
     def __init__(self, number, parent_directory):
         self.name = f"host{number}"
-        self.address = f"10.77.0.{number}"
+        self.address = f"198.51.100.{number}"
         self.namespace = f"operator-{support.arguments.port}-{number}"
         self.directory = parent_directory / self.name
 

@@ -1,4 +1,4 @@
-"""Shared code of the sql_* reproductions. Their expected results come from PostgreSQL 15."""
+"""Shared code of the reproductions of SQL results. Their expected results come from PostgreSQL 15."""
 
 from psycopg import pq
 

@@ -1,4 +1,4 @@
-"""Shared code of the storage_ reproductions: node control, disk faults, rate-limited hosts and MANIFEST parsing."""
+"""Node control, disk faults, rate-limited hosts and MANIFEST parsing."""
 
 import contextlib
 import ctypes
@@ -21,8 +21,8 @@ DATA_MEMBERS = ["data-0-0", "data-0-1", "data-0-2"]
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
 MAX_TOTAL_RSS = 5 << 30
 CLONE_NEWNET = 0x40000000
-DATA_HOSTS = ["10.77.0.1", "10.77.0.2", "10.77.0.3"]
-COORDINATOR_HOST = "10.77.0.4"
+DATA_HOSTS = ["198.51.100.1", "198.51.100.2", "198.51.100.3"]
+COORDINATOR_HOST = "198.51.100.4"
 
 FAULT_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE

@@ -1,15 +1,0 @@
-# Loaded into PostgreSQL, a dumped view that groups by a primary key and has the alias of a join returns one row of NULLs
-
-Suspected by a model that read the code, and reproduced by a model-run test.
-
-- Severity: wrong (psql prints an error)
-- Trigger: ADD COLUMN or RENAME COLUMN after CREATE VIEW
-- Promise: C3
-- Expected: the view returns the same rows in PostgreSQL 15.
-- Got: PostgreSQL gives 42803, and keeps the placeholder that pg_dump has created.
-- Cause: FormatViewQuery() (src/sql/binder/view_format.cc) hides the later columns by a subquery, which has no primary key.
-- Repeats: every run.
-
-Fix: none, and none was implemented. docs/clients.md lists the affected forms, each of which needs its own rewrite. Replace the view before the dump.
-
-Test: `tests/regressions/literals_dumped_join_alias_returns_nulls.py`.

@@ -1,14 +1,0 @@
-# After an upgrade, a catalog above 256 MiB aborts the manager primary when a coordinator starts
-
-Suspected by a model that read the code, and reproduced on 0dd6aaf.
-
-- Severity: crash
-- Trigger: operator action
-- Promise: O24, P5
-- Expected: the coordinator serves SQL, and has every definition.
-- Got: the manager aborts on `message.size() <= kMaxLinkMessageSize`.
-- Cause: the manager sent a new session the whole catalog in one message.
-
-Fix: the manager sends a reply above 256 MiB in parts. A link queues at most 1 GiB, so a catalog beyond that still cannot be sent.
-
-Test: `tests/regressions/operator_upgrade_of_large_catalog_aborts_manager.py`.
