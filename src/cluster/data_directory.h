@@ -10,7 +10,7 @@
 namespace snapshard::cluster {
 
 // The version of the layout of a data directory, and of everything in it.
-inline constexpr int kDataFormatVersion = 3;
+inline constexpr int kDataFormatVersion = 4;
 // Directories from this version on are readable without conversion.
 inline constexpr int kMinDataFormatVersion = 1;
 

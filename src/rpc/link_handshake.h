@@ -20,7 +20,7 @@
 namespace snapshard {
 
 // The version of the framing and of every service's messages.
-inline constexpr uint32_t kNodeProtocolVersion = 3;
+inline constexpr uint32_t kNodeProtocolVersion = 4;
 
 struct LinkCredentials {
   uint64_t cluster_id = 0;
