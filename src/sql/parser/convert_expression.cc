@@ -57,7 +57,7 @@ std::string ConvertScalar(const Node* node) {
     case T_A_Const:
       return ConvertScalar(&CastNode<A_Const>(node).val.node);
     default:
-      return "";
+      throw UnexpectedNode{node};
   }
 }
 
@@ -134,6 +134,8 @@ void TreeConverter::ConvertExpressionNode(const Node* node, ast::Expression& out
     }
     case T_TypeCast: {
       const auto& raw = Locate<TypeCast>(node, output);
+      // Only `type 'literal'` has no location. libpg_query also accepts `type $1`.
+      if (raw.location < 0) CastNode<A_Const>(raw.arg);
       auto& cast = output.node.emplace<ast::Cast>();
       cast.operand = ConvertExpression(raw.arg);
       cast.type = ConvertTypeName(*raw.typeName);
@@ -172,8 +174,11 @@ void TreeConverter::ConvertExpressionNode(const Node* node, ast::Expression& out
       return;
     case T_CurrentOfExpr:
       return Refuse("WHERE CURRENT OF");
+    case T_XmlExpr:
+    case T_XmlSerialize:
+      return Refuse("XML");
     default:
-      return Refuse("XML");  // The grammar has no other kind of expression.
+      throw UnexpectedNode{node};
   }
 }
 
@@ -182,7 +187,7 @@ void TreeConverter::ConvertLiteral(const A_Const& node, ast::Expression& output)
   auto& literal = output.node.emplace<ast::Literal>();
   if (node.isnull) return;
   const NodeTag tag = node.val.node.type;
-  RefuseIf(tag == T_BitString, "a bit string", node.location);
+  if (tag == T_BitString) return Refuse("a bit string", node.location);
   literal.kind = tag == T_Integer   ? kInteger
                  : tag == T_Float   ? kNumber
                  : tag == T_Boolean ? kBoolean
@@ -205,7 +210,6 @@ void TreeConverter::ConvertColumnReference(const ColumnRef& node, ast::Expressio
 void TreeConverter::ConvertOperator(const A_Expr& node, ast::Expression& output) {
   std::string name = ConvertOperatorName(node.name, node.location);
   ast::ExpressionPointer left = ConvertExpression(node.lexpr);
-  const auto* list = reinterpret_cast<const List*>(node.rexpr);
   switch (node.kind) {
     case AEXPR_OP:
     case AEXPR_LIKE:
@@ -231,16 +235,19 @@ void TreeConverter::ConvertOperator(const A_Expr& node, ast::Expression& output)
       return;
     }
     case AEXPR_IN:
-      output.node = ast::InList{name == "<>", std::move(left), ConvertExpressions(list)};
+      output.node = ast::InList{name == "<>", std::move(left),
+                                ConvertExpressions(&CastNode<List>(node.rexpr))};
       return;
     case AEXPR_BETWEEN:
     case AEXPR_NOT_BETWEEN:
     case AEXPR_BETWEEN_SYM:
-    case AEXPR_NOT_BETWEEN_SYM:
-      output.node = ast::Between{name.starts_with("NOT"), name.ends_with("SYMMETRIC"),
-                                 std::move(left), ConvertExpression(GetElements(list)[0]),
-                                 ConvertExpression(GetElements(list)[1])};
+    case AEXPR_NOT_BETWEEN_SYM: {
+      const auto bounds = GetElements(&CastNode<List>(node.rexpr));
+      output.node =
+          ast::Between{name.starts_with("NOT"), name.ends_with("SYMMETRIC"), std::move(left),
+                       ConvertExpression(bounds[0]), ConvertExpression(bounds[1])};
       return;
+    }
   }
 }
 
@@ -248,6 +255,9 @@ void TreeConverter::ConvertFunctionCall(const FuncCall& node, ast::Expression& o
   RefuseIf(node.func_variadic, "VARIADIC", node.location);
   auto& call = output.node.emplace<ast::FunctionCall>();
   call.name = ConvertQualifiedName(node.funcname, node.location);
+  // libpg_query also accepts `EXTRACT($1 FROM value)`.
+  if (node.funcformat == COERCE_SQL_SYNTAX && call.name.name == "extract")
+    CastNode<A_Const>(GetElements(node.args)[0]);
   for (const Node* argument : GetElements(node.args)) {
     if (argument->type == T_NamedArgExpr) {
       call.argument_names.emplace_back(CastNode<NamedArgExpr>(argument).name);

@@ -8,6 +8,7 @@
 
 #include "common/planning_work.h"
 #include "common/scoped_value.h"
+#include "sql/parser/sql_scanner.h"
 #include "sql/parser/tree_converter.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -97,8 +98,22 @@ std::vector<ast::StatementPointer> ConvertStatements(const List* tree, std::stri
   return statements;
 }
 
+Error MakeUnexpectedNodeError(const Node* node) {
+  if (node != nullptr && node->type == T_ParamRef) {
+    const auto& parameter = CastNode<ParamRef>(node);
+    return Error{.code = sql_state::kSyntaxError,
+                 .message = fmt::format("syntax error at or near \"${}\"", parameter.number),
+                 .position = ToPosition(parameter.location)};
+  }
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a syntax node with tag {} is not supported in its position",
+                   static_cast<int>(node == nullptr ? T_Invalid : node->type));
+}
+
+// `text` is `commented_text`, possibly with spaces in place of its comments.
 Result<std::vector<ast::StatementPointer>> ParseStandardText(
-    const std::string& text, std::span<const DistributionClause> clauses) {
+    const std::string& text, std::string_view commented_text,
+    std::span<const DistributionClause> clauses) {
   RawParse parse{.text = text.c_str()};
   const MemoryContext memory = pg_query_enter_memory_context();
   const absl::Cleanup release = [&] {
@@ -116,7 +131,11 @@ Result<std::vector<ast::StatementPointer>> ParseStandardText(
                  .message = error->message,
                  .position = ConvertToBytePosition(text, error->cursorpos)};
   }
-  return ConvertStatements(parse.result.tree, text, clauses);
+  try {
+    return ConvertStatements(parse.result.tree, commented_text, clauses);
+  } catch (const UnexpectedNode& unexpected) {
+    return MakeUnexpectedNodeError(unexpected.node);
+  }
 }
 
 Result<std::vector<ast::StatementPointer>> ParseWithoutCheckpoints(std::string text) {
@@ -124,12 +143,14 @@ Result<std::vector<ast::StatementPointer>> ParseWithoutCheckpoints(std::string t
   const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
   RETURN_IF_ERROR(ValidateUtf8(text));
   RETURN_IF_ERROR(CheckLexerCost(text));
-  auto statements = ParseStandardText(text, {});
-  // DISTRIBUTE BY is never grammatical, so other statements do not pay for the search.
+  auto statements = ParseStandardText(text, text, {});
+  // DISTRIBUTE BY and the comments that libpg_query misreads are never grammatical, so other
+  // statements do not pay for the search.
   if (!statements.GetStatus().HasCode(sql_state::kSyntaxError)) return statements;
   ASSIGN_OR_RETURN(const auto clauses, ExtractDistributionClauses(text));
-  if (clauses.empty()) return statements;
-  return ParseStandardText(text, clauses);
+  const std::string uncommented_text = ReplaceCommentsBySpaces(text);
+  if (clauses.empty() && uncommented_text == text) return statements;
+  return ParseStandardText(uncommented_text, text, clauses);
 }
 
 }  // namespace

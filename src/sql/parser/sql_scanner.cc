@@ -8,6 +8,8 @@ namespace {
 
 using Kind = SqlToken::Kind;
 
+constexpr std::string_view kWhiteSpace = " \t\r\n\f";
+
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
 bool IsLetter(char byte) {
@@ -31,6 +33,7 @@ std::optional<Kind> SqlScanner::ScanToken() {
   if (IsLetter(byte)) return ScanWord();
   if (IsDigit(byte) || (byte == '.' && IsDigit(Peek(1)))) return ScanNumber();
   if (byte == '$') return ScanDollar();
+  if (byte == '\'' && offset_ == continuation_offset_) return ScanEscapeString();
   if (byte == '\'') return SkipQuotedText(false) ? Kind::kString : Kind::kOtherLiteral;
   if (byte == '"') {
     SkipQuotedText(false);
@@ -53,14 +56,8 @@ std::optional<Kind> SqlScanner::ScanWord() {
   if (prefix == 'u' && Peek(1) == '&' && Peek(2) == '\'') ++offset_;
   if (Peek(1) == '\'') {
     ++offset_;
-    SkipQuotedText(/*has_backslash_escapes=*/prefix == 'e');
-    // After an E string, a string on the next line continues it, with the same escapes.
-    while (prefix == 'e') {
-      const size_t next = text_.find_first_not_of(" \t\r\n\f", offset_);
-      if (next == std::string_view::npos || text_[next] != '\'') break;
-      offset_ = next;
-      SkipQuotedText(/*has_backslash_escapes=*/true);
-    }
+    if (prefix == 'e') return ScanEscapeString();
+    SkipQuotedText(/*has_backslash_escapes=*/false);
     return Kind::kOtherLiteral;
   }
   while (IsLetter(Peek()) || IsDigit(Peek()) || Peek() == '$') ++offset_;
@@ -94,6 +91,15 @@ Kind SqlScanner::ScanNumber() {
     SkipDigits();
   }
   return offset_ == integer_end ? Kind::kInteger : Kind::kDecimal;
+}
+
+Kind SqlScanner::ScanEscapeString() {
+  SkipQuotedText(/*has_backslash_escapes=*/true);
+  size_t next = text_.find_first_not_of(kWhiteSpace, offset_);
+  while (next != std::string_view::npos && text_.substr(next).starts_with("--"))
+    next = text_.find_first_not_of(kWhiteSpace, text_.find_first_of("\r\n", next));
+  continuation_offset_ = next;
+  return Kind::kOtherLiteral;
 }
 
 void SqlScanner::SkipBlockComment() {
@@ -143,6 +149,28 @@ TokenCounts EstimateTokenCounts(std::string_view text) {
     ++counts.token_count;
     if (token->kind == SqlToken::Kind::kSemicolon) ++counts.semicolon_count;
   }
+}
+
+std::string ReplaceCommentsBySpaces(std::string_view text) {
+  std::string result(text);
+  SqlScanner scanner(text);
+  size_t previous_end = 0;
+  bool follows_string = false;  // Apart from comments.
+  std::optional<SqlToken> separator;
+  while (const std::optional<SqlToken> token = scanner.ReadToken()) {
+    follows_string &= text.find_first_not_of(kWhiteSpace, previous_end) == token->offset;
+    previous_end = token->offset + token->size;
+    if (token->kind == Kind::kComment) {
+      if (previous_end < text.size()) result.replace(token->offset, token->size, token->size, ' ');
+      if (text[token->offset] == '/') separator = token;
+      continue;
+    }
+    if (follows_string && separator)
+      text.copy(&result[separator->offset], separator->size, separator->offset);
+    separator.reset();
+    follows_string = text[previous_end - 1] == '\'';
+  }
+  return result;
 }
 
 std::string RedactLiterals(std::string_view text) {

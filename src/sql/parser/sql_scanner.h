@@ -44,6 +44,7 @@ class SqlScanner {
   std::optional<SqlToken::Kind> ScanWord();
   std::optional<SqlToken::Kind> ScanDollar();
   SqlToken::Kind ScanNumber();
+  SqlToken::Kind ScanEscapeString();
   void SkipBlockComment();
   // Returns false if the closing quote is missing.
   bool SkipQuotedText(bool has_backslash_escapes);
@@ -51,6 +52,8 @@ class SqlScanner {
 
   std::string_view text_;
   size_t offset_ = 0;
+  // A string at this offset continues an E string, with the same escapes.
+  size_t continuation_offset_ = std::string_view::npos;
 };
 
 struct TokenCounts {
@@ -59,6 +62,10 @@ struct TokenCounts {
 };
 
 TokenCounts EstimateTokenCounts(std::string_view text);
+
+// Keeps the offsets and the meaning of `text`. So a block comment that separates two strings stays,
+// as does a comment at the end, which may be unterminated.
+std::string ReplaceCommentsBySpaces(std::string_view text);
 
 // Replaces each literal and comment by "?", so that the text can be logged.
 std::string RedactLiterals(std::string_view text);

@@ -1,7 +1,6 @@
 #pragma once
 
-// Internal to the parser: the only header that includes PostgreSQL's. Nodes are read, never
-// allocated, because these headers declare thread-local variables of libpg_query as plain globals.
+// Internal to the parser.
 
 #include <map>
 #include <ranges>
@@ -13,39 +12,19 @@
 #include "sql/parser/ast.h"
 #include "sql/parser/tokens.h"
 
-// clang-format off: PostgreSQL's headers define macros, so they come last, and in this order.
-#include <pg_query.h>
-extern "C" {
-#include <pg_query/pg_query_internal.h>
-#include <nodes/parsenodes.h>
-#include <common/keywords.h>
-}
+// clang-format off: it defines PostgreSQL's macros, so it comes last.
+#include "sql/parser/raw_node.h"
 // clang-format on
 
 namespace snapshard::sql {
 
-// The elements of a list of nodes, which is null if it is empty.
-template <typename Element = Node>
-auto GetElements(const List* list) {
-  const auto cells = list == nullptr ? std::span<ListCell>()
-                                     : std::span(list->elements, static_cast<size_t>(list->length));
-  return cells | std::views::transform([](const ListCell& cell) {
-           return static_cast<const Element*>(cell.ptr_value);
-         });
-}
-
-template <typename Target>
-const Target& CastNode(const void* node) {
-  return *static_cast<const Target*>(node);
-}
-
-inline NodeTag GetTag(const void* node) { return CastNode<Node>(node).type; }
 inline std::string ToText(const char* text) { return text == nullptr ? "" : text; }
 // An unknown location is -1.
 inline ast::Position ToPosition(int location) { return static_cast<ast::Position>(location + 1); }
 
 ast::NameList ConvertNames(const List* names);
-// The text of an Integer, Float, Boolean, String, A_Star or A_Const node.
+// The text of an Integer, Float, Boolean, String, A_Star or A_Const node. Throws UnexpectedNode for
+// any other.
 std::string ConvertScalar(const Node* node);
 
 // Converts one statement. After the first error it continues with placeholders, which are
@@ -57,6 +36,7 @@ class TreeConverter {
                 std::span<const DistributionClause> clauses)
       : text_(text.substr(text_offset, text_size)), text_offset_(text_offset), clauses_(clauses) {}
 
+  // Throws UnexpectedNode.
   ast::StatementPointer ConvertRoot(const Node* node);
 
  private:
