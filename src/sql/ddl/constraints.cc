@@ -85,14 +85,14 @@ Result<const IndexDefinition*> FindReferencedIndex(const TableDefinition& parent
                    parent.name);
 }
 
-// Whether `condition` holds for every row in which the column at `position` has its missing value.
-bool IsSatisfiedByMissingValue(const TableDefinition& table, ColumnPosition position,
-                               const ExpressionPtr& condition, const EvaluationContext& context) {
+// Whether `condition` holds for every row in which the column at `position` has `value`.
+bool IsSatisfiedByValue(const TableDefinition& table, ColumnPosition position, const Value& value,
+                        const ExpressionPtr& condition, const EvaluationContext& context) {
   for (ColumnPosition other = 0; other < table.columns.size(); ++other) {
     if (other != position && UsesColumn(condition, other)) return false;
   }
   Row row(table.columns.size());
-  row[position] = table.columns[position].missing_value;
+  row[position] = value;
   const Result<Value> result = EvaluateWithBoundedCost(*condition, row, context);
   return result.IsOk() && (result->IsNull() || result->AsBool());
 }
@@ -272,8 +272,7 @@ void DdlEditor::AddIndex(TableDefinition& table, IndexDefinition index) {
   AddValidation(table_id, index_id);
 }
 
-Status DdlEditor::AddConstraints(ObjectId table_id,
-                                 const std::vector<ast::Constraint>& constraints) {
+Status DdlEditor::AddConstraints(ObjectId table_id, std::span<const ast::Constraint> constraints) {
   using enum ast::Constraint::Kind;
   // A foreign key may reference a key of the same statement.
   for (const auto kind : {kCheck, kPrimaryKey, kUnique, kForeignKey}) {
@@ -423,7 +422,8 @@ Status DdlEditor::AddCheck(TableDefinition& table, const ast::Constraint& constr
   StoreUnlessNew(table);
   const bool is_satisfied =
       uniform_column_ &&
-      IsSatisfiedByMissingValue(table, *uniform_column_, check.condition, options_.evaluation);
+      IsSatisfiedByValue(table, uniform_column_->position, uniform_column_->value, check.condition,
+                         options_.evaluation);
   if (!constraint.is_not_valid && !is_satisfied) AddValidation(table.id, check.id);
   return {};
 }
@@ -464,8 +464,7 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
   RETURN_IF_ERROR(SetTiming(key, constraint));
   InitializeState(key, constraint.is_not_valid);
   table.foreign_keys.push_back(key);
-  const bool is_satisfied =
-      uniform_column_ && table.columns[*uniform_column_].missing_value.IsNull();
+  const bool is_satisfied = uniform_column_ && uniform_column_->value.IsNull();
   StoreUnlessNew(table);
   if (!constraint.is_not_valid && !is_satisfied) AddValidation(key.table_id, key.id);
   return {};

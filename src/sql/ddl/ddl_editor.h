@@ -133,7 +133,7 @@ class DdlEditor {
 
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
-  Status AddConstraints(ObjectId table_id, const std::vector<ast::Constraint>& constraints);
+  Status AddConstraints(ObjectId table_id, std::span<const ast::Constraint> constraints);
   // These and AddIndex() leave the new definition in `table`.
   Status AddKey(TableDefinition& table, const ast::Constraint& constraint);
   Status AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint);
@@ -171,8 +171,8 @@ class DdlEditor {
                      const ast::AlterTableAction& action);
   Status AddColumn(TableDefinition table, const ast::AlterTableAction& action);
   Status SetNotNull(TableDefinition table, ColumnPosition position);
-  // `actions` extend from the statement's first type change to its last.
-  Status SetColumnTypes(ObjectId table_id, std::span<const ast::AlterTableAction> actions);
+  Status ApplyDropsAndTypeChanges(ObjectId table_id,
+                                  std::span<const ast::AlterTableAction> actions);
   Status SetColumnType(TableDefinition& table, ColumnPosition position,
                        const ast::AlterTableAction& action);
   void StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table);
@@ -289,8 +289,14 @@ class DdlEditor {
   std::vector<RowWork> row_work_;
   std::vector<Error> notices_;
   ObjectId new_table_id_ = 0;  // The table being created, which has no rows.
-  // While constraints are added for it: a new column that has its missing value in every row.
-  std::optional<ColumnPosition> uniform_column_;
+  // A new column that has `value` in every row.
+  struct UniformColumn {
+    ColumnPosition position = 0;
+    Value value;
+  };
+  // The ADD COLUMN actions that were not skipped.
+  std::map<const ast::AlterTableAction*, std::optional<UniformColumn>> added_columns_;
+  std::optional<UniformColumn> uniform_column_;  // While a constraint is added for it.
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>

@@ -47,18 +47,73 @@ bool IsInComputedIndex(const TableDefinition& table, ColumnPosition position) {
   });
 }
 
-// Whether `action` drops something that none of the conversions in `values` needs.
-bool PrecedesTypeChanges(const ast::AlterTableAction& action, const TableDefinition& table,
-                         const std::map<ColumnPosition, ExpressionPtr>& values) {
+// PostgreSQL runs the actions of a statement by pass, and in the written order within each.
+enum class Pass : uint8_t {
+  kDrop,
+  kSetType,
+  kAddColumn,
+  kSetNotNull,
+  kAddKeyUsingIndex,
+  kAddKey,
+  kSetDefault,
+  kAddOtherConstraint,
+  kOther,
+};
+
+Pass GetPass(const ast::Constraint& constraint) {
+  using enum ast::Constraint::Kind;
+  if (constraint.kind != kPrimaryKey && constraint.kind != kUnique)
+    return Pass::kAddOtherConstraint;
+  return constraint.index_name.empty() ? Pass::kAddKey : Pass::kAddKeyUsingIndex;
+}
+
+Pass GetPass(const ast::AlterTableAction& action) {
   using enum ActionKind;
-  if (const auto position = table.FindColumn(action.name); position && action.kind == kDropColumn) {
-    return std::ranges::none_of(values, [&](const auto& entry) {
-      return entry.first == *position || UsesColumn(entry.second, *position);
-    });
+  switch (action.kind) {
+    case kDropColumn:
+    case kDropConstraint:
+    case kDropIdentity:
+    case kDropNotNull:
+      return Pass::kDrop;
+    case kSetType:
+      return Pass::kSetType;
+    case kAddColumn:
+      return Pass::kAddColumn;
+    case kSetNotNull:
+      return Pass::kSetNotNull;
+    case kSetDefault:
+      return action.column.default_value == nullptr ? Pass::kDrop : Pass::kSetDefault;
+    case kAddIdentity:
+      return Pass::kSetDefault;
+    case kAddConstraint:
+      return GetPass(action.constraints[0]);
+    case kAlterConstraint:
+    case kValidateConstraint:
+    case kDistributeByHash:
+    case kDistributeByReplication:
+    case kSetOwner:
+      return Pass::kOther;
   }
-  return action.kind == kDropConstraint || action.kind == kDropNotNull ||
-         action.kind == kDropIdentity ||
-         (action.kind == kSetDefault && action.column.default_value == nullptr);
+  Panic("invalid AlterTableAction::Kind");
+}
+
+struct AlterationStep {
+  const ast::AlterTableAction* action = nullptr;
+  const ast::Constraint* column_constraint = nullptr;  // If set, the step adds only this part.
+};
+
+// The steps that follow the type changes.
+std::multimap<Pass, AlterationStep> ListLaterSteps(std::span<const ast::AlterTableAction> actions) {
+  std::multimap<Pass, AlterationStep> steps;
+  for (const ast::AlterTableAction& action : actions) {
+    if (action.kind != ActionKind::kAddColumn) continue;
+    for (const ast::Constraint& constraint : action.constraints)
+      steps.insert({GetPass(constraint), {&action, &constraint}});
+  }
+  for (const ast::AlterTableAction& action : actions) {
+    if (GetPass(action) > Pass::kSetType) steps.insert({GetPass(action), {&action}});
+  }
+  return steps;
 }
 
 Status CheckPlainColumn(const TableDefinition& table, const ColumnDefinition& column) {
@@ -76,19 +131,19 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
       OpenRelation(statement.name, is_any_kind ? std::nullopt : std::optional(statement.kind),
                    statement.has_if_exists));
   if (!relation.Exists()) return {};
-  for (std::span actions = statement.actions; !actions.empty();) {
-    const ast::AlterTableAction& action = actions.front();
+  for (const ast::AlterTableAction& action : statement.actions) {
     if (!relation.IsTable() && (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
-    size_t action_count = 1;
-    if (action.kind == ActionKind::kSetType) {
-      action_count = actions.size();
-      while (actions[action_count - 1].kind != ActionKind::kSetType) --action_count;
-      RETURN_IF_ERROR(SetColumnTypes(relation.GetId(), actions.first(action_count)));
-    } else {
-      RETURN_IF_ERROR(ApplyAction(relation.GetId(), action));
+  }
+  const ObjectId table_id = relation.GetId();
+  if (relation.IsTable()) RETURN_IF_ERROR(ApplyDropsAndTypeChanges(table_id, statement.actions));
+  for (const auto& [pass, step] : ListLaterSteps(statement.actions)) {
+    if (step.column_constraint == nullptr) {
+      RETURN_IF_ERROR(ApplyAction(table_id, *step.action));
+    } else if (const auto added = added_columns_.find(step.action); added != added_columns_.end()) {
+      const ScopedValue uniform_column(uniform_column_, added->second);
+      RETURN_IF_ERROR(AddConstraints(table_id, {step.column_constraint, 1}));
     }
-    actions = actions.subspan(action_count);
   }
   return {};
 }
@@ -197,6 +252,7 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
     StoreTable(table);
     column.is_not_null = is_not_null;
     RewriteTable(table, {{position, value}});
+    added_columns_[&action] = std::nullopt;
   } else {
     if (value != nullptr) {
       ASSIGN_OR_RETURN(column.missing_value,
@@ -211,10 +267,9 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
         AddRowWork(PlanDomainValidation(CopyCatalog(), table_id, position, *domain));
     }
     if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
-    const ScopedValue uniform_column(uniform_column_, position);
-    return AddConstraints(table_id, action.constraints);
+    added_columns_[&action] = UniformColumn{position, column.missing_value};
   }
-  return AddConstraints(table_id, action.constraints);
+  return {};
 }
 
 Status DdlEditor::SetNotNull(TableDefinition table, ColumnPosition position) {
@@ -236,9 +291,9 @@ Status DdlEditor::SetNotNull(TableDefinition table, ColumnPosition position) {
 }
 
 // As in PostgreSQL, all conversions read the old row, and only the new row must satisfy the
-// constraints. So the actions between two type changes run before or after all of them.
-Status DdlEditor::SetColumnTypes(ObjectId table_id,
-                                 std::span<const ast::AlterTableAction> actions) {
+// constraints.
+Status DdlEditor::ApplyDropsAndTypeChanges(ObjectId table_id,
+                                           std::span<const ast::AlterTableAction> actions) {
   auto old_table = catalog_->GetTable(table_id);
   std::map<ColumnPosition, const ast::AlterTableAction*> changes;
   std::map<ColumnPosition, ExpressionPtr> values;
@@ -254,14 +309,22 @@ Status DdlEditor::SetColumnTypes(ObjectId table_id,
                                            : BindRowExpression(*old_table, *action.conversion,
                                                                StoredExpressionKind::kConversion));
   }
+  // A column that a conversion reads stays until after the rewrite.
+  const auto drops_conversion_input = [&](const ast::AlterTableAction& action) {
+    const auto position = old_table->FindColumn(action.name);
+    return action.kind == ActionKind::kDropColumn && position && !values.contains(*position) &&
+           std::ranges::any_of(
+               values, [&](const auto& entry) { return UsesColumn(entry.second, *position); });
+  };
   std::vector<const ast::AlterTableAction*> later_actions;
   for (const ast::AlterTableAction& action : actions) {
-    if (PrecedesTypeChanges(action, *old_table, values)) {
-      RETURN_IF_ERROR(ApplyAction(table_id, action));
-    } else if (action.kind != ActionKind::kSetType) {
+    if (drops_conversion_input(action)) {
       later_actions.push_back(&action);
+    } else if (GetPass(action) == Pass::kDrop) {
+      RETURN_IF_ERROR(ApplyAction(table_id, action));
     }
   }
+  if (changes.empty()) return {};
 
   old_table = catalog_->GetTable(table_id);
   TableDefinition table = *old_table;
@@ -271,6 +334,7 @@ Status DdlEditor::SetColumnTypes(ObjectId table_id,
            !IsWidening(old_table->columns[position].type, table.columns[position].type);
   };
   for (auto& [position, value] : values) {
+    RETURN_IF_ERROR(ResolveColumn(table, changes[position]->name).GetStatus());  // If dropped.
     RETURN_IF_ERROR(SetColumnType(table, position, *changes[position]));
     ASSIGN_OR_RETURN(value, ConvertToNewType(value, table.columns[position], "column"));
     needs_rewrite |= changes_values(position) || IsInComputedIndex(table, position);
