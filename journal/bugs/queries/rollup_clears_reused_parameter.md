@@ -11,6 +11,6 @@ Found by the model-run tests of the area `grouping`.
   its type before the key was bound.
 - Repeats: every run. Not on 5a984fe or 45c4b11. The control uses a second parameter in the other expression.
 
-Fix: none yet, and none was tried.
+Fix: keys are indexes of a [target list](../../target-list.md), and are matched before they get a type.
 
 Test: `tests/regressions/queries/rollup_clears_reused_parameter.py`.

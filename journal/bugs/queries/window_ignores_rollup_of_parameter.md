@@ -11,6 +11,6 @@ Found by the model-run tests of the area `grouping`.
   replace its keys by the equal outputs.
 - Repeats: every run, also on 5a984fe, but not on 45c4b11. The control computes the window in an outer query.
 
-Fix: none yet, and none was tried.
+Fix: window definitions are bound after GROUP BY, and their keys are indexes of a [target list](../../target-list.md).
 
 Test: `tests/regressions/queries/window_ignores_rollup_of_parameter.py`.

@@ -195,8 +195,6 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Parameter& n
   }
   std::vector<Type>& types = statement_.parameter_types;
   if (types.size() < node.number) types.resize(node.number);
-  has_reused_untyped_parameter_ |= untyped_parameter_numbers_.contains(node.number);
-  if (types[node.number - 1].Is(TypeId::kUnknown)) untyped_parameter_numbers_.insert(node.number);
   return MakeParameter(node.number - 1, types[node.number - 1]);
 }
 
@@ -365,6 +363,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   if (user_type != nullptr && is_literal && operand->kind == ExpressionKind::kParameter) {
     // The parameter has the domain's type, so its input must fit without a cast.
     statement_.parameter_types[operand->index].modifier = type.modifier;
+    if (result.IsOk()) result = RefreshParameter(operand);
   }
   if (result.IsOk()) result = ResolveObjectName(*result);
   if (result.IsOk() && user_type != nullptr)

@@ -36,26 +36,22 @@ void CollectColumns(const ExpressionPtr& expression, HashSet<ColumnId>& columns)
   });
 }
 
-// An item of GROUP BY, and the first output that it denotes or equals.
-struct GroupingItem {
-  ExpressionPtr key;
-  ExpressionPtr written_key;
-  size_t output_index = 0;  // The number of outputs if there is none.
-};
-
 // Two outputs with equal expressions are two keys if GROUP BY names both, because a grouping set
 // can have one without the other, and volatile ones have different values. Gives each later one an
 // expression that equals no other.
-void SeparateEqualKeys(std::vector<GroupingItem>& items, NamedExpressions& outputs, bool has_sets) {
-  for (GroupingItem& item : items) {
-    if (!has_sets && !item.key->Has(Expression::kVolatile)) continue;
-    const auto precedes = [&](const GroupingItem& other) {
-      return other.output_index < item.output_index && AreEqual(other.key, item.key);
+void SeparateEqualKeys(std::span<const size_t> key_indexes, NamedExpressions& targets) {
+  for (const size_t index : key_indexes) {
+    ExpressionPtr& key = targets[index].expression;
+    const auto precedes = [&](size_t other) {
+      return other < index && AreEqual(targets[other].expression, key);
     };
-    if (item.output_index == outputs.size() || std::ranges::none_of(items, precedes)) continue;
-    item.key = MakeUniqueOutput(item.key, item.output_index);
-    outputs[item.output_index].expression = item.key;
+    if (std::ranges::any_of(key_indexes, precedes)) key = MakeUniqueOutput(key, index);
   }
+}
+
+// PostgreSQL folds such an expression, and then never recognizes it as a key.
+bool IsConstant(const Expression& expression) {
+  return !expression.Has(Expression::kUsesColumns | Expression::kUsesSettings);
 }
 
 }  // namespace
@@ -79,12 +75,13 @@ bool StatementBinder::ContainsAggregate(const ExpressionPtr& expression, int lev
 }
 
 Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
-                                    NamedExpressions& outputs, SelectClauses& clauses) {
-  std::vector<GroupingItem> items;
+                                    SelectClauses& clauses) {
+  std::vector<size_t> key_indexes;
   const ScopedValue clause(scope.clause,
                            {"GROUP BY", Clause::kSubqueries | Clause::kSetReturningFunctions});
   for (const ast::ExpressionPointer& node : select.group_by) {
-    ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *node, outputs));
+    ASSIGN_OR_RETURN(const size_t target_index, BindKey(scope, *node, clauses));
+    const ExpressionPtr& key = clauses.targets.entries[target_index].expression;
     if (ContainsAggregate(key, scope.level)) {
       return MakeErrorAt(node->position, sql_state::kGroupingError,
                          "aggregate functions are not allowed in GROUP BY");
@@ -93,27 +90,13 @@ Status StatementBinder::BindGroupBy(Scope& scope, const ast::Select& select,
       return MakeErrorAt(node->position, sql_state::kWindowingError,
                          "window functions are not allowed in GROUP BY");
     }
-
-    // The key may have given a type to a parameter that is also an output.
-    for (NamedExpression& column : outputs) column.expression = RefreshParameter(column.expression);
-    ASSIGN_OR_RETURN(const NamedExpression* named, FindOutput(scope, *node, outputs));
-    const auto output = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
-      return named != nullptr ? &candidate == named : AreEqual(candidate.expression, key);
-    });
-    // ApplyGrouping() recognizes the output of a constant key by its address.
-    if (output != outputs.end()) key = output->expression;
-    const auto repeated = std::ranges::find_if(
-        items, [&](const GroupingItem& item) { return MatchesKey(scope, item.key, key); });
-    if (output == outputs.end() && repeated != items.end()) key = repeated->key;
-    items.push_back({key, key, static_cast<size_t>(output - outputs.begin())});
-  }
-  SeparateEqualKeys(items, outputs, !select.grouping_sets.empty());
-  std::vector<size_t> key_indexes;
-  for (const GroupingItem& item : items) {
-    key_indexes.push_back(FindKey(clauses.group_keys, item.key));
-    if (key_indexes.back() < clauses.group_keys.size()) continue;
-    clauses.group_keys.push_back(item.key);
-    clauses.written_group_keys.push_back(item.written_key);
+    std::vector<size_t>& keys = clauses.group_keys;
+    key_indexes.push_back(select.grouping_sets.empty() && !key->Has(Expression::kVolatile)
+                              ? FindKey(clauses.written_group_keys, key)
+                              : std::ranges::find(keys, target_index) - keys.begin());
+    if (key_indexes.back() < keys.size()) continue;
+    keys.push_back(target_index);
+    clauses.written_group_keys.push_back(key);
   }
   for (const std::vector<size_t>& set : select.grouping_sets) {
     std::vector<bool>& has_key = clauses.grouping_sets.emplace_back(clauses.group_keys.size());
@@ -142,10 +125,13 @@ void StatementBinder::AddSetCallsOfKeys(Scope& scope, const Expressions& keys, P
   AddSetCallNodes(std::move(calls), plan);
 }
 
-Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output) {
-  AddSetCallsOfKeys(scope, clauses.group_keys, output.plan);
+Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, PlanNode& plan) {
+  NamedExpressions& targets = clauses.targets.entries;
+  SeparateEqualKeys(clauses.group_keys, targets);
+  const Expressions keys = clauses.targets.GetExpressions(clauses.group_keys);
+  AddSetCallsOfKeys(scope, keys, plan);
   Grouping grouping{.has_sets = !clauses.grouping_sets.empty()};
-  for (const ExpressionPtr& key : clauses.group_keys) {
+  for (const ExpressionPtr& key : keys) {
     const bool is_in_every_set = std::ranges::all_of(
         clauses.grouping_sets,
         [&](const std::vector<bool>& set) -> bool { return set[grouping.aggregate.keys.size()]; });
@@ -162,20 +148,20 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
   const auto add_all = [&](Expressions& list) {
     for (ExpressionPtr& expression : list) expressions.push_back(&expression);
   };
-  for (NamedExpression& column : output.columns) expressions.push_back(&column.expression);
-  for (SortKey& key : clauses.order) expressions.push_back(&key.expression);
-  if (clauses.distinct_keys) add_all(*clauses.distinct_keys);
+  for (NamedExpression& column : targets) expressions.push_back(&column.expression);
   for (PendingSetCall& pending : scope.set_calls) add_all(pending.call.arguments);
   for (PendingWindowCall& pending : scope.window_calls) {
     WindowCall& call = pending.call;
-    add_all(pending.partition);
     add_all(call.arguments);
-    for (SortKey& key : pending.order) expressions.push_back(&key.expression);
     expressions.insert(expressions.end(),
                        {&call.filter, &call.frame.start.offset, &call.frame.end.offset});
   }
   for (ExpressionPtr* expression : expressions) {
     RETURN_IF_ERROR(ApplyGrouping(scope, grouping, *expression));
+  }
+  for (size_t index = 0; grouping.has_sets && index < keys.size(); ++index) {
+    targets[clauses.group_keys[index]].expression =
+        MakeColumn(grouping.written_keys[index].column, keys[index]->type);
   }
 
   Aggregate& aggregate = grouping.aggregate;
@@ -191,8 +177,8 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
   }
   ExpressionPtr set_number;
   if (grouping.has_sets) {
-    for (NamedExpression& column : output.columns) ClearDomainIfNotNull(column.domain_id);
-    ASSIGN_OR_RETURN(set_number, ExpandGroupingSets(scope, clauses, aggregate, output.plan));
+    for (NamedExpression& column : targets) ClearDomainIfNotNull(column.domain_id);
+    ASSIGN_OR_RETURN(set_number, ExpandGroupingSets(scope, clauses, aggregate, plan));
   }
   // They are computed from the input, in which a key is now NULL outside its grouping sets.
   for (ExpressionPtr* argument : direct_arguments) {
@@ -202,9 +188,9 @@ Status StatementBinder::AddGrouping(Scope& scope, SelectClauses& clauses, BoundQ
       return key == aggregate.keys.end() ? node : key->expression;
     });
   }
-  AddParent(output.plan, std::move(grouping.aggregate));
-  RETURN_IF_ERROR(AddGroupingMasks(scope, clauses, set_number, output.plan));
-  if (clauses.having != nullptr) AddParent(output.plan, Filter{std::move(clauses.having)});
+  AddParent(plan, std::move(grouping.aggregate));
+  RETURN_IF_ERROR(AddGroupingMasks(scope, clauses, set_number, plan));
+  if (clauses.having != nullptr) AddParent(plan, Filter{std::move(clauses.having)});
   return {};
 }
 
@@ -217,11 +203,10 @@ Status StatementBinder::ApplyGrouping(const Scope& scope, Grouping& grouping,
     // Without grouping sets, a constant is the same in every group.
     if (!grouping.has_sets && !node->Has(Expression::kUsesColumns | Expression::kVolatile))
       return node;
-    // With them, it is a key only in the output that GROUP BY denotes.
-    const bool is_constant = !node->Has(Expression::kUsesColumns | Expression::kUsesSettings);
+    // With them, it is a key only as the target that GROUP BY denotes.
+    if (IsConstant(*node)) return node;
     for (const ComputedColumn& key : grouping.written_keys) {
-      if (is_constant ? key.expression == node : MatchesKey(scope, key.expression, node))
-        return MakeColumn(key.column, node->type);
+      if (MatchesKey(scope, key.expression, node)) return MakeColumn(key.column, node->type);
     }
     if (node->kind != ExpressionKind::kColumn) return nullptr;
     const ColumnInfo& info = columns_[node->index];

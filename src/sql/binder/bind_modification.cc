@@ -111,16 +111,14 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   ASSIGN_OR_RETURN(const TableReference target, BindTarget(scope, node, kUpdatePrivilege));
   const TableDefinition& table = *target.table;
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
-  has_reordered_clauses_ |= !node.returning.empty();
-  if (is_inference_only_) {
-    RETURN_IF_ERROR(BindReturning(scope, node, output));
-    return BindAssignments(scope, target, node.assignments).GetStatus();
-  }
-  ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
+  // As in PostgreSQL, RETURNING comes before SET in determining the type of a parameter.
   const std::vector<ColumnId> new_columns = MakeTableReference(scope, table.id, "").columns;
-  AddParent(output.plan, Update{target, std::move(assignments), new_columns});
-  scope.ranges[0].columns = GetTableColumns(table, new_columns);
+  NamedExpressions old_columns =
+      std::exchange(scope.ranges[0].columns, GetTableColumns(table, new_columns));
   RETURN_IF_ERROR(BindReturning(scope, node, output));
+  scope.ranges[0].columns = std::move(old_columns);
+  ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
+  AddParent(output.plan, Update{target, std::move(assignments), new_columns});
   RETURN_IF_ERROR(CheckTargetReads(table, target.columns));
   return CheckTargetReads(table, new_columns);
 }

@@ -5,8 +5,12 @@
 #include "sql/binder/statement_binder.h"
 
 namespace snapshard::sql {
-Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
-                                    NamedExpressions& outputs) {
+namespace {
+
+// Returns the first output that `key`, an item of `scope.clause`, denotes by name or number, or
+// null.
+Result<const NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
+                                          std::span<const NamedExpression> outputs) {
   const std::string_view clause = scope.clause.name;
   if (const auto* literal = key.GetIf<ast::Literal>()) {
     if (literal->kind != ast::Literal::Kind::kInteger) {
@@ -24,38 +28,8 @@ Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& k
     ASSIGN_OR_RETURN(const NamedExpression* input, FindLocalColumn(scope, name));
     if (input != nullptr) return nullptr;
   }
-  NamedExpression* match = nullptr;
-  for (NamedExpression& output : outputs) {
-    if (output.name != name) continue;
-    if (match != nullptr && !AreEqual(match->expression, output.expression)) {
-      return MakeError(sql_state::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, name);
-    }
-    if (match == nullptr) match = &output;
-  }
-  return match;
-}
-
-namespace {
-
-// The leading sort keys must be the DISTINCT ON keys, in any order. Those that ORDER BY omits are
-// appended to it.
-Status AlignOrderWithDistinctOn(std::span<const ExpressionPtr> keys, std::vector<SortKey>& order) {
-  std::vector<ExpressionPtr> sorted_keys;
-  size_t prefix_size = 0;
-  for (; prefix_size < order.size() && ContainsKey(keys, order[prefix_size].expression);
-       ++prefix_size) {
-    sorted_keys.push_back(order[prefix_size].expression);
-  }
-  const bool has_other_keys = prefix_size < order.size();
-  for (const ExpressionPtr& key : keys) {
-    if (ContainsKey(sorted_keys, key)) continue;
-    if (has_other_keys) {
-      return MakeError(sql_state::kInvalidColumnReference,
-                       "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
-    }
-    order.push_back({key});
-  }
-  return {};
+  const auto match = std::ranges::find(outputs, name, &NamedExpression::name);
+  return match == outputs.end() ? nullptr : &*match;
 }
 
 std::string_view GetLockName(const ast::LockingClause& clause) {
@@ -122,61 +96,98 @@ void MoveLocksBelowLimits(PlanNode& root, LockRows& locks) {
 
 using ExpressionResult = Result<ExpressionPtr>;
 
-ExpressionResult StatementBinder::BindKey(Scope& scope, const ast::Expression& key,
-                                          NamedExpressions& outputs) {
+Result<size_t> StatementBinder::BindKey(Scope& scope, const ast::Expression& key,
+                                        SelectClauses& clauses) {
+  TargetList& targets = clauses.targets;
   const bool is_for_ordering = scope.clause.name == "ORDER BY";
-  const Result<NamedExpression*> output = FindOutput(scope, key, outputs);
+  const Result<const NamedExpression*> output = FindOutput(scope, key, targets.GetOutputs());
   if (!output.IsOk()) return AddPosition(output.GetStatus(), key.position);
   if (*output == nullptr) {
     ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, key));
-    const auto repeated = std::ranges::find_if(outputs, [&](const NamedExpression& candidate) {
-      return !scope.repeated_subqueries.empty() && expression->Has(Expression::kUsesColumns) &&
-             MatchesKey(scope, expression, candidate.expression);
-    });
-    if (repeated != outputs.end()) expression = repeated->expression;
-    return PrepareKey(std::move(expression), is_for_ordering, key.position);
+    return FindOrAddTarget(scope, {"", std::move(expression), key.position}, is_for_ordering,
+                           targets);
   }
-  ExpressionPtr& expression = (*output)->expression;
+  const size_t index = *output - targets.entries.data();
+  if (key.GetIf<ast::ColumnReference>() != nullptr)
+    clauses.output_name_uses.push_back({index, scope.clause.name, key.position});
+  ExpressionPtr& expression = targets.entries[index].expression;
   ASSIGN_OR_RETURN(expression, PrepareKey(expression, is_for_ordering, key.position));
-  return expression;
+  return index;
 }
 
-Status StatementBinder::BindOrderBy(Scope& scope, const ast::Query& query,
-                                    NamedExpressions& outputs, std::vector<SortKey>& order) {
+Result<size_t> StatementBinder::FindOrAddTarget(const Scope& scope, NamedExpression key,
+                                                bool is_for_ordering, TargetList& targets) {
+  const ast::Position position = key.position;
+  auto target = std::ranges::find_if(targets.entries, [&](const NamedExpression& candidate) {
+    return MatchesKey(scope, key.expression, candidate.expression);
+  });
+  if (target == targets.entries.end()) target = targets.entries.insert(target, std::move(key));
+  ASSIGN_OR_RETURN(target->expression, PrepareKey(target->expression, is_for_ordering, position));
+  return static_cast<size_t>(target - targets.entries.begin());
+}
+
+Status StatementBinder::CheckOutputNameUses(const SelectClauses& clauses) {
+  for (const OutputNameUse& use : clauses.output_name_uses) {
+    const NamedExpression& first = clauses.targets.entries[use.target_index];
+    for (const NamedExpression& other : clauses.targets.GetOutputs()) {
+      if (other.name != first.name || AreEqual(other.expression, first.expression)) continue;
+      return MakeErrorAt(use.position, sql_state::kAmbiguousColumn, "{} \"{}\" is ambiguous",
+                         use.clause_name, first.name);
+    }
+  }
+  return {};
+}
+
+Status StatementBinder::BindOrderBy(Scope& scope, const ast::Query& query, SelectClauses& clauses) {
   RETURN_IF_ERROR(CheckOutputCount(query.order_by.size()));
   const ScopedValue clause(scope.clause, {"ORDER BY", scope.clause.allowances});
   for (const ast::SortItem& item : query.order_by) {
-    ASSIGN_OR_RETURN(ExpressionPtr key, BindKey(scope, *item.expression, outputs));
-    order.push_back({std::move(key), {item.is_descending, item.is_nulls_first}});
+    ASSIGN_OR_RETURN(const size_t index, BindKey(scope, *item.expression, clauses));
+    clauses.order.push_back({index, {item.is_descending, item.is_nulls_first}});
   }
   return {};
 }
 
 Status StatementBinder::BindDistinct(Scope& scope, const ast::Select& select,
-                                     NamedExpressions& outputs, SelectClauses& clauses) {
+                                     SelectClauses& clauses) {
   if (!select.is_distinct) return {};
-  std::vector<ExpressionPtr>& keys = clauses.distinct_keys.emplace();
-  if (!select.distinct_on.empty()) {
-    RETURN_IF_ERROR(CheckOutputCount(select.distinct_on.size()));
-    const ScopedValue clause(scope.clause, {"DISTINCT ON", Clause::kEverything});
-    for (const ast::ExpressionPointer& key : select.distinct_on) {
-      ASSIGN_OR_RETURN(keys.emplace_back(), BindKey(scope, *key, outputs));
-      const auto sorted = std::ranges::find_if(clauses.order, [&](const SortKey& sort_key) {
-        return MatchesKey(scope, keys.back(), sort_key.expression);
-      });
-      if (sorted != clauses.order.end()) keys.back() = sorted->expression;
-    }
-    return AddPosition(AlignOrderWithDistinctOn(keys, clauses.order),
-                       select.distinct_on.front()->position);
+  std::vector<size_t>& keys = clauses.distinct_keys.emplace();
+  RETURN_IF_ERROR(CheckOutputCount(select.distinct_on.size()));
+  const ScopedValue clause(scope.clause, {"DISTINCT ON", Clause::kEverything});
+  for (const ast::ExpressionPointer& key : select.distinct_on) {
+    ASSIGN_OR_RETURN(keys.emplace_back(), BindKey(scope, *key, clauses));
   }
-  for (NamedExpression& output : outputs) {
+  if (!keys.empty()) return {};
+  for (size_t index = 0; index < clauses.targets.output_count; ++index) {
+    NamedExpression& output = clauses.targets.entries[index];
     ASSIGN_OR_RETURN(output.expression, PrepareKey(output.expression, false, output.position));
-    keys.push_back(output.expression);
+    keys.push_back(index);
   }
-  for (const SortKey& key : clauses.order) {
-    if (ContainsKey(keys, key.expression)) continue;
+  return {};
+}
+
+// The leading sort keys must be the DISTINCT ON keys, in any order. Those that ORDER BY omits are
+// appended to it.
+Status StatementBinder::AlignOrderWithDistinct(const ast::Select& select, SelectClauses& clauses) {
+  if (!select.is_distinct) return {};
+  const Expressions keys = clauses.targets.GetExpressions(*clauses.distinct_keys);
+  Expressions sorted_keys;
+  for (const SortKey& key : clauses.targets.GetSortKeys(clauses.order)) {
+    if (!ContainsKey(keys, key.expression)) break;
+    sorted_keys.push_back(key.expression);
+  }
+  const bool has_other_keys = sorted_keys.size() < clauses.order.size();
+  if (select.distinct_on.empty() && has_other_keys) {
     return MakeError(sql_state::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+  for (size_t index = 0; index < select.distinct_on.size(); ++index) {
+    if (ContainsKey(sorted_keys, keys[index])) continue;
+    if (has_other_keys) {
+      return MakeErrorAt(select.distinct_on.front()->position, sql_state::kInvalidColumnReference,
+                         "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    clauses.order.push_back({(*clauses.distinct_keys)[index]});
   }
   return {};
 }
@@ -190,21 +201,27 @@ Status StatementBinder::SortResult(Scope& scope, const ast::Query& query, BoundQ
   }
   scope.ranges.push_back({.columns = output.columns});
   scope.clause = {};
-  SelectClauses clauses;
-  RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
+  SelectClauses clauses{.targets = TargetList(std::move(output.columns))};
+  RETURN_IF_ERROR(BindOrderBy(scope, query, clauses));
+  RETURN_IF_ERROR(CheckOutputNameUses(clauses));
   for (size_t index = 0; index < clauses.order.size() && !is_values; ++index) {
-    if (clauses.order[index].expression->kind == ExpressionKind::kColumn) continue;
+    if (clauses.targets.entries[clauses.order[index].target_index].expression->kind ==
+        ExpressionKind::kColumn)
+      continue;
     return Error{.code = sql_state::kFeatureNotSupported,
                  .message = "invalid UNION/INTERSECT/EXCEPT ORDER BY clause",
                  .detail = "Only result column names can be used, not expressions or functions.",
                  .position = query.order_by[index].expression->position};
   }
-  AddSortAndDistinct(scope, clauses, false, output);
-  return AddLimit(scope, query, std::move(clauses.order), output);
+  ASSIGN_OR_RETURN(Limit limit, BindLimit(scope, query));
+  std::vector<SortKey> order = AddSortAndDistinct(scope, clauses, false, output);
+  if (query.is_with_ties) limit.tie_keys = std::move(order);
+  return AddLimit(scope, std::move(limit), output);
 }
 
-void StatementBinder::AddSortAndDistinct(const Scope& scope, SelectClauses& clauses,
-                                         bool is_distinct_on, BoundQuery& output) {
+std::vector<SortKey> StatementBinder::AddSortAndDistinct(const Scope& scope,
+                                                         const SelectClauses& clauses,
+                                                         bool is_distinct_on, BoundQuery& output) {
   // Each key is computed once, below the sort. The other outputs are computed after the LIMIT.
   Project project;
   const auto replace_if_computed = [&](ExpressionPtr& expression) {
@@ -225,15 +242,20 @@ void StatementBinder::AddSortAndDistinct(const Scope& scope, SelectClauses& clau
     key = AddProjection(scope, named == output.columns.end() ? "?column?" : named->name, key,
                         project);
   };
-  for (SortKey& key : clauses.order) compute_key(key.expression);
-  if (clauses.distinct_keys) std::ranges::for_each(*clauses.distinct_keys, compute_key);
+  const std::span outputs = clauses.targets.GetOutputs();
+  output.columns.assign(outputs.begin(), outputs.end());
+  std::vector<SortKey> order = clauses.targets.GetSortKeys(clauses.order);
+  Expressions distinct_keys;
+  if (clauses.distinct_keys) distinct_keys = clauses.targets.GetExpressions(*clauses.distinct_keys);
+  for (SortKey& key : order) compute_key(key.expression);
+  std::ranges::for_each(distinct_keys, compute_key);
   for (NamedExpression& column : output.columns) replace_if_computed(column.expression);
 
   if (!project.columns.empty()) AddParent(output.plan, std::move(project));
-  if (clauses.distinct_keys && !is_distinct_on)
-    AddParent(output.plan, Distinct{*clauses.distinct_keys});
-  if (!clauses.order.empty()) AddParent(output.plan, Sort{clauses.order});
-  if (is_distinct_on) AddParent(output.plan, Distinct{*clauses.distinct_keys});
+  if (clauses.distinct_keys && !is_distinct_on) AddParent(output.plan, Distinct{distinct_keys});
+  if (!order.empty()) AddParent(output.plan, Sort{order});
+  if (is_distinct_on) AddParent(output.plan, Distinct{distinct_keys});
+  return order;
 }
 
 Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
@@ -334,9 +356,7 @@ Status StatementBinder::ComputeVolatileOutputs(const Scope& scope, const Limit& 
   return {};
 }
 
-Status StatementBinder::AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
-                                 BoundQuery& output) {
-  if (query.limit == nullptr && query.offset == nullptr) return {};
+Result<Limit> StatementBinder::BindLimit(Scope& scope, const ast::Query& query) {
   Limit limit;
   if (query.offset != nullptr) {
     ASSIGN_OR_RETURN(limit.offset, BindRowCount(scope, "OFFSET", *query.offset));
@@ -344,7 +364,11 @@ Status StatementBinder::AddLimit(Scope& scope, const ast::Query& query, std::vec
   if (query.limit != nullptr) {
     ASSIGN_OR_RETURN(limit.count, BindRowCount(scope, "LIMIT", *query.limit));
   }
-  if (query.is_with_ties) limit.tie_keys = std::move(order);
+  return limit;
+}
+
+Status StatementBinder::AddLimit(const Scope& scope, Limit limit, BoundQuery& output) {
+  if (limit.count == nullptr && limit.offset == nullptr) return {};
   if (limit.offset != nullptr) RETURN_IF_ERROR(ComputeVolatileOutputs(scope, limit, output));
   AddParent(output.plan, std::move(limit));
   return {};

@@ -123,37 +123,40 @@ Status StatementBinder::BindSelect(Scope& scope, const ast::Query& query, const 
   ASSIGN_OR_RETURN(ExpressionPtr where, BindCondition(scope, {"WHERE"}, select.where));
   if (where != nullptr) AddParent(output.plan, Filter{std::move(where)});
 
-  SelectClauses clauses;
+  SelectClauses clauses{.targets = TargetList(std::move(output.columns))};
   ASSIGN_OR_RETURN(
       clauses.having,
       BindCondition(scope, {"HAVING", Clause::kSubqueries | Clause::kAggregates}, select.having));
-  has_reordered_clauses_ |= select.has_group_by && !query.order_by.empty();
-  if (!is_inference_only_) RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
-  RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));
-  if (is_inference_only_) RETURN_IF_ERROR(BindGroupBy(scope, select, output.columns, clauses));
-  RETURN_IF_ERROR(BindDistinct(scope, select, output.columns, clauses));
+  // This is PostgreSQL's order, in which the first use of an untyped parameter determines its type.
+  RETURN_IF_ERROR(BindOrderBy(scope, query, clauses));
+  RETURN_IF_ERROR(BindGroupBy(scope, select, clauses));
+  RETURN_IF_ERROR(BindDistinct(scope, select, clauses));
+  ASSIGN_OR_RETURN(Limit limit, BindLimit(scope, query));
+  RETURN_IF_ERROR(BindWindows(scope, clauses.targets));
+  RETURN_IF_ERROR(CheckOutputNameUses(clauses));
+  RETURN_IF_ERROR(AlignOrderWithDistinct(select, clauses));
   output.has_aggregates = !scope.aggregates.empty();
   output.lock_info.restriction = GetLockRestriction(scope, select);
 
   if (select.has_group_by || select.having != nullptr || !scope.aggregates.empty() ||
       !scope.grouping_masks.empty()) {
-    RETURN_IF_ERROR(AddGrouping(scope, clauses, output));
+    RETURN_IF_ERROR(AddGrouping(scope, clauses, output.plan));
   }
-  RETURN_IF_ERROR(AddWindowNodes(scope, output.plan));
+  RETURN_IF_ERROR(AddWindowNodes(scope, clauses.targets, output.plan));
   // As in PostgreSQL, ORDER BY postpones the set-returning calls until after DISTINCT ON, unless a
   // key needs one of them. `clauses.order` includes the DISTINCT ON keys.
   const bool is_distinct_on = !select.distinct_on.empty();
   const bool postpones_set_calls =
       is_distinct_on && !query.order_by.empty() &&
-      std::ranges::none_of(clauses.order, [&](const SortKey& key) {
+      std::ranges::none_of(clauses.targets.GetSortKeys(clauses.order), [&](const SortKey& key) {
         return ContainsKind(key.expression, ColumnKind::kSetCall, scope.level);
       });
   if (!postpones_set_calls) AddSetCallNodes(std::exchange(scope.set_calls, {}), output.plan);
-  AddSortAndDistinct(scope, clauses, is_distinct_on, output);
+  std::vector<SortKey> order = AddSortAndDistinct(scope, clauses, is_distinct_on, output);
   AddSetCallNodes(std::move(scope.set_calls), output.plan);
   RETURN_IF_ERROR(AddLocking(scope, query, output));
-  RETURN_IF_ERROR(AddLimit(scope, query, std::move(clauses.order), output));
-  return is_inference_only_ ? BindDeferredWindows(scope) : Status();
+  if (query.is_with_ties) limit.tie_keys = std::move(order);
+  return AddLimit(scope, std::move(limit), output);
 }
 
 Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, BoundQuery& output) {

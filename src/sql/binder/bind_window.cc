@@ -66,6 +66,39 @@ bool AreFramesEqual(const WindowFrame& left, const WindowFrame& right) {
          AreEqual(left.end.offset, right.end.offset);
 }
 
+bool AreCallsEqual(const TargetList& targets, const PendingWindowCall& left,
+                   const PendingWindowCall& right) {
+  return left.call.function == right.call.function &&
+         AreEqual(left.call.arguments, right.call.arguments) &&
+         AreEqual(left.call.filter, right.call.filter) &&
+         AreFramesEqual(left.call.frame, right.call.frame) &&
+         AreEqual(targets.GetExpressions(left.partition),
+                  targets.GetExpressions(right.partition)) &&
+         AreEqual(targets.GetSortKeys(left.order), targets.GetSortKeys(right.order));
+}
+
+// Replaces each offset of a RANGE frame by its sum with the sort key.
+Status AddKeyToRangeOffsets(ExpressionResolver& resolver, std::span<SortKey> order,
+                            WindowFrame& frame) {
+  for (auto* bound : {&frame.start, &frame.end}) {
+    if (frame.mode != FrameMode::kRange || bound->offset == nullptr) continue;
+    ExpressionPtr& key = order[0].expression;
+    // A date plus an interval is a timestamp, which does not compare with a date as it is.
+    if (key->type.Is(TypeId::kDate)) {
+      ASSIGN_OR_RETURN(key, resolver.Coerce(key, TypeId::kTimestamp, CoercionContext::kImplicit));
+    }
+    const bool is_descending = order[0].order.is_descending;
+    const bool is_preceding = bound->kind == FrameBoundKind::kPreceding;
+    const bool is_start = bound == &frame.start;
+    ASSIGN_OR_RETURN(bound->offset,
+                     resolver.ResolveScalarCall(
+                         kRangeBoundFunctionName,
+                         {key, bound->offset, MakeBoolConstant(is_preceding != is_descending),
+                          MakeBoolConstant(is_start != is_descending)}));
+  }
+  return {};
+}
+
 }  // namespace
 
 using ExpressionResult = Result<ExpressionPtr>;
@@ -87,74 +120,89 @@ ExpressionResult StatementBinder::BindWindowCall(Scope& scope, const ast::Functi
       .call = {.function = std::move(call.function), .arguments = std::move(call.arguments)}};
   ASSIGN_OR_RETURN(pending.call.filter, BindCondition(scope, {"FILTER"}, node.filter));
 
-  const ast::WindowDefinition* definition = node.window.get();
-  size_t visible_count = scope.window_definitions == nullptr ? 0 : scope.window_definitions->size();
-  if (!definition->name.empty()) {
-    ASSIGN_OR_RETURN(visible_count, FindWindow(scope, definition->name, visible_count));
-    definition = &(*scope.window_definitions)[visible_count];
+  pending.can_share = CanShareCall(scope, pending.call.arguments);
+  pending.definition = node.window.get();
+  pending.visible_count =
+      scope.window_definitions == nullptr ? 0 : scope.window_definitions->size();
+  if (!node.window->name.empty()) {
+    ASSIGN_OR_RETURN(pending.visible_count,
+                     FindWindow(scope, node.window->name, pending.visible_count));
+    pending.definition = &(*scope.window_definitions)[pending.visible_count];
   }
-  const ScopedValue clause(scope.clause, kWindowClause);
-  has_reordered_clauses_ = true;
-  if (!is_inference_only_) {
-    RETURN_IF_ERROR(
-        AddPosition(BindWindow(scope, *definition, visible_count, pending), definition->position));
-    RETURN_IF_ERROR(AddPosition(BindFrame(scope, *definition, pending), definition->position));
-  } else if (definition->name.empty()) {
-    scope.deferred_windows.push_back(definition);
-  }
-
-  const Type type = pending.call.function.result_type;
-  for (const PendingWindowCall& other : scope.window_calls) {
-    if (other.call.function == pending.call.function &&
-        AreEqual(other.call.arguments, pending.call.arguments) &&
-        AreEqual(other.call.filter, pending.call.filter) &&
-        AreEqual(other.partition, pending.partition) && AreEqual(other.order, pending.order) &&
-        AreFramesEqual(other.call.frame, pending.call.frame) &&
-        CanShareCall(scope, pending.call.arguments)) {
-      return MakeColumn(other.call.column, type);
-    }
-  }
-  ExpressionPtr result = AddColumn(scope, node.name.name, type, ColumnKind::kWindow);
+  ExpressionPtr result =
+      AddColumn(scope, node.name.name, pending.call.function.result_type, ColumnKind::kWindow);
   pending.call.column = result->index;
   scope.window_calls.push_back(std::move(pending));
   return result;
 }
 
-Status StatementBinder::BindDeferredWindows(Scope& scope) {
+Status StatementBinder::BindWindows(Scope& scope, TargetList& targets) {
   const ScopedValue clause(scope.clause, kWindowClause);
-  const size_t named_count = scope.window_definitions->size();
-  for (size_t index = 0; index < named_count + scope.deferred_windows.size(); ++index) {
-    const ast::WindowDefinition& definition = index < named_count
-                                                  ? (*scope.window_definitions)[index]
-                                                  : *scope.deferred_windows[index - named_count];
-    PendingWindowCall pending;
-    RETURN_IF_ERROR(BindWindow(scope, definition, std::min(index, named_count), pending));
-    RETURN_IF_ERROR(BindFrame(scope, definition, pending));
+  std::multimap<size_t, PendingWindowCall*> calls;  // The named windows come first.
+  for (PendingWindowCall& pending : scope.window_calls)
+    calls.emplace(pending.visible_count, &pending);
+  for (const auto& [visible_count, pending] : calls) {
+    const ast::WindowDefinition& definition = *pending->definition;
+    RETURN_IF_ERROR(AddPosition(BindWindow(scope, definition, visible_count, targets, *pending),
+                                definition.position));
+    RETURN_IF_ERROR(AddPosition(BindFrame(scope, targets, *pending), definition.position));
+  }
+  std::map<ColumnId, ExpressionPtr> shared_results;
+  for (PendingWindowCall& pending : scope.window_calls) {
+    const auto first = std::ranges::find_if(
+        scope.window_calls,
+        [&](const PendingWindowCall& other) { return AreCallsEqual(targets, other, pending); });
+    if (&*first == &pending || !pending.can_share) continue;
+    pending.shared_result = statement_.MakeReference(first->call.column);
+    shared_results[pending.call.column] = pending.shared_result;
+  }
+  if (shared_results.empty()) return {};
+  for (NamedExpression& target : targets.entries) {
+    target.expression = RewriteExpression(target.expression, [&](const ExpressionPtr& node) {
+      const bool is_repeated =
+          node->kind == ExpressionKind::kColumn && shared_results.contains(node->index);
+      return is_repeated ? shared_results[node->index] : nullptr;
+    });
   }
   return {};
 }
 
+Result<size_t> StatementBinder::BindWindowKey(Scope& scope, const ast::Expression& key,
+                                              bool is_for_ordering, TargetList& targets) {
+  ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, key));
+  if (!expression->Has(Expression::kUsesColumns))
+    return FindOrAddTarget(scope, {"", std::move(expression), key.position}, is_for_ordering,
+                           targets);
+  // The planner guards a subquery by its branch only if it has a single use.
+  ASSIGN_OR_RETURN(targets.entries.emplace_back().expression,
+                   PrepareKey(std::move(expression), is_for_ordering, key.position));
+  return targets.entries.size() - 1;
+}
+
 Status StatementBinder::BindWindow(Scope& scope, const ast::WindowDefinition& definition,
-                                   size_t visible_count, PendingWindowCall& output) {
+                                   size_t visible_count, TargetList& targets,
+                                   PendingWindowCall& output) {
   const ScopedValue depth(depth_, depth_ + 1);
   RETURN_IF_ERROR(CheckDepth());
   if (!definition.base_name.empty()) {
     ASSIGN_OR_RETURN(const size_t index, FindWindow(scope, definition.base_name, visible_count));
     const ast::WindowDefinition& base = (*scope.window_definitions)[index];
-    RETURN_IF_ERROR(BindWindow(scope, base, index, output));
+    RETURN_IF_ERROR(BindWindow(scope, base, index, targets, output));
     RETURN_IF_ERROR(CheckWindowCopy(definition, base, !output.order.empty()));
   }
-  if (is_inference_only_) RETURN_IF_ERROR(BindSortKeys(scope, definition.order_by, output.order));
-  for (const ast::ExpressionPointer& node : definition.partition_by) {
-    ASSIGN_OR_RETURN(ExpressionPtr key, BindExpression(scope, *node));
-    ASSIGN_OR_RETURN(output.partition.emplace_back(),
-                     PrepareKey(std::move(key), false, node->position));
+  for (const ast::SortItem& item : definition.order_by) {
+    ASSIGN_OR_RETURN(const size_t index, BindWindowKey(scope, *item.expression, true, targets));
+    output.order.push_back({index, {item.is_descending, item.is_nulls_first}});
   }
-  return is_inference_only_ ? Status() : BindSortKeys(scope, definition.order_by, output.order);
+  for (const ast::ExpressionPointer& node : definition.partition_by) {
+    ASSIGN_OR_RETURN(output.partition.emplace_back(), BindWindowKey(scope, *node, false, targets));
+  }
+  return {};
 }
 
-Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& definition,
+Status StatementBinder::BindFrame(Scope& scope, const TargetList& targets,
                                   PendingWindowCall& output) {
+  const ast::WindowDefinition& definition = *output.definition;
   WindowFrame& frame = output.call.frame;
   frame.mode = static_cast<FrameMode>(definition.unit);
   frame.exclusion = static_cast<FrameExclusion>(definition.exclusion);
@@ -174,22 +222,21 @@ Status StatementBinder::BindFrame(Scope& scope, const ast::WindowDefinition& def
           sql_state::kWindowingError,
           "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
     }
-    ASSIGN_OR_RETURN(ExpressionPtr offset, BindInvariant(scope, "RANGE", *node->offset));
-    ASSIGN_OR_RETURN(bound->offset, BindRangeBound(std::move(offset), output.order[0],
-                                                   bound->kind == FrameBoundKind::kPreceding,
-                                                   bound == &frame.start));
+    const Expression& key = *targets.entries[output.order[0].target_index].expression;
+    ASSIGN_OR_RETURN(bound->offset, BindRangeOffset(scope, *node->offset, key));
   }
   return {};
 }
 
-ExpressionResult StatementBinder::BindRangeBound(ExpressionPtr offset, SortKey& key,
-                                                 bool is_preceding, bool is_start) {
+ExpressionResult StatementBinder::BindRangeOffset(Scope& scope, const ast::Expression& node,
+                                                  const Expression& key) {
+  ASSIGN_OR_RETURN(ExpressionPtr offset, BindInvariant(scope, "RANGE", node));
   // The bound evaluates the key a second time.
-  if (key.expression->Has(Expression::kVolatile)) {
+  if (key.Has(Expression::kVolatile)) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "RANGE with an offset is not supported for a volatile ORDER BY key");
   }
-  const Type key_type = key.expression->type;
+  const Type key_type = key.type;
   const std::optional<Type> offset_type = GetRangeOffsetType(key_type);
   if (!offset_type ||
       !ExpressionResolver::CanCoerce(offset->type, *offset_type, CoercionContext::kImplicit)) {
@@ -200,31 +247,30 @@ ExpressionResult StatementBinder::BindRangeBound(ExpressionPtr offset, SortKey& 
   }
   ASSIGN_OR_RETURN(offset, resolver_.Coerce(offset, *offset_type, CoercionContext::kImplicit));
   RETURN_IF_ERROR(CheckRangeOffset(offset));
-  // A date plus an interval is a timestamp, which does not compare with a date as it is.
-  if (key_type.Is(TypeId::kDate)) {
-    ASSIGN_OR_RETURN(key.expression, resolver_.Coerce(key.expression, TypeId::kTimestamp,
-                                                      CoercionContext::kImplicit));
-  }
-  const bool is_descending = key.order.is_descending;
-  return resolver_.ResolveScalarCall(
-      kRangeBoundFunctionName,
-      {key.expression, std::move(offset), MakeBoolConstant(is_preceding != is_descending),
-       MakeBoolConstant(is_start != is_descending)});
+  return offset;
 }
 
-Status StatementBinder::AddWindowNodes(Scope& scope, PlanNode& plan) {
+Status StatementBinder::AddWindowNodes(Scope& scope, const TargetList& targets, PlanNode& plan) {
   std::vector<Window> windows;
+  Project repetitions;  // For the operands of IN and of set-returning calls.
   for (PendingWindowCall& pending : scope.window_calls) {
-    auto window = std::ranges::find_if(windows, [&](const Window& other) {
-      return AreEqual(other.partition, pending.partition) && AreEqual(other.order, pending.order);
-    });
-    if (window == windows.end()) {
-      window = windows.insert(window, {std::move(pending.partition), std::move(pending.order)});
+    if (pending.shared_result != nullptr) {
+      repetitions.columns.push_back({pending.call.column, pending.shared_result});
+      continue;
     }
+    Expressions partition = targets.GetExpressions(pending.partition);
+    std::vector<SortKey> order = targets.GetSortKeys(pending.order);
+    RETURN_IF_ERROR(AddKeyToRangeOffsets(resolver_, order, pending.call.frame));
+    auto window = std::ranges::find_if(windows, [&](const Window& other) {
+      return AreEqual(other.partition, partition) && AreEqual(other.order, order);
+    });
+    if (window == windows.end())
+      window = windows.insert(window, {std::move(partition), std::move(order)});
     window->calls.push_back(std::move(pending.call));
   }
   RETURN_IF_ERROR(CheckDepth(windows.size()));
   for (Window& window : windows) AddParent(plan, std::move(window));
+  if (!repetitions.columns.empty()) AddParent(plan, std::move(repetitions));
   return {};
 }
 

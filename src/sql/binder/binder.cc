@@ -53,12 +53,6 @@ Result<BindResult> StatementBinder::BindStatement(const ast::Query& query) {
                 modification == nullptr || !modification->returning.empty());
 }
 
-Status StatementBinder::InferParameterTypes(const ast::Query& query) {
-  is_inference_only_ = true;
-  BoundQuery bound;
-  return BindQuery(nullptr, query, bound);
-}
-
 Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind command,
                                            bool returns_rows) {
   RETURN_IF_ERROR(Materialize(Scope(nullptr), query));
@@ -261,30 +255,7 @@ Status StatementBinder::CheckDepth(size_t extra_depth) {
 }
 
 Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context) {
-  StatementBinder binder(context);
-  Result<BindResult> result = binder.BindStatement(query);
-  if (!binder.IsInferenceOrderDependent()) return result;
-
-  // The first use of an untyped parameter determines its type, so the order of clauses matters.
-  StatementBinder inference(context);
-  if (!inference.InferParameterTypes(query).IsOk()) return result;
-  const std::vector<Type>& expected_types = inference.GetParameterTypes();
-  std::vector<Type> actual_types =
-      result.IsOk() ? result->statement.parameter_types : binder.GetParameterTypes();
-  actual_types.resize(expected_types.size());
-  std::vector<Type> declared_types(context.parameter_types.begin(), context.parameter_types.end());
-  declared_types.resize(expected_types.size());
-  bool has_mismatch = false;
-  for (size_t index = 0; index < expected_types.size(); ++index) {
-    if (expected_types[index].Is(TypeId::kUnknown) || expected_types[index] == actual_types[index])
-      continue;
-    declared_types[index] = expected_types[index];
-    has_mismatch |= !actual_types[index].Is(TypeId::kUnknown);
-  }
-  if (!has_mismatch) return result;
-  BindContext typed_context = context;
-  typed_context.parameter_types = declared_types;
-  return StatementBinder(typed_context).BindStatement(query);
+  return StatementBinder(context).BindStatement(query);
 }
 
 Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {

@@ -158,6 +158,19 @@ bool AreEqual(std::span<const ExpressionPtr> left, std::span<const ExpressionPtr
                             });
 }
 
+std::vector<ExpressionPtr> TargetList::GetExpressions(std::span<const size_t> indexes) const {
+  std::vector<ExpressionPtr> expressions;
+  for (const size_t index : indexes) expressions.push_back(entries[index].expression);
+  return expressions;
+}
+
+std::vector<SortKey> TargetList::GetSortKeys(std::span<const SortTarget> items) const {
+  std::vector<SortKey> keys;
+  for (const SortTarget& item : items)
+    keys.push_back({entries[item.target_index].expression, item.order});
+  return keys;
+}
+
 ExpressionPtr MakeUniqueOutput(ExpressionPtr expression, size_t output_index) {
   return MakeExpression({.kind = ExpressionKind::kCoalesce,
                          .index = static_cast<uint32_t>(output_index),

@@ -136,10 +136,35 @@ struct CommonTableEntry {
   bool reads_working_table = false;                   // Of `enclosing_query`.
 };
 
+// An item of an ORDER BY.
+struct SortTarget {
+  size_t target_index = 0;
+  SortOrder order;
+};
+
+// The outputs of a query, followed by the keys that equal none of them. ORDER BY, GROUP BY,
+// DISTINCT and windows refer to them by index, so all see the type and the grouping column that one
+// gets.
+struct TargetList {
+  explicit TargetList(NamedExpressions outputs)
+      : entries(std::move(outputs)), output_count(entries.size()) {}
+
+  std::span<const NamedExpression> GetOutputs() const { return {entries.data(), output_count}; }
+  std::vector<ExpressionPtr> GetExpressions(std::span<const size_t> indexes) const;
+  std::vector<SortKey> GetSortKeys(std::span<const SortTarget> items) const;
+
+  NamedExpressions entries;
+  size_t output_count;
+};
+
 struct PendingWindowCall {
-  std::vector<ExpressionPtr> partition;
-  std::vector<SortKey> order;
-  WindowCall call;
+  WindowCall call;  // A RANGE bound holds only its offset.
+  const ast::WindowDefinition* definition = nullptr;
+  size_t visible_count = 0;       // Of the named windows that `definition` may copy.
+  std::vector<size_t> partition;  // Indexes of targets.
+  std::vector<SortTarget> order;
+  bool can_share = false;       // See CanShareCall().
+  ExpressionPtr shared_result;  // The column of an equal earlier call, or null.
 };
 
 struct PendingGroupingMask {
@@ -168,7 +193,6 @@ struct Scope {
   // The calls that this level's expressions have replaced by columns.
   std::vector<AggregateCall> aggregates;
   std::vector<PendingGroupingMask> grouping_masks;
-  std::vector<const ast::WindowDefinition*> deferred_windows;  // Of InferParameterTypes().
   std::vector<PendingWindowCall> window_calls;
   std::vector<PendingSetCall> set_calls;
 
@@ -197,10 +221,6 @@ std::optional<StarColumn> FindStarColumn(const Scope& scope, const Catalog& cata
                                          const Range& star_range, const NamedExpression& column);
 // Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
-
-// Returns the output that `key`, an item of `scope.clause`, denotes by name or number, or null.
-Result<NamedExpression*> FindOutput(const Scope& scope, const ast::Expression& key,
-                                    NamedExpressions& outputs);
 
 // One row of no columns.
 inline PlanNode MakeSingleRow() { return {Values{.rows = {{}}}}; }

@@ -20,13 +20,6 @@ class StatementBinder {
   explicit StatementBinder(const BindContext& context);
 
   Result<BindResult> BindStatement(const ast::Query& query);
-  // Binds the clauses of `query` in PostgreSQL's order, only to infer GetParameterTypes().
-  Status InferParameterTypes(const ast::Query& query);
-  const std::vector<Type>& GetParameterTypes() const { return statement_.parameter_types; }
-  // Whether InferParameterTypes() can give other types than the preceding BindStatement().
-  bool IsInferenceOrderDependent() const {
-    return has_reordered_clauses_ && has_reused_untyped_parameter_;
-  }
   Result<BindResult> BindCopy(const ast::Copy& copy);
   Result<BoundView> BindViewDefinition(const ast::CreateView& view);
   // Returns its columns.
@@ -85,15 +78,24 @@ class StatementBinder {
     HashSet<ColumnId> visited_subqueries;
   };
 
+  // A key that denotes an output by its name.
+  struct OutputNameUse {
+    size_t target_index = 0;
+    std::string_view clause_name;
+    ast::Position position = 0;
+  };
+
   // The clauses of a SELECT, between binding and the construction of its plan.
   struct SelectClauses {
-    std::vector<ExpressionPtr> group_keys;
-    // The same, except that two keys which name equal outputs are equal.
+    TargetList targets;
+    std::vector<size_t> group_keys;  // Indexes of targets.
+    // Their expressions, of which those of equal outputs are equal.
     std::vector<ExpressionPtr> written_group_keys;
     std::vector<std::vector<bool>> grouping_sets;  // Whether each set has each key.
     ExpressionPtr having;
-    std::optional<std::vector<ExpressionPtr>> distinct_keys;
-    std::vector<SortKey> order;
+    std::optional<std::vector<size_t>> distinct_keys;  // Indexes of targets.
+    std::vector<SortTarget> order;
+    std::vector<OutputNameUse> output_name_uses;
   };
 
   using ExpressionResult = Result<ExpressionPtr>;
@@ -200,14 +202,16 @@ class StatementBinder {
 
   // bind_window.cc
   ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);
+  // Binds the definitions of the calls, and makes the targets read one column for equal calls.
+  Status BindWindows(Scope& scope, TargetList& targets);
   Status BindWindow(Scope& scope, const ast::WindowDefinition& definition, size_t visible_count,
-                    PendingWindowCall& output);
-  Status BindDeferredWindows(Scope& scope);
-  Status BindFrame(Scope& scope, const ast::WindowDefinition& definition,
-                   PendingWindowCall& output);
-  ExpressionResult BindRangeBound(ExpressionPtr offset, SortKey& key, bool is_preceding,
-                                  bool is_start);
-  Status AddWindowNodes(Scope& scope, PlanNode& plan);
+                    TargetList& targets, PendingWindowCall& output);
+  Result<size_t> BindWindowKey(Scope& scope, const ast::Expression& key, bool is_for_ordering,
+                               TargetList& targets);
+  Status BindFrame(Scope& scope, const TargetList& targets, PendingWindowCall& output);
+  ExpressionResult BindRangeOffset(Scope& scope, const ast::Expression& node,
+                                   const Expression& key);
+  Status AddWindowNodes(Scope& scope, const TargetList& targets, PlanNode& plan);
 
   // bind_from.cc
   // Joins the items to `plan`, or replaces `plan` with their join if `scope` has no range yet.
@@ -261,17 +265,23 @@ class StatementBinder {
 
   // bind_ordering.cc
   // Resolves an item of ORDER BY, GROUP BY or DISTINCT ON, which may name or number an output.
-  ExpressionResult BindKey(Scope& scope, const ast::Expression& key, NamedExpressions& outputs);
-  Status BindOrderBy(Scope& scope, const ast::Query& query, NamedExpressions& outputs,
-                     std::vector<SortKey>& order);
-  Status BindDistinct(Scope& scope, const ast::Select& select, NamedExpressions& outputs,
-                      SelectClauses& clauses);
+  // Returns the index of its target.
+  Result<size_t> BindKey(Scope& scope, const ast::Expression& key, SelectClauses& clauses);
+  // Returns the index of the first target that equals `key`, which is added if there is none.
+  Result<size_t> FindOrAddTarget(const Scope& scope, NamedExpression key, bool is_for_ordering,
+                                 TargetList& targets);
+  Status BindOrderBy(Scope& scope, const ast::Query& query, SelectClauses& clauses);
+  Status BindDistinct(Scope& scope, const ast::Select& select, SelectClauses& clauses);
+  // These compare targets, so they follow BindWindows().
+  static Status CheckOutputNameUses(const SelectClauses& clauses);
+  static Status AlignOrderWithDistinct(const ast::Select& select, SelectClauses& clauses);
   Status SortResult(Scope& scope, const ast::Query& query, BoundQuery& output);
-  void AddSortAndDistinct(const Scope& scope, SelectClauses& clauses, bool is_distinct_on,
-                          BoundQuery& output);
+  // Also sets the columns of `output`. Returns the keys of the sort.
+  std::vector<SortKey> AddSortAndDistinct(const Scope& scope, const SelectClauses& clauses,
+                                          bool is_distinct_on, BoundQuery& output);
   static Status AddLocking(const Scope& scope, const ast::Query& query, BoundQuery& output);
-  Status AddLimit(Scope& scope, const ast::Query& query, std::vector<SortKey> order,
-                  BoundQuery& output);
+  Result<Limit> BindLimit(Scope& scope, const ast::Query& query);
+  Status AddLimit(const Scope& scope, Limit limit, BoundQuery& output);
   Status ComputeVolatileOutputs(const Scope& scope, const Limit& limit, BoundQuery& output);
   // These bind an argument of `construct` that may not reference the columns of `scope`.
   ExpressionResult BindInvariant(Scope& scope, std::string_view construct,
@@ -282,9 +292,8 @@ class StatementBinder {
   // bind_grouping.cc
   // Also looks into the subqueries of `expression`.
   bool ContainsAggregate(const ExpressionPtr& expression, int level) const;
-  Status BindGroupBy(Scope& scope, const ast::Select& select, NamedExpressions& outputs,
-                     SelectClauses& clauses);
-  Status AddGrouping(Scope& scope, SelectClauses& clauses, BoundQuery& output);
+  Status BindGroupBy(Scope& scope, const ast::Select& select, SelectClauses& clauses);
+  Status AddGrouping(Scope& scope, SelectClauses& clauses, PlanNode& plan);
   void AddSetCallsOfKeys(Scope& scope, const Expressions& keys, PlanNode& plan);
   ExpressionResult Bind(Scope& scope, const ast::GroupingMask& node);
   // Aggregates `plan` by all keys, and makes `aggregate` the final step above that.
@@ -362,12 +371,8 @@ class StatementBinder {
   bool allows_parameters_;
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
-  std::set<uint32_t> untyped_parameter_numbers_;  // Those bound so far.
-  bool has_reused_untyped_parameter_ = false;
-  bool has_reordered_clauses_ = false;  // Relative to PostgreSQL's order of analysis.
-  bool is_inference_only_ = false;      // See InferParameterTypes().
-  bool uses_legacy_nullif_ = false;     // See ViewDefinition::is_legacy.
-  bool uses_legacy_in_ = false;         // See ExpressionResolver::ResolveIn().
+  bool uses_legacy_nullif_ = false;  // See ViewDefinition::is_legacy.
+  bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;

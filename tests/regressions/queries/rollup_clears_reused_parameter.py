@@ -1,6 +1,5 @@
 """A ROLLUP returns NULL for a selected parameter that another expression has typed, where PostgreSQL 15 returns its value.
 
-Open: see the known issues in README.md.
 Severity: wrong, minor
 Trigger: an untyped parameter is a select item and a grouping key, and a later select item, WHERE or HAVING gives it a type.
 Promise: Q1

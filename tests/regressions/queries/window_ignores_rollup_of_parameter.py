@@ -1,6 +1,5 @@
 """A window that partitions or sorts by a parameter does not see the NULL that ROLLUP gives that key in the total row.
 
-Open: see the known issues in README.md.
 Severity: wrong, minor
 Trigger: plain use. A parameter is a select item, a key of a grouping set and a key of a window.
 Promise: Q1
