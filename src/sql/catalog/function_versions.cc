@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/functions/pattern_translator.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -56,6 +58,22 @@ bool HasChangedInVersion2(const Expression& node) {
          MayMatch(*node.arguments[1], *kAmbiguousGroups);
 }
 
+bool HasChangedInVersion3(const Expression& node) {
+  // An option to ignore case, a count with a leading zero, or a non-greedy quantifier.
+  static const LazyRE2 kChangedSyntax = {R"(\(\?i|[{,]0\d|[*+?}]\?)"};
+  static const LazyRE2 kIgnoreCaseFlag = {"i"};
+  if (node.function.definition == nullptr) return false;
+  const std::string& name = node.function.definition->name;
+  const auto& arguments = node.arguments;
+  if (name == "~*" || name == "!~*") return true;
+  if (name != "~" && name != "!~" && !name.starts_with("regexp_") &&
+      (name != "substring" || GetValueKind(arguments[1]->type) == ValueKind::kInteger))
+    return false;
+  const size_t flags_index = name == "regexp_replace" ? 3 : 2;
+  if (arguments.size() > flags_index && (name == "substring" || MayMatch(*arguments[flags_index], *kIgnoreCaseFlag))) return true;
+  return MayMatch(*arguments[1], *kChangedSyntax) || !TranslatePattern(arguments[1]->value.AsString(), {}).IsOk();
+}
+
 }  // namespace
 
 bool UsesChangedFunction(const IndexDefinition& index) {
@@ -63,7 +81,7 @@ bool UsesChangedFunction(const IndexDefinition& index) {
   bool is_found = false;
   const auto visit_node = [&](const Expression& node) {
     is_found |=
-        (index.function_version < 1 && HasChangedInVersion1(node)) || HasChangedInVersion2(node);
+        (index.function_version < 1 && HasChangedInVersion1(node)) || (index.function_version < 2 && HasChangedInVersion2(node)) || HasChangedInVersion3(node);
   };
   for (const IndexKey& key : index.keys) VisitExpression(*key.expression, visit_node);
   if (index.predicate != nullptr) VisitExpression(*index.predicate, visit_node);

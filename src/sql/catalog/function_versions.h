@@ -7,7 +7,7 @@
 namespace snapshard::sql {
 
 // Increment it in each release that changes the result of an immutable function.
-inline constexpr uint32_t kFunctionVersion = 2;
+inline constexpr uint32_t kFunctionVersion = 3;
 
 // Whether a key or the predicate may have had another value in `index.function_version`.
 bool UsesChangedFunction(const IndexDefinition& index);

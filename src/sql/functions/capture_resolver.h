@@ -13,14 +13,9 @@
 
 #include "common/hash_map.h"
 #include "common/status.h"
+#include "sql/functions/pattern_translator.h"
 
 namespace snapshard::sql {
-
-// In RE2's syntax.
-struct PatternToken {
-  std::string text;
-  bool is_character = false;  // It matches one character. Otherwise it is an operator or an anchor.
-};
 
 class CaptureResolver {
  public:

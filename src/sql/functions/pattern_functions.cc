@@ -97,19 +97,22 @@ Result<std::string> ConvertSimilarPattern(string_view pattern, std::optional<str
   RETURN_IF_ERROR(CheckEscape(escape.value_or("")));
   std::string result = "^(?:";
   bool is_escaped = false;
-  bool is_in_class = false;
+  int bracket_depth = 0;
+  size_t first_item_offset = 0;  // In `result`, of the outermost bracket expression.
   for (; !pattern.empty(); ConsumeCharacter(pattern)) {
     const string_view character = TakeCharacters(pattern, 1);
     if (std::exchange(is_escaped, false)) {
-      if (character == "\"") {
+      if (character == "\"" && bracket_depth == 0) {
         return MakeError(sql_state::kFeatureNotSupported,
                          "a substring marker in a SIMILAR pattern is not supported");
       }
       result.append("\\").append(character);
     } else if (character == escape.value_or("\\")) {
       is_escaped = true;
-    } else if (is_in_class || character == "[") {
-      is_in_class = character != "]";
+    } else if (bracket_depth > 0 || character == "[") {
+      const string_view items = string_view(result).substr(first_item_offset);
+      if (character == "]" && !items.empty() && items != "^") --bracket_depth;
+      if (character == "[" && bracket_depth++ == 0) first_item_offset = result.size() + 1;
       result += character == "\\" ? "\\\\" : character;
     } else {
       if (string_view("\\.^$").find(character) != string_view::npos) result.push_back('\\');

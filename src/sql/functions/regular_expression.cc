@@ -1,7 +1,6 @@
 #include "sql/functions/regular_expression.h"
 
 #include <cwctype>
-#include <mutex>
 
 #include "common/computation.h"
 #include "common/hash_map.h"
@@ -18,79 +17,14 @@ using std::string_view;
 
 constexpr size_t kMaxCachedCount = 32;
 constexpr size_t kMaxPatternSize = 1 << 16;
-constexpr size_t kMaxTranslatedSize = 4 << 20;
 // A class such as \w translates to thousands of ranges, and a bound multiplies them.
 constexpr size_t kMaxOnLoopCompilationSize = 1024;
 constexpr size_t kCompilationCostPerByte = 256;  // For AddWork().
-
-Error MakeUnsupportedError(string_view construct) {
-  return MakeError(sql_state::kFeatureNotSupported, "{} is not supported in a regular expression",
-                   construct);
-}
-
-Error MakeInvalidError(string_view reason) {
-  return MakeError(sql_state::kInvalidRegularExpression, "invalid regular expression: {}", reason);
-}
-
-// The members of a character class, and the other characters, as ranges of a bracket expression.
-struct CharacterClass {
-  const char* name;
-  std::once_flag build_flag;
-  std::array<std::string, 2> ranges;  // The second element is the complement.
-};
-
-void BuildRanges(CharacterClass& character_class) {
-  constexpr char32_t kCodePointCount = 0x110000;
-  const std::string_view name = character_class.name;
-  const locale_t locale = GetUnicodeLocale();
-  const wctype_t type = wctype_l(name == "word" ? "alnum" : character_class.name, locale);
-  // PostgreSQL defines these three without the locale.
-  const auto is_member = [&](char32_t character) {
-    if (name == "ascii") return character < 0x80;
-    if (name == "blank") return character == ' ' || character == '\t';
-    if (name == "cntrl") return character < 0x20 || (character >= 0x7f && character < 0xa0);
-    return iswctype_l(character, type, locale) != 0 || (character == '_' && name == "word");
-  };
-  for (char32_t begin = 0, end = 0; begin < kCodePointCount; begin = end) {
-    const bool is_included = is_member(begin);
-    while (end < kCodePointCount && is_member(end) == is_included) ++end;
-    character_class.ranges[is_included ? 0 : 1] +=
-        fmt::format("\\x{{{:x}}}-\\x{{{:x}}}", uint32_t{begin}, uint32_t{end} - 1);
-  }
-}
-
-Result<string_view> GetClassRanges(string_view name, bool is_complement) {
-  static auto* const classes = new std::array<CharacterClass, 14>{{{"alnum"},
-                                                                   {"alpha"},
-                                                                   {"ascii"},
-                                                                   {"blank"},
-                                                                   {"cntrl"},
-                                                                   {"digit"},
-                                                                   {"graph"},
-                                                                   {"lower"},
-                                                                   {"print"},
-                                                                   {"punct"},
-                                                                   {"space"},
-                                                                   {"upper"},
-                                                                   {"word"},
-                                                                   {"xdigit"}}};
-  for (CharacterClass& character_class : *classes) {
-    if (character_class.name != name) continue;
-    std::call_once(character_class.build_flag, BuildRanges, character_class);
-    return string_view(character_class.ranges[is_complement ? 1 : 0]);
-  }
-  return MakeInvalidError("invalid character class");
-}
 
 // RE2's word boundaries know only ASCII. This puts each character between two copies of an ASCII
 // byte of its class, at which the boundaries and the line anchors are right.
 class PaddedText {
  public:
-  // A surrogate, which no text contains. It precedes each character, so that only an empty match
-  // can start within the padding.
-  static constexpr string_view kMarker = "\xed\xa0\x80";
-  static constexpr string_view kMarkerPattern = "\\x{d800}";
-
   explicit PaddedText(string_view text) : original_(text) {
     memory_charge_.SetSize(text.size() * (kPaddingSize + 1));
     while (!text.empty()) {
@@ -98,7 +32,7 @@ class PaddedText {
       const char32_t character = ConsumeCharacter(text);
       char padding = character == '\n' ? '\n' : ' ';
       if (character == '_' || iswalnum_l(character, GetUnicodeLocale()) != 0) padding = '_';
-      AppendCharacter(character, text_.append(1, padding).append(kMarker));
+      AppendCharacter(character, text_.append(1, padding).append(kPaddingMarker));
       text_ += padding;
     }
   }
@@ -122,7 +56,7 @@ class PaddedText {
   }
 
  private:
-  static constexpr size_t kPaddingSize = kMarker.size() + 2;
+  static constexpr size_t kPaddingSize = kPaddingMarker.size() + 2;
 
   struct Cursor {
     size_t original_offset = 0;
@@ -149,194 +83,46 @@ class PaddedText {
   Cursor cursor_;
 };
 
-// Rewrites a pattern in RE2's syntax, for a PaddedText if `is_padded`.
-class PatternTranslator {
- public:
-  PatternTranslator(string_view pattern, const RE2::Options& options, bool is_padded = false)
-      : rest_(pattern),
-        is_padded_(is_padded),
-        is_multiline_(!options.dot_nl()),
-        ignores_case_(!options.case_sensitive()),
-        output_(is_multiline_ ? "(?m)" : "") {}
-
-  bool HasGreedyOperator() const { return has_greedy_; }
-  bool HasLazyQuantifier() const { return has_lazy_; }
-  bool HasWordBoundary() const { return has_word_boundary_; }
-  const std::vector<PatternToken>& GetTokens() const { return tokens_; }
-
-  Result<std::string> Translate() {
-    if (rest_.starts_with("(?i)")) output_ += Take(4);
-    while (!rest_.empty()) {
-      const size_t token_offset = output_.size();
-      const bool is_character = StartsWithCharacter();
-      const bool adds_padding = is_padded_ && is_character;
-      if (adds_padding) output_.append("(?:\\C").append(PaddedText::kMarkerPattern);
-      if (ConsumeByte(rest_, '\\')) {
-        RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/false));
-      } else if (ConsumeByte(rest_, '[')) {
-        RETURN_IF_ERROR(TranslateClass());
-      } else if (rest_.starts_with("(?:")) {
-        output_ += Take(3);
-      } else if (rest_.starts_with("(?")) {
-        return MakeUnsupportedError("a lookaround constraint or an embedded option");
-      } else {
-        TranslateOperator();
-      }
-      if (adds_padding) output_ += "\\C)";
-      tokens_.push_back({output_.substr(token_offset), is_character});
-    }
-    return std::move(output_);
-  }
-
- private:
-  string_view Take(size_t size) {
-    const string_view prefix = rest_.substr(0, size);
-    rest_.remove_prefix(prefix.size());
-    return prefix;
-  }
-
-  bool StartsWithBound() const { return rest_.size() > 1 && rest_[0] == '{' && IsDigit(rest_[1]); }
-
-  // Whether the next token matches one character.
-  bool StartsWithCharacter() const {
-    if (rest_[0] == '\\') return rest_.substr(1, 1).find_first_of("AyYZ") == string_view::npos;
-    return !StartsWithBound() && string_view("()|*+?^$").find(rest_[0]) == string_view::npos;
-  }
-
-  Status AppendClass(string_view name, bool is_complement, bool is_in_class) {
-    if (is_in_class && rest_.starts_with('-') && !rest_.starts_with("-]"))
-      return MakeInvalidError("invalid character range");
-    if (ignores_case_ && (name == "upper" || name == "lower")) name = "alpha";
-    ASSIGN_OR_RETURN(const string_view ranges, GetClassRanges(name, is_complement));
-    output_.append(is_in_class ? "" : "[").append(ranges).append(is_in_class ? "" : "]");
-    if (output_.size() > kMaxTranslatedSize)
-      return MakeInvalidError("regular expression is too complex");
-    return {};
-  }
-
-  void TranslateOperator() {
-    const bool is_bound = StartsWithBound();
-    const string_view token = Take(is_bound ? std::min(rest_.find('}'), rest_.size()) + 1
-                                            : TakeCharacters(rest_, 1).size());
-    output_ += token;
-    if (token == "|") has_greedy_ = true;
-    const bool is_range = is_bound && token.find(',') != string_view::npos;
-    if (token != "*" && token != "+" && token != "?" && !is_range) return;
-    const bool is_lazy = rest_.starts_with('?');
-    (is_lazy ? has_lazy_ : has_greedy_) = true;
-    if (is_lazy) output_ += Take(1);
-  }
-
-  Status TranslateEscape(bool is_in_class) {
-    static constexpr std::pair<string_view, string_view> kEscapes[] = {
-        {"y", "\\b"}, {"Y", "\\B"}, {"Z", "\\z"}, {"b", "\\x08"}, {"B", "\\\\"}, {"e", "\\x1b"}};
-    const string_view escape = Take(TakeCharacters(rest_, 1).size());
-    if (escape.empty()) return MakeInvalidError("invalid escape \\ sequence");
-    const auto* known =
-        std::ranges::find(kEscapes, escape, &std::pair<string_view, string_view>::first);
-    if (known != std::end(kEscapes)) {
-      has_word_boundary_ |= escape == "y" || escape == "Y";
-      output_ += known->second;
-    } else if (const size_t index = string_view("wWsS").find(escape); index != string_view::npos) {
-      RETURN_IF_ERROR(
-          AppendClass(index < 2 ? "word" : "space", /*is_complement=*/index % 2 == 1, is_in_class));
-    } else if (escape == "u" || escape == "x") {
-      const auto is_hex_digit = [](char byte) { return ParseHexDigit(byte) >= 0; };
-      output_ +=
-          fmt::format("\\x{{{}}}", escape == "u" ? Take(4) : ConsumeWhile(rest_, is_hex_digit));
-    } else if (IsDigit(escape[0]) || string_view("mMcU").find(escape) != string_view::npos) {
-      return MakeUnsupportedError(fmt::format("\\{}", escape));
-    } else if (IsLetter(escape[0]) && string_view("AadDfnrtv").find(escape) == string_view::npos) {
-      return MakeInvalidError("invalid escape \\ sequence");
-    } else {
-      output_.append(escape.size() == 1 ? "\\" : "").append(escape);
-    }
-    return {};
-  }
-
-  Status TranslateClass() {
-    output_ += '[';
-    if (ConsumeByte(rest_, '^')) output_ += is_multiline_ ? "^\\n" : "^";
-    if (rest_.starts_with(']') || rest_.starts_with('-')) output_.append("\\").append(Take(1));
-    while (!rest_.starts_with(']')) {
-      if (rest_.empty()) return MakeInvalidError("brackets [] not balanced");
-      if (rest_.starts_with("[.") || rest_.starts_with("[=") || rest_.starts_with("[:<:]") ||
-          rest_.starts_with("[:>:]")) {
-        return MakeUnsupportedError("a collating element or a word constraint");
-      }
-      if (ConsumeByte(rest_, '\\')) {
-        RETURN_IF_ERROR(TranslateEscape(/*is_in_class=*/true));
-        continue;
-      }
-      if (!rest_.starts_with("[:")) {
-        output_ += Take(1);
-        continue;
-      }
-      const size_t name_end = rest_.find(":]", 2);
-      if (name_end == string_view::npos) return MakeInvalidError("brackets [] not balanced");
-      RETURN_IF_ERROR(AppendClass(Take(name_end + 2).substr(2, name_end - 2),
-                                  /*is_complement=*/false, /*is_in_class=*/true));
-    }
-    output_ += Take(1);
-    return {};
-  }
-
-  string_view rest_;
-  bool is_padded_;
-  bool is_multiline_;
-  bool ignores_case_;
-  std::string output_;
-  std::vector<PatternToken> tokens_;
-  bool has_greedy_ = false;
-  bool has_lazy_ = false;
-  bool has_word_boundary_ = false;
-};
-
 }  // namespace
 
 Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(string_view pattern,
                                                                             string_view flags) {
-  RE2::Options options(RE2::Quiet);
-  options.set_dot_nl(true);
+  PatternOptions pattern_options;
   for (const char flag : flags) {
     if (flag == 'i' || flag == 'c') {
-      options.set_case_sensitive(flag == 'c');
+      pattern_options.ignores_case = flag == 'i';
     } else if (flag == 's' || flag == 'n' || flag == 'm') {
-      options.set_dot_nl(flag == 's');
+      pattern_options.is_multiline = flag != 's';
     } else if (string_view("bepqwx").find(flag) != string_view::npos) {
-      return MakeUnsupportedError(fmt::format("the flag \"{}\"", flag));
+      return MakeUnsupportedPatternError(fmt::format("the flag \"{}\"", flag));
     } else if (flag != 'g' && flag != 't') {
       return MakeError(sql_state::kInvalidParameterValue,
                        "invalid regular expression option in \"{}\"", flags);
     }
   }
   if (pattern.size() > kMaxPatternSize)
-    return MakeInvalidError("regular expression is too complex");
+    return MakeInvalidPatternError("regular expression is too complex");
 
   thread_local StringMap<std::shared_ptr<const RegularExpression>> caches[2][2];
-  auto& cache = caches[options.case_sensitive()][options.dot_nl()];
+  auto& cache = caches[pattern_options.ignores_case][pattern_options.is_multiline];
   if (const auto found = cache.find(pattern); found != cache.end()) return found->second;
 
-  PatternTranslator translator(pattern, options);
-  ASSIGN_OR_RETURN(std::string translated, translator.Translate());
-  options.set_longest_match(!translator.HasLazyQuantifier());
-  const size_t size = translated.size() + EstimateMatchStepsPerByte(pattern);
+  ASSIGN_OR_RETURN(TranslatedPattern translated, TranslatePattern(pattern, pattern_options));
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(!pattern_options.is_multiline);
+  options.set_longest_match(!translated.has_lazy_quantifier);
+  const size_t size = translated.text.size() + EstimateMatchStepsPerByte(pattern);
   const bool is_large = size > kMaxOnLoopCompilationSize;
-  std::optional<std::string> padded;
-  if (translator.HasWordBoundary()) {
-    ASSIGN_OR_RETURN(padded, PatternTranslator(pattern, options, /*is_padded=*/true).Translate());
+  std::optional<TranslatedPattern> padded;
+  if (translated.has_word_boundary) {
+    pattern_options.is_padded = true;
+    ASSIGN_OR_RETURN(padded, TranslatePattern(pattern, pattern_options));
   }
-  std::vector<PatternToken> tokens;
-  if (!translator.HasLazyQuantifier() && CaptureResolver::IsNeeded(translator.GetTokens()))
-    tokens = translator.GetTokens();
-  if (pattern.starts_with("(?i)")) options.set_case_sensitive(false);
-  auto compile = [translated = std::move(translated), tokens = std::move(tokens),
-                  padded = std::move(padded), options, is_large,
-                  is_mixed = translator.HasLazyQuantifier() && translator.HasGreedyOperator()] {
-    auto result = std::make_shared<RegularExpression>(translated, options, is_mixed);
-    if (padded) result->padded_program_ = std::make_unique<RE2>(*padded, options);
-    if (!tokens.empty() && result->program_.ok())
-      result->capture_resolver_ = std::make_unique<CaptureResolver>(tokens, options);
+  auto compile = [translated = std::move(translated), padded = std::move(padded), options, is_large] {
+    auto result = std::make_shared<RegularExpression>(translated.text, options, translated.has_ambiguous_extent);
+    if (padded) result->padded_program_ = std::make_unique<RE2>(padded->text, options);
+    if (result->program_.ok() && !translated.has_lazy_quantifier && CaptureResolver::IsNeeded(translated.tokens))
+      result->capture_resolver_ = std::make_unique<CaptureResolver>(translated.tokens, options);
     // Otherwise the first match compiles the reverse program, on the loop.
     if (is_large) result->program_.ReverseProgramSize();
     return result;
@@ -345,7 +131,7 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   auto expression =
       is_large ? RunOffLoop(OffLoopWork::kFunctionCall, std::move(compile)) : compile();
   for (const RE2* program : {&expression->program_, expression->padded_program_.get()}) {
-    if (program != nullptr && !program->ok()) return MakeInvalidError(program->error());
+    if (program != nullptr && !program->ok()) return MakeInvalidPatternError(program->error());
   }
   if (cache.size() == kMaxCachedCount) cache.clear();
   cache.emplace(pattern, expression);
@@ -364,9 +150,8 @@ bool RegularExpression::Matches(string_view text) const {
 
 Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
     string_view text, size_t max_count) const {
-  // PostgreSQL then gives the whole match the preference of its first quantifier.
-  if (has_mixed_greediness_) {
-    return MakeUnsupportedError("extracting a match that has both greedy and non-greedy parts");
+  if (has_ambiguous_extent_) {
+    return MakeUnsupportedPatternError("extracting a non-greedy match that has a greedy part or a repeated group");
   }
   std::optional<PaddedText> padded_text;
   if (NeedsPadding(text)) padded_text.emplace(text);

@@ -24,8 +24,8 @@ class RegularExpression {
                                                                   std::string_view flags);
 
   RegularExpression(const std::string& translated_pattern, const RE2::Options& options,
-                    bool has_mixed_greediness)
-      : program_(translated_pattern, options), has_mixed_greediness_(has_mixed_greediness) {}
+                    bool has_ambiguous_extent)
+      : program_(translated_pattern, options), has_ambiguous_extent_(has_ambiguous_extent) {}
 
   bool Matches(std::string_view text) const;
   // Returns up to `max_count` matches that do not overlap.
@@ -35,7 +35,7 @@ class RegularExpression {
   bool NeedsPadding(std::string_view text) const;
 
   RE2 program_;
-  bool has_mixed_greediness_;
+  bool has_ambiguous_extent_;
   std::unique_ptr<RE2> padded_program_;                // Null if the pattern has no word boundary.
   std::unique_ptr<CaptureResolver> capture_resolver_;  // Null if RE2's groups are right.
 };
