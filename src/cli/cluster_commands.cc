@@ -36,6 +36,7 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   Config config = {.cluster_id = GenerateSecureInteger(),
                    .file = cluster::GetConfigFile(options.directory)};
   ASSIGN_OR_RETURN(config.nodes, PlaceNodes(topology));
+  config.database_name = options.database_name.value_or(config.database_name);
   config.event_loop_count = options.event_loop_count.value_or(0);
   if (!options.data_directory.empty()) config.data_directory = options.data_directory;
   for (const auto& [node_id, node] : config.nodes) {
@@ -62,14 +63,16 @@ uint16_t GetFirstPort(const Config& config) {
   return first_port;
 }
 
-Status CheckOption(std::string_view name, std::optional<int> value, size_t actual_value) {
-  if (!value || std::cmp_equal(*value, actual_value)) return {};
+template <typename T>
+Status CheckOption(std::string_view name, const std::optional<T>& value, const auto& actual_value) {
+  if (!value || *value == static_cast<T>(actual_value)) return {};
   return MakeError(sql_state::kInvalidParameterValue,
                    "{0} {1} applies only to a new cluster, and the existing one has {0} {2}", name,
                    *value, actual_value);
 }
 
-Status CheckTopologyOptions(const ClusterOptions& options, const Config& config) {
+Status CheckCreationOptions(const ClusterOptions& options, const Config& config) {
+  RETURN_IF_ERROR(CheckOption("--database", options.database_name, config.database_name));
   RETURN_IF_ERROR(CheckOption("--groups", options.group_count, config.GetGroupCount()));
   RETURN_IF_ERROR(CheckOption("--coordinators", options.coordinator_count,
                               config.GetNodes(NodeRole::kCoordinator).size()));
@@ -165,7 +168,7 @@ Status StartCluster(const ClusterOptions& options) {
     RETURN_IF_ERROR(CreateCluster(config, config.GetNodes()));
   }
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  RETURN_IF_ERROR(CheckTopologyOptions(options, config));
+  RETURN_IF_ERROR(CheckCreationOptions(options, config));
   ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, options.host));
   if (options.is_new_cluster) RETURN_IF_ERROR(PrepareNodes(config, node_ids));
   RETURN_IF_ERROR(StartNodes(config, node_ids));
@@ -202,7 +205,7 @@ Status PrintUrls(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
   for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
-    fmt::print("{}\n", FormatUrl(config.nodes.at(node_id), password));
+    fmt::print("{}\n", FormatUrl(config, node_id, password));
   }
   return {};
 }

@@ -17,6 +17,7 @@ struct ClusterOptions {
   Path directory;
   std::string node_name;
   std::string host;
+  std::optional<std::string> database_name;
   std::optional<int> group_count;
   std::optional<int> coordinator_count;
   std::optional<int> event_loop_count;

@@ -63,10 +63,16 @@ class ClusterCommand {
                      CLI::Range(0, 86'400));
   }
 
-  ClusterCommand& AddTopology() {
-    return AddOption("--groups", &ClusterOptions::group_count,
-                     "Data groups of three nodes (default 2)",
-                     CLI::Range(1, cluster::kMaxGroupCount))
+  ClusterCommand& AddCreationOptions() {
+    const auto check_database_name = [](const std::string& name) {
+      const Status status = cluster::CheckDatabaseName(name);
+      return status.IsOk() ? "" : status.GetError().message;
+    };
+    return AddOption("--database", &ClusterOptions::database_name,
+                     "The name of the database (default snapshard)",
+                     CLI::Validator(check_database_name, "NAME"))
+        .AddOption("--groups", &ClusterOptions::group_count,
+                   "Data groups of three nodes (default 2)", CLI::Range(1, cluster::kMaxGroupCount))
         .AddOption("--coordinators", &ClusterOptions::coordinator_count, "Coordinators (default 2)",
                    CLI::Range(1, cluster::kMaxCoordinatorCount))
         .AddOption("--event-loops", &ClusterOptions::event_loop_count,
@@ -89,7 +95,7 @@ void AddLifecycleCommands(CLI::App& app) {
   const std::string host_description = "This machine's name in the configuration";
   AddCommand(app, "up", "Create a local cluster, or start the stopped nodes of this machine",
              StartCluster)
-      .AddTopology()
+      .AddCreationOptions()
       .AddTimeout()
       .AddOption("--host", &ClusterOptions::host, host_description)
       .AddFlag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
@@ -103,7 +109,7 @@ void AddLifecycleCommands(CLI::App& app) {
       .AddOption("--coordinator-hosts", &ClusterOptions::coordinator_hosts,
                  "Hosts for coordinators")
       .AddOption("--data-dir", &ClusterOptions::data_directory, "Where each host keeps its data")
-      .AddTopology();
+      .AddCreationOptions();
   AddCommand(app, "prepare", "Create this machine's data directories for a new cluster",
              PrepareHost)
       .AddOption("--host", &ClusterOptions::host, host_description);

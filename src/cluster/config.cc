@@ -1,8 +1,10 @@
 #include "cluster/config.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 
 namespace snapshard::cluster {
@@ -55,6 +57,17 @@ Result<NodeId> Config::FindNode(std::string_view name) const {
   ASSIGN_OR_RETURN(const NodeId node_id, ParseNodeName(name));
   if (nodes.contains(node_id)) return node_id;
   return MakeError(sql_state::kUndefinedObject, "{} has no node {}", file.string(), name);
+}
+
+Status CheckDatabaseName(std::string_view name) {
+  const auto is_valid = [](char character) {
+    return absl::ascii_isalnum(character) || character == '_' || character == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxDatabaseNameSize && std::ranges::all_of(name, is_valid))
+    return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "must have 1 to {} ASCII letters, digits, underscores or hyphens",
+                   kMaxDatabaseNameSize);
 }
 
 Result<NodeId> ParseNodeName(std::string_view name) {

@@ -17,6 +17,7 @@ inline constexpr int kConfigFormatVersion = 1;
 inline constexpr int kMaxGroupCount = 1024;
 inline constexpr int kMaxCoordinatorCount = 256;
 inline constexpr int kMaxEventLoopCount = 128;
+inline constexpr size_t kMaxDatabaseNameSize = 63;
 inline constexpr std::string_view kSuperuserName = "snapshard";
 
 struct NodeConfig {
@@ -36,6 +37,7 @@ struct NodeConfig {
 // The contents of cluster.toml; docs/configuration.md describes each key.
 struct Config {
   uint64_t cluster_id = 0;
+  std::string database_name = "snapshard";
   std::string listen_host;
   uint32_t next_coordinator_generation = 0;  // Exceeds the generation of each removed coordinator.
 
@@ -74,6 +76,9 @@ struct Config {
   std::vector<NodeId> GetNodesOfHost(std::string_view host) const;
   Result<NodeId> FindNode(std::string_view name) const;
 };
+
+// A valid name needs no escapes in a URL.
+Status CheckDatabaseName(std::string_view name);
 
 // The inverse of NodeId::GetName().
 Result<NodeId> ParseNodeName(std::string_view name);

@@ -20,6 +20,7 @@ constexpr int64_t kMaxGeneration = std::numeric_limits<uint32_t>::max();
 
 // Calls visit(key, member) or visit(key, member, min, max) for each optional top-level key.
 void VisitSettings(auto& config, auto visit) {
+  visit("database_name", config.database_name);
   visit("listen_host", config.listen_host);
   visit("data_directory", config.data_directory);
   visit("log_directory", config.log_directory);
@@ -216,6 +217,9 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   ReadClusterId(reader, config);
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
+  if (const Status status = CheckDatabaseName(config.database_name); !status.IsOk()) {
+    reader.Fail("database_name", status.GetError().message);
+  }
   if (!config.listen_host.empty() && !IsValidHost(config.listen_host)) {
     reader.Fail("listen_host", "must be a host name or an IP address");
   }

@@ -66,14 +66,15 @@ Result<std::string> ReadPassword(const Config& config) {
   return ReadSecretFile(config.ResolvePath(config.password_file), 1);
 }
 
-std::string FormatUrl(const NodeConfig& coordinator, std::string_view password) {
+std::string FormatUrl(const Config& config, NodeId coordinator_id, std::string_view password) {
+  const NodeConfig& coordinator = config.nodes.at(coordinator_id);
   std::string encoded_password;
   for (const unsigned char character : password) {
     encoded_password += std::isalnum(character) != 0 ? std::string(1, static_cast<char>(character))
                                                      : fmt::format("%{:02X}", character);
   }
-  return fmt::format("postgresql://{0}:{1}@{2}/{0}{3}", kSuperuserName, encoded_password,
-                     coordinator.GetSqlAddress().ToString(),
+  return fmt::format("postgresql://{}:{}@{}/{}{}", kSuperuserName, encoded_password,
+                     coordinator.GetSqlAddress().ToString(), config.database_name,
                      IsLoopbackHost(coordinator.host) ? "" : "?sslmode=require");
 }
 

@@ -58,8 +58,7 @@ Result<Session> OpenSessionOnAnyCoordinator(SystemEventLoop& loop, const cluster
   Result<Session> session = Session();
   RETURN_IF_ERROR(cluster::PollUntilOk(timeout, [&] {
     for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
-      session =
-          RunUntilDone(loop, OpenSession(loop, FormatUrl(config.nodes.at(node_id), password)));
+      session = RunUntilDone(loop, OpenSession(loop, FormatUrl(config, node_id, password)));
       if (session.IsOk()) break;
     }
     return session.GetStatus();

@@ -213,7 +213,8 @@ def test_concurrent_restores_load_each_row_once(start_cluster, tmp_path):
 
 
 def test_only_a_superuser_can_back_up(cluster, backup_directory, tmp_path):
-    url = f"postgresql://Finance%20Team:finance@{cluster.get_node('coordinator-0')['address']}/db"
+    address = cluster.get_node("coordinator-0")["address"]
+    url = f"postgresql://Finance%20Team:finance@{address}/snapshard"
     assert "superuser" in run_snapshard("backup", "--url", url, tmp_path, check=False).stderr
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="COPY BACKUP"):
         copy_rows(psycopg.connect(url), "customers", "(BACKUP)")

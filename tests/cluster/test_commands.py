@@ -47,6 +47,8 @@ def test_up_leaves_running_nodes_alone(cluster):
 
 @pytest.mark.parametrize("arguments, expected_error", [
     (["up", "--groups", 4], "the existing one has --groups 3"),
+    (["up", "--database", "wallet"], "the existing one has --database snapshard"),
+    (["up", "--database", "a/b"], "--database: must have 1 to 63"),
     (["up", "--groups", 0], "--groups"),
     (["up", "--port", 70000], "--port"),
     (["up", "--host", "elsewhere"], "no node on host elsewhere"),

@@ -19,6 +19,8 @@ struct AccessContext {
   std::string role;
   // The administrator from the cluster's configuration: a superuser that is not in the catalog.
   bool is_administrator = false;
+  // Empty for a stored definition, whose text can have an earlier name of the database.
+  std::string database_name;
 
   bool operator==(const AccessContext&) const = default;
 };
@@ -49,6 +51,9 @@ void TransferOwnership(OwnedObject& object, const std::string& owner);
 // pg_catalog. The first one is current_schema().
 std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
                                                       const AccessContext& access);
+
+// Fails with 3D000 unless `name` is `database_name`, that of the cluster's only database.
+Status CheckDatabaseExists(std::string_view name, std::string_view database_name);
 
 // The result may not exist. Fails with 42501 if the role may not use the named schema.
 Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,

@@ -36,13 +36,7 @@ std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string
   return {statements->front(), select->items[0].expression->GetIf<Node>()};
 }
 
-Result<ast::QualifiedName> ParseQualifiedName(std::string_view text) {
-  RETURN_IF_ERROR(CheckObjectNameSize(text));
-  // Any database name denotes the cluster's only database.
-  static const LazyRE2 kThreePartName = {
-      R"((?:"[^"]*"|[^".])+\.((?:"[^"]*"|[^".])+\.(?:"[^"]*"|[^".])+))"};
-  std::string local_name;
-  if (RE2::FullMatch(text, *kThreePartName, &local_name)) text = local_name;
+Result<ast::QualifiedName> ParseLocalName(std::string_view text) {
   // After a dot, a reserved word is an ordinary name.
   const auto reference = ParseExpression<ast::ColumnReference>("x.", text);
   if (reference.get() == nullptr || reference->is_star) {
@@ -52,8 +46,25 @@ Result<ast::QualifiedName> ParseQualifiedName(std::string_view text) {
   return ast::QualifiedName{.schema = names.size() == 3 ? names[1] : "", .name = names.back()};
 }
 
+Result<ast::QualifiedName> ParseQualifiedName(CatalogHost& host, std::string_view text) {
+  RETURN_IF_ERROR(CheckObjectNameSize(text));
+  static const LazyRE2 kThreePartName = {
+      R"(((?:"[^"]*"|[^".])+)\.((?:"[^"]*"|[^".])+\.(?:"[^"]*"|[^".])+))"};
+  std::string database_text;
+  std::string local_text;
+  if (!RE2::FullMatch(text, *kThreePartName, &database_text, &local_text))
+    return ParseLocalName(text);
+  ASSIGN_OR_RETURN(const ast::QualifiedName database, ParseLocalName(database_text));
+  ASSIGN_OR_RETURN(ast::QualifiedName name, ParseLocalName(local_text));
+  const std::string& database_name = host.GetAccessContext().database_name;
+  if (database_name.empty() || database.name == database_name) return name;
+  return MakeError(sql_state::kFeatureNotSupported,
+                   R"(cross-database references are not implemented: "{}.{}")", database.name,
+                   name.ToString());
+}
+
 Result<Relation> ResolveRelationText(CatalogHost& host, std::string_view text) {
-  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(text));
+  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(host, text));
   return ResolveRelation(host.GetCatalog(), host.GetAccessContext(), name);
 }
 
@@ -106,7 +117,7 @@ Result<uint32_t> FindObjectId(CatalogHost& host, TypeId type, std::string_view t
                      definition ? GetValueType(*definition, name) : ResolveTypeName(name));
     return definition != nullptr && definition->is_domain ? definition->id : found.GetOid();
   }
-  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(text));
+  ASSIGN_OR_RETURN(const ast::QualifiedName name, ParseQualifiedName(host, text));
   if (type == TypeId::kRegnamespace) {
     if (const auto* schema = host.GetCatalog().FindSchema(name.ToString())) return schema->id;
     return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name.name);

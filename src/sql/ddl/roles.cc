@@ -208,6 +208,8 @@ Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
 }
 
 Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
+  for (const std::string& name : statement.databases)
+    RETURN_IF_ERROR(CheckDatabaseExists(name, options_.access.database_name));
   ASSIGN_OR_RETURN(const std::vector<ObjectId> ids, ResolveGrantObjects(statement));
   ast::NameList grantees;
   for (const std::string& name : statement.grantees) {

@@ -259,6 +259,7 @@ struct GrantPrivileges {
   std::vector<QualifiedName> objects;
   NameList privileges;  // In lower case. Empty for ALL.
   NameList grantees;    // "public" for PUBLIC, empty for CURRENT_USER.
+  NameList databases;   // Of GRANT CONNECT, which has no `objects`.
 };
 
 // GRANT and REVOKE of role membership.

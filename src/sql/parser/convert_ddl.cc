@@ -239,7 +239,10 @@ ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
         list_length(node.privileges) == 1 &&
         ToText(GetElements<AccessPriv>(node.privileges)[0]->priv_name) == "connect";
     RefuseIf(!node.is_grant || !is_connect, "a change of privileges on a database");
-    return {ast::GrantPrivileges{.grantees = ConvertRoles(node.grantees)}, "GRANT"};
+    ast::GrantPrivileges grant{.grantees = ConvertRoles(node.grantees)};
+    for (const Node* name : GetElements(node.objects))
+      grant.databases.push_back(ConvertScalar(name));
+    return {std::move(grant), "GRANT"};
   }
   ast::GrantPrivileges grant{.is_grant = node.is_grant,
                              .kind = ConvertObjectKind(node.objtype),

@@ -37,6 +37,8 @@ struct SessionServerOptions {
   uint16_t loop_index = 0;
   // Further logins on this loop get 53300.
   size_t max_session_count = SIZE_MAX;
+  // A login with any other name gets 3D000.
+  std::string database_name = "snapshard";
   // The role that exists in a new cluster, and its password. An empty password turns
   // authentication off for every role.
   std::string superuser_name = "snapshard";

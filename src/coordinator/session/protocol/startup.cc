@@ -89,8 +89,9 @@ class Startup {
                           R"(role "{}" is not permitted to log in)", session_.identity.user);
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
-    CO_RETURN_IF_ERROR(InitializeVariables(account));
     SessionIdentity& identity = session_.identity;
+    CO_RETURN_IF_ERROR(sql::CheckDatabaseExists(identity.database, options_.database_name));
+    CO_RETURN_IF_ERROR(InitializeVariables(account));
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
     session_.roles.RecordLoginRole(identity.user, account.role_id);

@@ -88,6 +88,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     access_.search_path = access_source_->search_path;
     access_.role = role == "none" ? identity.user : role;
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
+    access_.database_name = identity.database;
   }
   return access_;
 }
