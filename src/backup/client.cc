@@ -15,12 +15,15 @@ bool IsUnavailable(const Error& error) {
 
 }  // namespace
 
-Result<Client> Client::Connect(const std::string& url_text, Duration timeout) {
+Result<Client> Client::Connect(const std::string& url_text, Duration timeout,
+                               pgclient::ClusterIdentity& identity) {
   ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(url_text));
   Client client;
-  pgclient::Connector connector(*client.loop_, std::move(url));
+  pgclient::Connector connector(*client.loop_, url);
   ASSIGN_OR_RETURN(client.connection_,
                    RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
+  RETURN_IF_ERROR(
+      RunUntilDone(*client.loop_, identity.CheckConnection(*client.connection_, url.address)));
   client.connection_->SetTimeout(timeout);
   RETURN_IF_ERROR(client
                       .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
@@ -48,9 +51,10 @@ Result<std::vector<std::vector<std::string>>> Client::ReadRows(std::string_view 
 Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout) {
   std::vector<Client> clients;
   std::vector<std::string> urls = options.urls;
-  while (clients.size() < options.job_count) {
+  pgclient::ClusterIdentity identity;
+  while (clients.size() < std::max(options.job_count, urls.size())) {
     const std::string url = urls[clients.size() % urls.size()];
-    Result<Client> client = Client::Connect(url, timeout);
+    Result<Client> client = Client::Connect(url, timeout, identity);
     if (client.IsOk()) {
       clients.push_back(*std::move(client));
       continue;
@@ -59,6 +63,7 @@ Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout
     if (urls.empty() || !IsUnavailable(client.GetStatus().GetError())) return client.GetStatus();
     fmt::print(stderr, "skipping a coordinator: {}\n", client.GetStatus().GetError().message);
   }
+  clients.resize(options.job_count);
   return clients;
 }
 

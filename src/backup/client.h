@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backup/backup.h"
+#include "pgclient/cluster_identity.h"
 #include "pgclient/connector.h"
 
 namespace snapshard::backup {
@@ -14,7 +15,8 @@ namespace snapshard::backup {
 class Client {
  public:
   // A request fails after `timeout` without any progress.
-  static Result<Client> Connect(const std::string& url_text, Duration timeout);
+  static Result<Client> Connect(const std::string& url_text, Duration timeout,
+                                pgclient::ClusterIdentity& identity);
 
   void SetTimeout(Duration timeout) { connection_->SetTimeout(timeout); }
   // Returns the number of affected rows.
@@ -27,6 +29,7 @@ class Client {
   std::unique_ptr<pgclient::Connection> connection_;
 };
 
+// Fails unless all URLs that answer lead to one cluster, even those that no job needs.
 Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout);
 
 // Repeats `run` after the errors of a failover or a deadlock that prove that it has not committed.

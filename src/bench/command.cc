@@ -6,6 +6,7 @@
 
 #include "bench/loader.h"
 #include "bench/runner.h"
+#include "bench/server_list.h"
 #include "bench/summary.h"
 #include "bench/verifier.h"
 
@@ -57,7 +58,7 @@ void AddChoice(CLI::App& command, const std::string& name, Enum& value,
 void AddCommonOptions(CLI::App& command, Arguments& arguments) {
   command
       .add_option("--url", arguments.url_texts,
-                  "postgresql://user:password@host:port/database; repeat it, or separate several "
+                  "postgresql://user@host:port/database; repeat it, or separate several "
                   "by white space, to spread the connections")
       ->required()
       ->allow_extra_args(false);
@@ -137,7 +138,7 @@ void AddRunOptions(CLI::App& command, Arguments& arguments) {
   command.add_flag("--quiet", options.is_quiet, "Print no progress");
 }
 
-Status ParseUrls(Arguments& arguments) {
+Status ResolveUrls(Arguments& arguments) {
   for (const std::string& texts : arguments.url_texts) {
     std::istringstream stream(texts);
     for (std::string text; stream >> text;) {
@@ -145,7 +146,7 @@ Status ParseUrls(Arguments& arguments) {
       arguments.options.urls.push_back(std::move(url));
     }
   }
-  if (!arguments.options.urls.empty()) return {};
+  if (!arguments.options.urls.empty()) return CheckClusterIdentity(arguments.options);
   return MakeError(sql_state::kInvalidParameterValue, "--url is empty");
 }
 
@@ -174,7 +175,7 @@ Status CheckSharedAccountCount(const Scenario& scenario) {
 Result<RunResult> RunWallet(Arguments& arguments) {
   Options& options = arguments.options;
   options.scenario.start_time_ms = std::llround(arguments.start_time_s * 1000);
-  RETURN_IF_ERROR(ParseUrls(arguments));
+  RETURN_IF_ERROR(ResolveUrls(arguments));
   // A path that cannot be written must be reported before a long run, not after it.
   if (!arguments.output_file.empty()) RETURN_IF_ERROR(ClearResultFile(arguments.output_file));
   RETURN_IF_ERROR(PrepareDataset(arguments));
@@ -192,7 +193,7 @@ Result<RunResult> RunWallet(Arguments& arguments) {
 }
 
 Result<RunResult> RunMerge(Arguments& arguments) {
-  RETURN_IF_ERROR(ParseUrls(arguments));
+  RETURN_IF_ERROR(ResolveUrls(arguments));
   ASSIGN_OR_RETURN(RunResult merged, ReadResultFile(arguments.input_files.front()));
   for (const std::string& path : std::span(arguments.input_files).subspan(1)) {
     ASSIGN_OR_RETURN(const RunResult result, ReadResultFile(path));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/coroutines.h"
+#include "pgclient/cluster_identity.h"
 
 namespace snapshard::bench {
 
@@ -22,6 +23,23 @@ size_t ServerList::ChooseOtherServer(size_t index) {
 Task<> ServerList::BackOff(uint32_t failure_count) {
   const uint64_t max_delay_ms = 20 * std::min<uint32_t>(failure_count, 10);
   return Sleep(loop_, std::chrono::milliseconds(loop_.GenerateRandom() % (max_delay_ms + 1)));
+}
+
+Status CheckClusterIdentity(const Options& options) {
+  if (options.urls.size() == 1) return {};
+  const auto loop = SystemEventLoop::Create();
+  ServerList servers(*loop, options.urls);
+  pgclient::ClusterIdentity identity;
+  for (size_t index = 0; index < options.urls.size(); ++index) {
+    const auto connection =
+        RunUntilDone(*loop, servers.Connect(index, ConvertSeconds(options.response_timeout_s)));
+    const Status status = connection.IsOk()
+                              ? RunUntilDone(*loop, identity.CheckConnection(
+                                                        **connection, options.urls[index].address))
+                              : connection.GetStatus();
+    if (!IsUnavailable(status)) RETURN_IF_ERROR(status);
+  }
+  return {};
 }
 
 bool IsConflict(const Status& status) {

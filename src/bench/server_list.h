@@ -32,6 +32,9 @@ class ServerList {
   std::deque<pgclient::Connector> connectors_;
 };
 
+// Fails if the servers that answer belong to different clusters.
+Status CheckClusterIdentity(const Options& options);
+
 // True for a serialization failure or a deadlock, after which the transaction has aborted.
 bool IsConflict(const Status& status);
 // True for the errors that a node failure or an overload can cause.

@@ -9,6 +9,7 @@
 #include "cluster/launcher.h"
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
+#include "cluster/superuser_urls.h"
 #include "crypto/crypto.h"
 #include "verify/verify.h"
 
@@ -105,7 +106,7 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
   const Status recovery = WaitUntilServing(config, kRecoveryTimeout, /*needs_all_members=*/true);
   if (!recovery.IsOk()) fmt::print("Recovery continues: {}\n", recovery.GetError().message);
-  fmt::print("The cluster serves SQL. For its URLs: snapshard cluster url --dir {}\n",
+  fmt::print("The cluster serves SQL. For its URLs: snapshard cluster url --dir {} --passfile\n",
              options.directory.string());
   return {};
 }
@@ -203,10 +204,9 @@ Status StopNode(const ClusterOptions& options) {
 
 Status PrintUrls(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
-  for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
-    fmt::print("{}\n", FormatUrl(config, node_id, password));
-  }
+  ASSIGN_OR_RETURN(const auto urls, options.uses_password_file ? BuildUrlsWithPasswordFile(config)
+                                                               : BuildUrlsWithPassword(config));
+  for (const std::string& url : urls) fmt::print("{}\n", url);
   return {};
 }
 

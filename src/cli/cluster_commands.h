@@ -28,6 +28,7 @@ struct ClusterOptions {
   std::string data_directory;
   bool is_new_cluster = false;
   bool needs_all_members = false;
+  bool uses_password_file = false;
   bool is_json = false;
   int timeout_s = 120;
 };

@@ -40,6 +40,7 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   };
   options.describe_nodes = [&] { return DescribeNodes(loop, shared_config.Get()); };
   options.slow_statement_threshold = std::chrono::milliseconds(config->slow_statement_ms);
+  options.cluster_id = config->cluster_id;
   options.database_name = config->database_name;
   options.superuser_name = cluster::kSuperuserName;
   ASSIGN_OR_RETURN(options.superuser_password, ReadPassword(*config));

@@ -2,6 +2,9 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
 
+#include <cstring>
+#include <span>
+
 #include "backup/backup.h"
 #include "bench/command.h"
 #include "cli/cluster_commands.h"
@@ -116,7 +119,9 @@ void AddLifecycleCommands(CLI::App& app) {
 }
 
 void AddInspectionCommands(CLI::App& app) {
-  AddCommand(app, "url", "Print a connection URL for each coordinator", PrintUrls);
+  AddCommand(app, "url", "Print a connection URL for each coordinator", PrintUrls)
+      .AddFlag("--passfile", &ClusterOptions::uses_password_file,
+               "Name a password file in place of the password, for use in a command's arguments");
   AddCommand(app, "status", "Print the state of each node", PrintStatus)
       .AddFlag("--json", &ClusterOptions::is_json, "Print JSON");
   AddCommand(app, "wait", "Wait until the cluster serves SQL", WaitForCluster)
@@ -175,10 +180,21 @@ void AddBackupCommand(CLI::App& parent, const std::string& name, const std::stri
   app.callback([run, options] { ExitOnError(run(*options)); });
 }
 
+// Returns the arguments in CLI11's reverse order, and overwrites the URLs among the originals,
+// which every user can read.
+std::vector<std::string> TakeArguments(std::span<char*> arguments) {
+  std::vector<std::string> copies(arguments.rbegin(), arguments.rend());
+  for (char* argument : arguments) {
+    if (char* url = std::strstr(argument, "://")) std::memset(url, '*', std::strlen(url));
+  }
+  return copies;
+}
+
 }  // namespace
 }  // namespace snapshard::cli
 
 int main(int argument_count, char** arguments) {
+  auto options = snapshard::cli::TakeArguments(std::span(arguments, argument_count).subspan(1));
   // A crash leaves a stack trace on stderr, which is a node's log.
   absl::InitializeSymbolizer(arguments[0]);
   absl::InstallFailureSignalHandler({});
@@ -197,6 +213,10 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddBackupCommand(app, "restore", "Load a backup into an empty cluster",
                                    snapshard::backup::Restore);
   snapshard::bench::AddBenchCommand(app);
-  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    app.parse(options);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return EXIT_SUCCESS;
 }

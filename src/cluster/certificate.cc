@@ -1,5 +1,6 @@
 #include "cluster/certificate.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -75,6 +76,16 @@ Result<Certificate> GenerateCertificate(const std::string& common_name,
       .private_key_pem = WritePem([&](BIO* bio) {
         return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
       })};
+}
+
+bool IsSelfSignedCertificate(const Path& path) {
+  const auto file = TakeOwnership(BIO_new_file(path.c_str(), "r"), BIO_free);
+  const auto certificate = TakeOwnership(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  const bool is_self_signed =
+      certificate && X509_self_signed(certificate.get(), /*verify_signature=*/1) == 1;
+  ERR_clear_error();
+  return is_self_signed;
 }
 
 }  // namespace snapshard::cluster

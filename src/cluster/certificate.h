@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/status.h"
+#include "files/file_system.h"
 
 namespace snapshard::cluster {
 
@@ -16,5 +17,8 @@ struct Certificate {
 // verifies the server by using the certificate itself as its root.
 Result<Certificate> GenerateCertificate(const std::string& common_name,
                                         const std::set<std::string>& hosts);
+
+// Whether `path` is a readable PEM file whose first certificate is self-signed.
+bool IsSelfSignedCertificate(const Path& path);
 
 }  // namespace snapshard::cluster

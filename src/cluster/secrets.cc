@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <sys/stat.h>
 
-#include <cctype>
 #include <set>
 
 #include "cluster/certificate.h"
@@ -64,18 +63,6 @@ Result<std::string> ReadClusterKey(const Config& config) {
 
 Result<std::string> ReadPassword(const Config& config) {
   return ReadSecretFile(config.ResolvePath(config.password_file), 1);
-}
-
-std::string FormatUrl(const Config& config, NodeId coordinator_id, std::string_view password) {
-  const NodeConfig& coordinator = config.nodes.at(coordinator_id);
-  std::string encoded_password;
-  for (const unsigned char character : password) {
-    encoded_password += std::isalnum(character) != 0 ? std::string(1, static_cast<char>(character))
-                                                     : fmt::format("%{:02X}", character);
-  }
-  return fmt::format("postgresql://{}:{}@{}/{}{}", kSuperuserName, encoded_password,
-                     coordinator.GetSqlAddress().ToString(), config.database_name,
-                     IsLoopbackHost(coordinator.host) ? "" : "?sslmode=require");
 }
 
 }  // namespace snapshard::cluster

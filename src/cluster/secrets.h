@@ -14,9 +14,6 @@ Status GenerateSecrets(const Config& config);
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
 
-// Returns a libpq URL for the superuser.
-std::string FormatUrl(const Config& config, NodeId coordinator_id, std::string_view password);
-
 // Fails if every user can access the file.
 Status CheckSecretFileMode(const Path& path);
 

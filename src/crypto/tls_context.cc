@@ -10,10 +10,16 @@
 namespace snapshard {
 namespace {
 
+// A new context has the MinProtocol of the system's OpenSSL configuration.
+void RaiseMinVersion(SSL_CTX* context, int min_version) {
+  if (SSL_CTX_get_min_proto_version(context) < min_version)
+    SSL_CTX_set_min_proto_version(context, min_version);
+}
+
 std::shared_ptr<SSL_CTX> CreateContext(int min_version) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   CHECK(context != nullptr);
-  SSL_CTX_set_min_proto_version(context.get(), min_version);
+  RaiseMinVersion(context.get(), min_version);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
@@ -74,6 +80,8 @@ Result<TlsContext> TlsContext::CreateVerifyingClient(const Path& root_certificat
   }
   return result;
 }
+
+void TlsContext::RequireTls13() { RaiseMinVersion(context_.get(), TLS1_3_VERSION); }
 
 TlsContext TlsContext::CreateWithSharedKey(TlsRole role, std::string key) {
   // Each link has its own key, so the key belongs to the session and one context serves them all.

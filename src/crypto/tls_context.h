@@ -27,6 +27,9 @@ class TlsContext {
   // TLS 1.3 in which both sides prove that they hold `key`, without certificates.
   static TlsContext CreateWithSharedKey(TlsRole role, std::string key);
 
+  // Requires: no session uses the context yet.
+  void RequireTls13();
+
   // A server's tls-server-end-point data (RFC 5929), for SCRAM-SHA-256-PLUS. Empty if the
   // certificate's signature algorithm defines none.
   const std::string& GetChannelBinding() const { return channel_binding_; }

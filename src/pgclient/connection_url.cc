@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cstdlib>
+#include <filesystem>
+#include <map>
 #include <utility>
 
 namespace snapshard::pgclient {
@@ -12,6 +15,55 @@ constexpr std::array<std::string_view, 5> kSslModeNames = {"disable", "prefer", 
                                                            "verify-ca", "verify-full"};
 constexpr std::array<std::string_view, 3> kChannelBindingModeNames = {"disable", "prefer",
                                                                       "require"};
+constexpr std::array<std::string_view, 4> kTlsVersionNames = {"TLSv1", "TLSv1.1", "TLSv1.2",
+                                                              "TLSv1.3"};
+
+// libpq's parameters with their environment variables, up to version 18. The others are for
+// timeouts, session defaults, and methods of authentication that the Connector refuses.
+constexpr std::pair<std::string_view, const char*> kEnvironmentVariables[] = {
+    {"application_name", "PGAPPNAME"},
+    {"channel_binding", "PGCHANNELBINDING"},
+    {"dbname", "PGDATABASE"},
+    {"gssencmode", "PGGSSENCMODE"},
+    {"hostaddr", "PGHOSTADDR"},
+    {"options", "PGOPTIONS"},
+    {"passfile", "PGPASSFILE"},
+    {"password", "PGPASSWORD"},
+    {"port", "PGPORT"},
+    {"require_auth", "PGREQUIREAUTH"},
+    {"requirepeer", "PGREQUIREPEER"},
+    {"requiressl", "PGREQUIRESSL"},
+    {"service", "PGSERVICE"},
+    {"ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION"},
+    {"ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION"},
+    {"sslcert", "PGSSLCERT"},
+    {"sslcertmode", "PGSSLCERTMODE"},
+    {"sslcompression", "PGSSLCOMPRESSION"},
+    {"sslcrl", "PGSSLCRL"},
+    {"sslcrldir", "PGSSLCRLDIR"},
+    {"sslkey", "PGSSLKEY"},
+    {"sslmode", "PGSSLMODE"},
+    {"sslnegotiation", "PGSSLNEGOTIATION"},
+    {"sslrootcert", "PGSSLROOTCERT"},
+    {"sslsni", "PGSSLSNI"},
+    {"target_session_attrs", "PGTARGETSESSIONATTRS"},
+    {"user", "PGUSER"},
+};
+
+// Values that describe what this client always does.
+constexpr std::pair<std::string_view, std::string_view> kFixedParameters[] = {
+    {"gssencmode", "disable"},
+    {"gssencmode", "prefer"},
+    {"requiressl", "0"},
+    {"sslcertmode", "allow"},
+    {"sslcertmode", "disable"},
+    {"sslcompression", "0"},
+    {"sslnegotiation", "postgres"},
+    {"sslsni", "0"},
+    {"target_session_attrs", "any"},
+};
+
+using Parameters = std::map<std::string_view, std::string>;
 
 Error MakeUrlError(std::string_view reason) {
   return MakeError(sql_state::kInvalidParameterValue, "invalid connection URL: {}", reason);
@@ -44,65 +96,124 @@ Status ParseMode(std::string_view name, std::string_view value, const auto& mode
                  Mode& mode) {
   const auto* mode_name = std::ranges::find(mode_names, value);
   if (mode_name == mode_names.end()) {
-    return MakeUrlError(
-        fmt::format("{} \"{}\" is not one of {}", name, value, fmt::join(mode_names, ", ")));
+    return MakeError(sql_state::kInvalidParameterValue, R"({} "{}" is not one of {})", name, value,
+                     fmt::join(mode_names, ", "));
   }
   mode = static_cast<Mode>(mode_name - mode_names.begin());
   return {};
 }
 
-Status SetParameter(ConnectionUrl& url, std::string_view name, std::string value) {
+Status ParsePort(std::string_view value, uint16_t& port) {
+  const auto [end, error] = std::from_chars(value.begin(), value.end(), port);
+  if (error == std::errc() && end == value.end()) return {};
+  return MakeError(sql_state::kInvalidParameterValue, R"(invalid port "{}")", value);
+}
+
+Status SetParameter(ConnectionUrl& url, std::string_view name, std::string_view value) {
   if (name == "user") {
-    url.user = std::move(value);
+    url.user = value;
   } else if (name == "password") {
-    url.password = std::move(value);
+    url.password = value;
+  } else if (name == "passfile") {
+    url.password_file = value;
+  } else if (name == "dbname") {
+    url.database = value;
   } else if (name == "application_name") {
-    url.application_name = std::move(value);
+    url.application_name = value;
   } else if (name == "sslrootcert") {
-    url.root_certificate_file = std::move(value);
+    if (value == "system") {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       R"(sslrootcert "system" is not supported: name a file)");
+    }
+    url.root_certificate_file = value;
+  } else if (name == "port") {
+    return ParsePort(value, url.address.port);
   } else if (name == "sslmode") {
     return ParseMode(name, value, kSslModeNames, url.ssl_mode);
   } else if (name == "channel_binding") {
     return ParseMode(name, value, kChannelBindingModeNames, url.channel_binding_mode);
-  } else {
-    return MakeUrlError(fmt::format("parameter \"{}\" is not supported", name));
+  } else if (name == "ssl_min_protocol_version") {
+    return ParseMode(name, value, kTlsVersionNames, url.min_tls_version);
+  } else if (std::ranges::count(kFixedParameters, std::pair(name, value)) == 0) {
+    return MakeError(sql_state::kFeatureNotSupported, R"(parameter "{}" is not supported)", name);
   }
   return {};
 }
 
-Result<Address> ParseAddress(std::string_view text) {
-  const bool has_port = text.find(':') != std::string_view::npos && !text.ends_with(']');
-  Result<Address> address = Address::Parse(fmt::format("{}{}", text, has_port ? "" : ":5432"));
-  if (!address.IsOk() || text.find(',') != std::string_view::npos) {
-    return MakeUrlError("expected one host with an optional port");
-  }
-  return address;
+Status AddContext(const Status& status, std::string_view context) {
+  if (status.IsOk()) return {};
+  return MakeError(status.GetError().code, "{}: {}", context, status.GetError().message);
 }
 
-}  // namespace
-
-Result<ConnectionUrl> ConnectionUrl::Parse(std::string_view text) {
+// Returns the parameters that `text` has, except for the host, which it stores in `address`.
+Result<Parameters> ParseParameters(std::string_view text, Address& address) {
   if (!text.starts_with("postgresql://") && !text.starts_with("postgres://")) {
     return MakeUrlError("expected postgresql://user[:password]@host[:port]/database");
   }
   auto [location, query] = SplitAt(text.substr(text.find("//") + 2), '?');
   auto [authority, database] = SplitAt(location, '/');
-  ConnectionUrl url;
+  Parameters parameters;
   if (const size_t index = authority.rfind('@'); index != std::string_view::npos) {
     const auto [user, password] = SplitAt(authority.substr(0, index), ':');
-    ASSIGN_OR_RETURN(url.user, DecodePercentEscapes(user));
-    ASSIGN_OR_RETURN(url.password, DecodePercentEscapes(password));
+    ASSIGN_OR_RETURN(parameters["user"], DecodePercentEscapes(user));
+    ASSIGN_OR_RETURN(parameters["password"], DecodePercentEscapes(password));
     authority.remove_prefix(index + 1);
   }
-  ASSIGN_OR_RETURN(url.address, ParseAddress(authority));
-  ASSIGN_OR_RETURN(url.database, DecodePercentEscapes(database));
+  const bool has_port = authority.find(':') != std::string_view::npos && !authority.ends_with(']');
+  const auto parsed = Address::Parse(fmt::format("{}{}", authority, has_port ? "" : ":5432"));
+  if (!parsed.IsOk() || authority.find(',') != std::string_view::npos) {
+    return MakeUrlError("expected one host with an optional port");
+  }
+  address = *parsed;
+  if (has_port) parameters["port"] = fmt::to_string(address.port);
+  ASSIGN_OR_RETURN(parameters["dbname"], DecodePercentEscapes(database));
   while (!query.empty()) {
     const auto [parameter, remainder] = SplitAt(query, '&');
     const auto [name, encoded_value] = SplitAt(parameter, '=');
-    ASSIGN_OR_RETURN(std::string value, DecodePercentEscapes(encoded_value));
-    RETURN_IF_ERROR(SetParameter(url, name, std::move(value)));
+    ASSIGN_OR_RETURN(parameters[name], DecodePercentEscapes(encoded_value));
     query = remainder;
   }
+  for (const std::string_view name : {"user", "password", "dbname"}) {
+    if (parameters[name].empty()) parameters.erase(name);
+  }
+  return parameters;
+}
+
+std::string GetEnvironmentVariable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+Status ApplyDefaultFiles(ConnectionUrl& url) {
+  const std::string home = GetEnvironmentVariable("HOME");
+  if (url.password_file.empty()) url.password_file = home + "/.pgpass";
+  if (url.ssl_mode == SslMode::kDisable) return {};
+  std::error_code error;
+  if (const std::string path = home + "/.postgresql/root.crt";
+      url.root_certificate_file.empty() && std::filesystem::exists(path, error)) {
+    url.root_certificate_file = path;
+  }
+  if (const std::string path = home + "/.postgresql/root.crl";
+      !url.root_certificate_file.empty() && std::filesystem::exists(path, error)) {
+    return AddContext(SetParameter(url, "sslcrl", path), path);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ConnectionUrl> ConnectionUrl::Parse(std::string_view text) {
+  ConnectionUrl url;
+  ASSIGN_OR_RETURN(const Parameters parameters, ParseParameters(text, url.address));
+  for (const auto& [name, value] : parameters) {
+    RETURN_IF_ERROR(AddContext(SetParameter(url, name, value), "invalid connection URL"));
+  }
+  for (const auto& [name, variable] : kEnvironmentVariables) {
+    const std::string value = GetEnvironmentVariable(variable);
+    if (value.empty() || parameters.contains(name)) continue;
+    RETURN_IF_ERROR(AddContext(SetParameter(url, name, value), variable));
+  }
+  RETURN_IF_ERROR(ApplyDefaultFiles(url));
   if (url.user.empty()) return MakeUrlError("the user name is missing");
   if (url.database.empty()) url.database = url.user;
   if (url.ssl_mode >= SslMode::kVerifyCa && url.root_certificate_file.empty()) {

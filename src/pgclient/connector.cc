@@ -65,6 +65,7 @@ Task<Status> Connector::NegotiateTls(Connection& connection) {
   }
   if (!tls_context_) {
     CO_ASSIGN_OR_RETURN(tls_context_, CreateTlsContext());
+    if (url_.min_tls_version == TlsVersion::kTls13) tls_context_->RequireTls13();
   }
   connection.stream_->StartTls(*tls_context_);
   co_return Status();

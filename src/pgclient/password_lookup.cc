@@ -1,16 +1,10 @@
 #include "pgclient/password_lookup.h"
 
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 
 namespace snapshard::pgclient {
 namespace {
-
-std::string GetEnvironmentVariable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
 
 // Removes the first field and its separator from `line`, and returns the field without escapes.
 std::string ConsumeField(std::string_view& line) {
@@ -45,11 +39,7 @@ std::string FindPasswordInFile(std::istream& file, const ConnectionUrl& url) {
 
 Result<std::string> LookUpPassword(const ConnectionUrl& url) {
   if (!url.password.empty()) return url.password;
-  if (std::string password = GetEnvironmentVariable("PGPASSWORD"); !password.empty())
-    return password;
-
-  std::string path = GetEnvironmentVariable("PGPASSFILE");
-  if (path.empty()) path = GetEnvironmentVariable("HOME") + "/.pgpass";
+  const std::string& path = url.password_file;
   std::error_code error;
   if (const auto status = std::filesystem::status(path, error); is_regular_file(status)) {
     using std::filesystem::perms;

@@ -12,8 +12,8 @@ namespace snapshard::pgclient {
 // the next character.
 std::string FindPasswordInFile(std::istream& file, const ConnectionUrl& url);
 
-// Returns the first password among those of `url`, of PGPASSWORD, and of the file PGPASSFILE or
-// ~/.pgpass. Fails if there is none, or if other users have access to that file.
+// Returns the password of `url`, or else that in its password file. Fails if there is none, or if
+// other users have access to that file.
 Result<std::string> LookUpPassword(const ConnectionUrl& url);
 
 }  // namespace snapshard::pgclient

@@ -4,6 +4,7 @@
 
 #include "cluster/launcher.h"
 #include "cluster/secrets.h"
+#include "cluster/superuser_urls.h"
 #include "pgclient/connector.h"
 #include "runtime/concurrent_tasks.h"
 #include "verify/table_verifier.h"
@@ -54,11 +55,11 @@ Task<Result<Session>> OpenSession(SystemEventLoop& loop, std::string url_text) {
 
 Result<Session> OpenSessionOnAnyCoordinator(SystemEventLoop& loop, const cluster::Config& config,
                                             Duration timeout) {
-  ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
+  ASSIGN_OR_RETURN(const auto urls, BuildUrlsWithPassword(config));
   Result<Session> session = Session();
   RETURN_IF_ERROR(cluster::PollUntilOk(timeout, [&] {
-    for (const NodeId node_id : config.GetNodes(NodeRole::kCoordinator)) {
-      session = RunUntilDone(loop, OpenSession(loop, FormatUrl(config, node_id, password)));
+    for (const std::string& url : urls) {
+      session = RunUntilDone(loop, OpenSession(loop, url));
       if (session.IsOk()) break;
     }
     return session.GetStatus();

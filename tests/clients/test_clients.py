@@ -28,6 +28,13 @@ def urls(cluster, postgresql_url):
     return both
 
 
+@pytest.fixture
+def verifying_urls(cluster, urls, monkeypatch):
+    """Snapshard's URL verifies the server and has no password. node-postgres ignores `passfile`."""
+    monkeypatch.setenv("PGPASSFILE", str(cluster.directory / "pgpass"))
+    return [cluster.run("url", "--passfile").stdout.split()[0], urls[1]]
+
+
 @pytest.mark.parametrize(
     "command",
     [
@@ -122,11 +129,11 @@ def test_information_schema_hides_inaccessible_tables(urls):
 @pytest.mark.parametrize(
     "name", ["psycopg2", "psycopg3", "asyncpg", "sqlalchemy_orm", "sqlalchemy_reflection"]
 )
-def test_python_driver(urls, name):
-    assert_same_observations(urls, getattr(python_clients, f"use_{name}"))
+def test_python_driver(verifying_urls, name):
+    assert_same_observations(verifying_urls, getattr(python_clients, f"use_{name}"))
 
 
-def test_jdbc(urls):
+def test_jdbc(verifying_urls):
     def run_client(url):
         parts = urllib.parse.urlsplit(url)
         return run_program(
@@ -136,16 +143,18 @@ def test_jdbc(urls):
             "-cp",
             JDBC_DRIVER,
             PROGRAMS / "JdbcClient.java",
-            f"jdbc:postgresql://{parts.hostname}:{parts.port}{parts.path}",
+            f"jdbc:postgresql://{parts.hostname}:{parts.port}{parts.path}?{parts.query}",
             parts.username,
-            parts.password,
+            *filter(None, [parts.password]),
         ).splitlines()
 
-    assert_same_observations(urls, run_client)
+    assert_same_observations(verifying_urls, run_client)
 
 
-def test_node_postgres(urls):
-    assert_same_observations(urls, lambda url: run_node("node_client.js", url).splitlines())
+def test_node_postgres(verifying_urls):
+    assert_same_observations(
+        verifying_urls, lambda url: run_node("node_client.js", url).splitlines()
+    )
 
 
 def test_pgbench_built_in_scripts(urls):

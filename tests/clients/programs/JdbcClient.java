@@ -87,7 +87,8 @@ public class JdbcClient {
   }
 
   public static void main(String[] arguments) throws Exception {
-    try (Connection connection = DriverManager.getConnection(arguments[0], arguments[1], arguments[2])) {
+    String password = arguments.length > 2 ? arguments[2] : null;
+    try (Connection connection = DriverManager.getConnection(arguments[0], arguments[1], password)) {
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       System.out.println(connection.getSchema() + " " + connection.getTransactionIsolation());
       exchangeValues(connection);

@@ -34,6 +34,7 @@ struct SessionServerOptions {
   Function<std::vector<uint16_t>() const> get_coordinator_indexes;
   // Asks every node for its state, within a few seconds. Without it, the view is empty.
   Function<Task<std::vector<NodeDescription>>() const> describe_nodes;
+  uint64_t cluster_id = 0;
   uint16_t loop_index = 0;
   // Further logins on this loop get 53300.
   size_t max_session_count = SIZE_MAX;

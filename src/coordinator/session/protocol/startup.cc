@@ -252,6 +252,7 @@ class Startup {
 
   Status InitializeVariables(const Account& account) {
     auto values = std::make_shared<VariableValues>(*VariableValues::GetDefaults());
+    values->texts["cluster_id"] = fmt::format("{:016x}", options_.cluster_id);
     values->texts["is_superuser"] = account.is_superuser ? "on" : "off";
     values->texts["session_authorization"] = session_.identity.user;
     if (options_.slow_statement_threshold > Duration::zero()) {

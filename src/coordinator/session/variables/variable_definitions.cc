@@ -258,6 +258,7 @@ constexpr Definition kDefinitions[] = {
     {"session_replication_role", "origin", AcceptOnlyDefault},
     {"transform_null_equals", "off", ParseFixedBoolean},
 
+    {"cluster_id", ""},
     {"lc_collate", "C"},
     {"lc_ctype", "C.UTF-8"},
     {"max_identifier_length", "63"},
