@@ -39,8 +39,19 @@ Those positions can be older than the write, so each prepare and bulk load also 
 A transaction that is in flight in the copy belongs to both histories. The copy [aborts it although the newest managers may have committed it](bugs/manager/old_managers_abort_half_a_committed_transfer.md).
 The group remembers such aborts, and stops under managers that have committed one.
 
-A data primary that runs throughout the exchange still accepts the coordinators of the other history until its first heartbeat reaches those managers. Their writes are recognized
-afterwards, but their reads and their aborts are not checked. This follows from the code, and has no script.
+## A data primary that runs throughout the exchange
+
+It accepted the coordinators of the other history until its first heartbeat reached those managers. `RunningPrimaryTest` showed that it answered their reads, and that their abort
+of a reissued ID discarded a write which the newest managers had committed. Links that stay open through the exchange had the same gap, in both directions.
+
+| Option | Result |
+|---|---|
+| Open a link only under the `HistoryId` of the last heartbeat reply | Misses the links that stay open |
+| Close all links when the ID changes | Each manager failover would abort every unprepared transaction |
+| Hold a link's messages until a heartbeat confirms its ID | An unbounded queue, and a failover would last until the slower of both nodes has reconnected |
+| Each node learns where its previous ID's history ends, and the primary compares that with what it has accepted | Chosen. One message per link and failover, and one comparison per message |
+
+If a coordinator and a primary have seen different ones of several quick manager failovers, the primary cannot connect the two IDs, and closes the link until both have the same.
 
 ## Rejected
 

@@ -1,5 +1,7 @@
 #include "datanode/coordinator_link.h"
 
+#include <algorithm>
+
 #include "common/logging.h"
 
 namespace snapshard::datanode {
@@ -22,6 +24,21 @@ class InvalidFragment final : public Fragment {
   Status status_;
 };
 
+// Returns the highest version of the manager that `request` names, or 0.
+SnapshotVersion FindManagerVersion(const protocol::Request& request) {
+  return std::visit(
+      Overloaded{
+          [](const protocol::AddDeltas& message) { return message.deltas.FindLastVersion(); },
+          [](const protocol::AddSnapshot& message) { return message.snapshot.GetVersion(); },
+          [](const protocol::Execute& message) {
+            return std::max({message.snapshot_version, message.history_position.version,
+                             message.min_mirror_version});
+          },
+          [](const protocol::Decide& message) { return message.version; },
+          [](const auto& /*message*/) { return SnapshotVersion{0}; }},
+      request);
+}
+
 }  // namespace
 
 CoordinatorLink::CoordinatorLink(PrimaryContext& context, uint64_t link_id,
@@ -42,11 +59,12 @@ void CoordinatorLink::HandleMessage(std::string_view bytes) {
     status =
         MakeError(sql_state::kProtocolViolation, "Open must be the first message, and only it");
   }
+  if (status.IsOk()) status = CheckHistory(*message);
   if (status.IsOk()) {
     status = std::visit([this](const auto& alternative) { return Handle(alternative); }, *message);
   }
   if (status.IsOk()) return;
-  // An outdated term is normal until the coordinator has learned of the new one.
+  // An outdated term or HistoryId is normal until both nodes have learned of the new one.
   if (!status.HasCode(sql_state::kCannotConnectNow)) {
     LogWarning("closing the link from {}: {}", link_->GetPeer().GetName(), status.ToString());
   }
@@ -90,10 +108,32 @@ Status CoordinatorLink::Handle(const protocol::Open& message) {
     return MakeError(sql_state::kCannotConnectNow, "it names term {}, but the term is {}",
                      message.term, context_.term);
   }
+  RETURN_IF_ERROR(Handle(protocol::SetHistory{message.history}));
   is_open_ = true;
   SendReply(protocol::Opened{
       static_cast<uint32_t>(context_.log.GetSecondStandbyWait() / std::chrono::milliseconds(1))});
   return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::SetHistory& message) {
+  history_id_ = message.history.history_id;
+  if (context_.history_guard.AcceptTransition(message.history)) return {};
+  return MakeError(sql_state::kCannotConnectNow, "history_id {} is not confirmed", history_id_);
+}
+
+Status CoordinatorLink::CheckHistory(const protocol::Request& message) {
+  const SnapshotVersion version = FindManagerVersion(message);
+  if (context_.history_guard.AcceptPosition({history_id_, version})) return {};
+  return MakeError(sql_state::kDataCorrupted,
+                   "the managers' history lacks version {} of history_id {}", version, history_id_);
+}
+
+// Under an earlier HistoryId, an ID without a version may denote a transaction of another history.
+// An abort that is ignored arrives with a heartbeat reply.
+bool CoordinatorLink::MayAbort(TransactionId transaction_id) const {
+  if (history_id_ == context_.history_guard.GetPosition().history_id) return true;
+  const LocalTransaction* transaction = context_.transactions.Find(transaction_id);
+  return transaction != nullptr && transaction->owner.link_id == link_id_;
 }
 
 Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
@@ -260,7 +300,8 @@ Status CoordinatorLink::Handle(const protocol::ReleaseRows& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::ConfirmRelease& message) {
-  context_.transactions.Decide({.transaction_id = message.aborted_id});
+  if (MayAbort(message.aborted_id))
+    context_.transactions.Decide({.transaction_id = message.aborted_id});
   SendReply(protocol::Response{.request_id = message.request_id});
   return {};
 }

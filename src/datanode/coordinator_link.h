@@ -44,6 +44,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
 
   // An error closes the link.
   Status Handle(const data_protocol::Open& message);
+  Status Handle(const data_protocol::SetHistory& message);
   Status Handle(const data_protocol::AddDeltas& message);
   Status Handle(const data_protocol::AddSnapshot& message);
   Status Handle(const data_protocol::DefineFragment& message);
@@ -63,6 +64,8 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::GetActivity& message);
   Status Handle(const data_protocol::AcknowledgeResponse& message);
 
+  Status CheckHistory(const data_protocol::Request& message);
+  bool MayAbort(TransactionId transaction_id) const;
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void SendLargeResponses();
   void ReleaseReservations(TransactionId age);
@@ -72,6 +75,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   std::unique_ptr<Link> link_;
   Function<void()> handle_close_;
   bool is_open_ = false;
+  HistoryId history_id_ = 0;
   LargeResponseWindow large_responses_;
   std::vector<LogIndex> vote_indexes_;  // Increasing. They await a CopyNotice.
 

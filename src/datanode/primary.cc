@@ -90,8 +90,7 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           .known_version = state_.GetKnownVersion(),
           .committed_write_index = state_.GetCommittedWriteIndex(),
           .max_logged_id = state_.FindMaxLoggedId(),
-          .history_position = history_position_,
-          .mirror_version = mirror_.GetLatest().GetVersion(),
+          .history_position = context_->history_guard.GetPosition(),
           .write_history_positions = state_.ListWriteHistoryPositions(),
           .reported_aborts =
               is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
@@ -100,10 +99,17 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   last_reply_time_ = environment_.loop.GetTime();
   for (auto& probe : probes_) probe.reset();
+  // Coordinators may have advanced the position since the heartbeat, so the manager checks it
+  // again.
+  HistoryGuard& guard = context_->history_guard;
+  const HistoryPosition position{reply.history.history_id, reply.version};
+  if (!reply.has_history_mismatch &&
+      !(guard.AcceptTransition(reply.history) && guard.AcceptPosition(position)))
+    return heartbeat_sender_.RequestHeartbeat();
   const bool was_registered = std::exchange(is_registered_, CheckRegistration(reply));
   if (!is_registered_) return;
   if (!was_registered) log_writer_.AppendLazily(RegistrationRecord{context_->term});
-  RecordHistoryPosition({reply.history_id, reply.version});
+  RecordHistoryPosition(position);
   manager_xmin_ = std::max(manager_xmin_, reply.xmin);
   for (const auto& [transaction_id, is_committed] : reply.finished_transactions) {
     if (!is_committed) RecordReportedAbort(transaction_id);
@@ -160,9 +166,9 @@ void Primary::RecordHistoryPosition(HistoryPosition position) {
   const bool advances_write_position = write_position.history_id != 0 &&
                                        write_position.history_id == position.history_id &&
                                        write_position.version < position.version;
-  if (position.history_id != history_position_.history_id || advances_write_position)
+  if (position.history_id != reply_history_id_ || advances_write_position)
     log_writer_.AppendLazily(HistoryRecord{position});
-  history_position_ = position;
+  reply_history_id_ = position.history_id;
 }
 
 void Primary::RecordReportedAbort(TransactionId transaction_id) {

@@ -55,7 +55,7 @@ class Primary {
 
   HeartbeatSender heartbeat_sender_;
   TransactionId manager_xmin_ = kInvalidTransactionId;
-  HistoryPosition history_position_;
+  HistoryId reply_history_id_ = 0;  // Of the last heartbeat reply.
   bool is_registered_ = false;
   TimePoint last_reply_time_;
   CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.

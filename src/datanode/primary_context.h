@@ -2,6 +2,7 @@
 
 #include "datanode/deadlock_detector.h"
 #include "datanode/group_state.h"
+#include "datanode/history_guard.h"
 #include "datanode/open_cursors.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
@@ -24,6 +25,7 @@ struct PrimaryContext {
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
   OpenCursors open_cursors;
+  HistoryGuard history_guard;
 };
 
 }  // namespace snapshard::datanode

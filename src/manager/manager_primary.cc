@@ -69,6 +69,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   int pending_request_count = 0;
   std::optional<OpenSession> deferred_open_request;  // Until the state is confirmed.
   SnapshotVersion sent_version = 0;
+  HistoryId peer_history_id = 0;  // Of its CheckHistory.
   bool has_sent_history_id = false;
   bool has_history_mismatch = false;  // The peer knows a state that this primary lacks.
   std::pair<SessionId, uint64_t> sent_lock_revision;  // Of the last LockView.
@@ -177,6 +178,7 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSess
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::CheckHistory request) {
+  connection.peer_history_id = request.position.history_id;
   if (!CheckPosition(connection.link->GetPeer(), request.position)) {
     ReportHistoryMismatch(connection, {connection.id, request});
   } else if (request.position.history_id != 0) {
@@ -200,9 +202,14 @@ bool ManagerPrimary::CheckPosition(NodeId peer, HistoryPosition position) {
   return false;
 }
 
+HistoryTransition ManagerPrimary::BuildTransition(HistoryId previous_id) const {
+  return {history_id_, {previous_id, store_.GetState().FindLastVersion(previous_id).value_or(0)}};
+}
+
 void ManagerPrimary::AddHistoryId(Connection& connection,
                                   session_protocol::StateUpdate& update) const {
-  if (!std::exchange(connection.has_sent_history_id, true)) update.history_id = history_id_;
+  if (!std::exchange(connection.has_sent_history_id, true))
+    update.history = BuildTransition(connection.peer_history_id);
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
@@ -251,8 +258,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
                      "it knows a later state of the manager");
   }
   if (!CheckPosition(peer, heartbeat.history_position) ||
-      HasWriteHistoryMismatch(heartbeat, store_.GetState()) ||
-      heartbeat.mirror_version > store_.GetState().GetVersion()) {
+      HasWriteHistoryMismatch(heartbeat, store_.GetState())) {
     ReportHistoryMismatch(connection, {connection.id, std::move(heartbeat)});
     return {};
   }
@@ -314,8 +320,8 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
     connection.next_keep_alive_time = last_tick_time_ + kKeepAliveInterval;
     const auto send_session_id = [&](const OpenSession& /*request*/) {
       connection.session_id = opened_session_ids[request_index];
-      connection.link->Send(session_protocol::Reply(
-          session_protocol::SessionOpened{connection.session_id, history_id_}));
+      connection.link->Send(session_protocol::Reply(session_protocol::SessionOpened{
+          connection.session_id, BuildTransition(connection.peer_history_id)}));
     };
     std::visit(Overloaded{send_session_id, [&](auto& request) { SendReply(connection, request); }},
                requests[request_index].request);
@@ -363,7 +369,7 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
-  reply->history_id = history_id_;
+  reply->history = BuildTransition(heartbeat.history_position.history_id);
   reply->has_history_mismatch = connection.has_history_mismatch;
   reply->has_write_history_mismatch = HasWriteHistoryMismatch(heartbeat, store_.GetState());
   const std::optional<Route> route = store_.GetState().FindRoute(peer.group);

@@ -66,6 +66,7 @@ class ManagerPrimary {
   // only the first steps of the primary that reported it. An unknown primary proves no loss: it may
   // have run on old copies of the directories.
   bool CheckPosition(NodeId peer, HistoryPosition position);
+  HistoryTransition BuildTransition(HistoryId previous_id) const;
   // Answers after a further commit, because a deposed primary also lacks later states.
   void ReportHistoryMismatch(Connection& connection, PendingRequest request);
   // The applied state includes all that the primary of `group` knows.

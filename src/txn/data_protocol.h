@@ -29,7 +29,15 @@ using RequestId = uint64_t;
 // their requests had a provisional snapshot or `locks_first`.
 struct Open {
   Term term = 0;
-  SNAPSHARD_FIELDS(term)
+  HistoryTransition history;  // As in SetHistory.
+  SNAPSHARD_FIELDS(term, history)
+};
+
+// The IDs and versions of the following messages are those of `history.history_id`. The primary
+// closes the link unless they and all that it has received earlier belong to one history.
+struct SetHistory {
+  HistoryTransition history;
+  SNAPSHARD_FIELDS(history)
 };
 
 // Deltas that follow the highest version that this link has carried.
@@ -228,10 +236,10 @@ struct AcknowledgeResponse {
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request =
-    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
-                 Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
-                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed, ConfirmRelease>;
+using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
+                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
+                             ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
+                             Proceed, ConfirmRelease, SetHistory>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {

@@ -45,6 +45,14 @@ bool DecodeDelta(std::string_view bytes, TransactionId previous_xmax, Delta& del
          DecodeDecreasingIds(decoder.GetRemainingBytes(), xmax, delta.finished_ids);
 }
 
+SnapshotVersion DeltaRange::FindLastVersion() const {
+  uint64_t delta_count = 0;
+  for (Decoder decoder(bytes); !decoder.IsAtEnd() && !decoder.HasFailed(); ++delta_count) {
+    decoder.Read<std::string_view>();
+  }
+  return delta_count == 0 ? 0 : first_version + delta_count - 1;
+}
+
 void DeltaLog::Reset(SnapshotVersion version) {
   bytes_.clear();
   base_version_ = version;

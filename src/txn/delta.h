@@ -38,6 +38,9 @@ struct DeltaRange {
   SnapshotVersion first_version = 0;
   std::string_view bytes;
 
+  // Returns 0 for an empty range.
+  SnapshotVersion FindLastVersion() const;
+
   SNAPSHARD_FIELDS(first_version, bytes)
 };
 

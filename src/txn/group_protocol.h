@@ -32,8 +32,7 @@ struct Heartbeat {
   uint64_t committed_write_index = 0;
   // The highest ID in the group's log that is committed or undecided.
   TransactionId max_logged_id = kInvalidTransactionId;
-  HistoryPosition history_position;    // Of the last reply.
-  SnapshotVersion mirror_version = 0;  // Of the latest snapshot from a coordinator.
+  HistoryPosition history_position;  // The latest one from a reply or from a coordinator.
   // The manager's states under which the undecided prepares and bulk loads of the applied log were
   // written: the highest version of each HistoryId.
   std::vector<HistoryPosition> write_history_positions;
@@ -43,8 +42,7 @@ struct Heartbeat {
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
-                   max_logged_id, history_position, mirror_version, write_history_positions,
-                   reported_aborts)
+                   max_logged_id, history_position, write_history_positions, reported_aborts)
 };
 
 struct FinishedTransaction {
@@ -79,9 +77,9 @@ struct HeartbeatReply {
   uint64_t committed_write_index = 0;
   // Of the last commit, on any group, that used a table or changed the catalog.
   SnapshotVersion last_commit_version = 0;
-  HistoryId history_id = 0;
-  // The manager's history lacks the heartbeat's history_position, mirror_version or
-  // one of its write_history_positions.
+  HistoryTransition history;  // From the heartbeat's history_position.
+  // The manager's history lacks the heartbeat's history_position or one of its
+  // write_history_positions.
   bool has_history_mismatch = false;
   bool has_write_history_mismatch = false;  // It lacks one of the write_history_positions.
   // One of the reported_aborts that has committed in the manager's history, if any.
@@ -91,8 +89,8 @@ struct HeartbeatReply {
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
                    is_other_member_registered, committed_write_term, committed_write_index,
-                   last_commit_version, history_id, has_history_mismatch,
-                   has_write_history_mismatch, wrongly_aborted_id, has_unchecked_abort)
+                   last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
+                   wrongly_aborted_id, has_unchecked_abort)
 };
 
 }  // namespace snapshard::group_protocol

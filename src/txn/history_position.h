@@ -19,6 +19,15 @@ struct HistoryPosition {
   SNAPSHARD_FIELDS(history_id, version)
 };
 
+// A manager primary's answer to the position of another node.
+struct HistoryTransition {
+  HistoryId history_id = 0;  // Of that primary.
+  // The last state in that primary's history that has the position's HistoryId.
+  HistoryPosition previous_end;
+
+  SNAPSHARD_FIELDS(history_id, previous_end)
+};
+
 // Two histories issue the same IDs. `transaction_id` denotes this transaction in those that contain
 // `position`.
 struct QualifiedTransactionId {

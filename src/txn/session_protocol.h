@@ -196,9 +196,9 @@ inline constexpr std::string_view kRejectedSequenceDetail =
 
 struct SessionOpened {
   SessionId session_id = 0;
-  HistoryId history_id = 0;
+  HistoryTransition history;  // From the position of the link's CheckHistory.
 
-  SNAPSHARD_FIELDS(session_id, history_id)
+  SNAPSHARD_FIELDS(session_id, history)
 };
 
 // This copy of the batch had no effect, but an earlier copy may have been applied.
@@ -213,9 +213,9 @@ struct StateUpdate {
   std::vector<Route> routes;
   std::shared_ptr<const CatalogDelta> catalog;
   std::vector<TableUse> table_uses;
-  HistoryId history_id = 0;  // 0 if the link has carried it in an earlier update.
+  std::optional<HistoryTransition> history;  // As in SessionOpened, in the first update of a link.
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history_id)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history)
 };
 
 struct BatchApplied {

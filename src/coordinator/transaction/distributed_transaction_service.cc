@@ -21,8 +21,8 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
       forwarder->second->ForwardProbe(probe, cluster_.loop.GetTime());
   };
   for (GroupId group = 0; group < environment.group_count; ++group) {
-    groups_.push_back(
-        std::make_unique<coordinator::GroupClient>(environment, group, snapshots_, handle_probe));
+    groups_.push_back(std::make_unique<coordinator::GroupClient>(
+        environment, group, snapshots_, proxy_.GetHistoryTransition(), handle_probe));
   }
 }
 

@@ -37,10 +37,11 @@ void GroupCall::Cancel() {
 }
 
 GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
-                         const SnapshotCache& snapshots,
+                         const SnapshotCache& snapshots, const HistoryTransition& history,
                          Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
       delta_feed_(snapshots, environment.group_count),
+      history_(history),
       handle_probe_(std::move(handle_probe)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
@@ -62,7 +63,11 @@ bool GroupClient::IsUnreachable() const {
 }
 
 void GroupClient::Send(const data_protocol::Request& request) {
-  if (is_open_) link_->Send(request);
+  if (!is_open_) return;
+  if (std::exchange(sent_history_id_, history_.history_id) != history_.history_id) {
+    link_->Send(data_protocol::Request(data_protocol::SetHistory{history_}));
+  }
+  link_->Send(request);
 }
 
 void GroupClient::SendDecision(const data_protocol::Decide& decision) {
@@ -94,7 +99,8 @@ void GroupClient::Dispatch(GroupCall& call) {
 void GroupClient::Connect() {
   const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
   link_ = environment_.network.Connect(primary, Service::kData, *this);
-  link_->Send(data_protocol::Request(data_protocol::Open{route_.term}));
+  link_->Send(data_protocol::Request(data_protocol::Open{route_.term, history_}));
+  sent_history_id_ = history_.history_id;
 }
 
 void GroupClient::Disconnect() {

@@ -62,7 +62,9 @@ class GroupClient final : private LinkHandler {
  public:
   static constexpr std::chrono::seconds kTimeout{30};
 
+  // `history` always holds the loop's latest transition.
   GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots,
+              const HistoryTransition& history,
               Function<void(const data_protocol::Probe&)> handle_probe);
 
   void SetRoute(const session_protocol::Route& route);
@@ -104,6 +106,8 @@ class GroupClient final : private LinkHandler {
 
   NodeEnvironment& environment_;
   DeltaFeed delta_feed_;
+  const HistoryTransition& history_;
+  HistoryId sent_history_id_ = 0;
   Function<void(const data_protocol::Probe&)> handle_probe_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;

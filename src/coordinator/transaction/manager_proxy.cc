@@ -367,7 +367,7 @@ void ManagerProxy::HandleMessage(std::string_view message) {
   std::visit(Overloaded{
                  [&](const session_protocol::SessionOpened& opened) {
                    session_id_ = opened.session_id;
-                   history_id_ = opened.history_id;
+                   RecordTransition(opened.history);
                    sequence_ = 1;
                    SendOutstandingRequests();
                    send_next_batches_.Schedule();
@@ -387,6 +387,10 @@ void ManagerProxy::HandleMessage(std::string_view message) {
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
+}
+
+void ManagerProxy::RecordTransition(const HistoryTransition& transition) {
+  if (transition.history_id != history_.history_id) history_ = transition;
 }
 
 // Catalogs, plans, IDs and sequence blocks throughout the process derive from the other history.
@@ -439,7 +443,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 }
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
-  if (update.history_id != 0) history_id_ = update.history_id;
+  if (update.history) RecordTransition(*update.history);
   snapshots_.Update(update.snapshot, update.catalog.get());
   table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);

@@ -58,8 +58,9 @@ class ManagerProxy final : private PrimaryLinkHandler {
   const TableUses& GetTableUses() const { return table_uses_; }
   // The latest state that the manager has sent, in which all IDs of this loop have been issued.
   HistoryPosition GetHistoryPosition() const {
-    return {history_id_, snapshots_.GetLatest().GetVersion()};
+    return {history_.history_id, snapshots_.GetLatest().GetVersion()};
   }
+  const HistoryTransition& GetHistoryTransition() const { return history_; }
 
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   Task<Result<TransactionStart>> Begin();
@@ -101,6 +102,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void HandleReplyTimeout() override;
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
+  void RecordTransition(const HistoryTransition& transition);
   void HandleHistoryMismatch();
   void HandleSessionExpired();
   void HandleBatchApplied(session_protocol::BatchApplied& reply);
@@ -116,7 +118,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   TableUses table_uses_{loop_};
   OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
-  HistoryId history_id_ = 0;                    // Of the last manager primary that has answered.
+  HistoryTransition history_;                   // To the last manager primary that has answered.
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
   uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
 

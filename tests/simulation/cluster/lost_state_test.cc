@@ -283,6 +283,121 @@ TEST_P(StoredWriteTest, GroupServesIfBothHistoriesAbort) {
   EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
 }
 
+// Group 0 runs throughout the exchange of the managers' disks, and cannot reach them meanwhile.
+class RunningPrimaryTest : public LostStateTest {
+ protected:
+  void PartitionFromManagers(const std::vector<SimulatedNode*>& nodes) {
+    for (SimulatedNode* node : nodes) {
+      for (SimulatedNode* manager : GetMembers(NodeRole::kManager))
+        simulation_.Partition(*node, *manager);
+    }
+  }
+
+  // Group 1 is down from here on, so it has no evidence of later steps.
+  void CopyManagerDisks() {
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster_.GetNode(GetDataNodeId(1, index)).Kill();
+    simulation_.RunFor(20ms);
+    for (SimulatedNode* node : GetMembers(NodeRole::kManager))
+      old_images_[node->GetId()] = node->GetDisk().CreateImage();
+  }
+
+  void SwapManagerDisks() {
+    KillNodes(NodeRole::kManager);
+    for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
+      SimulatedDisk& disk = node->GetDisk();
+      disk.RestoreImage(std::exchange(old_images_[node->GetId()], disk.CreateImage()));
+    }
+    StartNodes(NodeRole::kManager);
+    StartNodes(NodeRole::kCoordinator);
+    StartDataGroup(1);
+  }
+
+  // Returns the sum of the balances of group 0.
+  Result<int64_t> ReadSum(uint16_t coordinator_index, RecordedTransaction& transaction) {
+    const auto scan = [](RecordedTransaction& reader, int64_t& sum) -> Task<Status> {
+      const Result<int64_t> result = co_await reader.Scan(0);
+      if (result.IsOk()) sum = *result;
+      co_return result.GetStatus();
+    };
+    RETURN_IF_ERROR(cluster_.Run(coordinator_index, scan(transaction, sum_)));
+    return sum_;
+  }
+
+  RecordedTransaction& PrepareDeposit() {
+    RecordedTransaction& transaction = cluster_.Begin(0);
+    CHECK_OK(cluster_.Run(
+        0, transaction.Execute({{OperationType::kAdd, {0, 0}, 5}}, /*is_final=*/true)));
+    return transaction;
+  }
+
+  int64_t sum_ = 0;
+};
+
+TEST_F(RunningPrimaryTest, RefusesReadsOfANewCoordinator) {
+  PartitionFromManagers(GetMembers(NodeRole::kData));
+  CopyManagerDisks();
+  CHECK_OK(cluster_.Run(0, PrepareDeposit().Commit()));
+  KillNodes(NodeRole::kCoordinator);
+  SwapManagerDisks();
+  EXPECT_FALSE(ReadSum(0, cluster_.Begin(0)).IsOk());
+}
+
+TEST_F(RunningPrimaryTest, KeepsACommittedWriteWhoseIdAnotherHistoryAborts) {
+  const int64_t initial_sum = *ReadSum(0, cluster_.Begin(0));
+  PartitionFromManagers(GetMembers(NodeRole::kData));
+  CopyManagerDisks();
+  RecordedTransaction& deposit = PrepareDeposit();
+  const TransactionId deposit_id = deposit.GetTransaction().GetId();
+  for (SimulatedNode* member : GetMembers(NodeRole::kData))
+    simulation_.Partition(*member, cluster_.GetNode(GetCoordinatorId(0)));
+  CHECK_OK(cluster_.Run(0, deposit.Commit()));
+  simulation_.RunFor(5s);  // The link closes, and the decision is lost.
+  KillNodes(NodeRole::kCoordinator);
+  SwapManagerDisks();
+
+  RecordedTransaction& other = cluster_.Begin(1);
+  ASSERT_EQ(other.GetTransaction().GetId(), deposit_id);
+  std::ignore = cluster_.Run(1, other.Execute({{OperationType::kAdd, {0, 1}, 7}}));
+  cluster_.GetCoordinator(1).DestroyTransactions();
+  simulation_.RunFor(1s);
+
+  KillNodes(NodeRole::kCoordinator);
+  SwapManagerDisks();
+  simulation_.HealNetwork();
+  const Result<int64_t> sum = ReadSum(0, cluster_.Begin(0));
+  ASSERT_TRUE(sum.IsOk()) << sum.GetStatus().ToString();
+  EXPECT_EQ(*sum, initial_sum + 5);
+}
+
+// Coordinator 1 knows nothing that the copy lacks, so it continues under it with its open link.
+TEST_F(RunningPrimaryTest, RefusesReadsOfACoordinatorThatHasChangedHistories) {
+  PartitionFromManagers(GetMembers(NodeRole::kData));
+  PartitionFromManagers({&cluster_.GetNode(GetCoordinatorId(1))});
+  CopyManagerDisks();
+  CHECK_OK(cluster_.Run(0, PrepareDeposit().Commit()));
+  cluster_.GetNode(GetCoordinatorId(0)).Kill();
+  simulation_.RunFor(5s);
+  SwapManagerDisks();
+  simulation_.HealNetwork();
+  PartitionFromManagers(GetMembers(NodeRole::kData));
+  EXPECT_FALSE(ReadSum(1, cluster_.Begin(1)).IsOk());
+}
+
+// Group 0 knows nothing that the copy lacks, so it continues under it with its open links.
+TEST_F(RunningPrimaryTest, RefusesSnapshotsThatItsNewHistoryLacks) {
+  PartitionFromManagers(GetMembers(NodeRole::kData));
+  CopyManagerDisks();
+  CHECK_OK(cluster_.Run(0, cluster_.Begin(0).Commit()));
+  RecordedTransaction& reader = cluster_.Begin(0);
+  cluster_.GetNode(GetCoordinatorId(1)).Kill();
+  SwapManagerDisks();
+  simulation_.HealNetwork();
+  PartitionFromManagers({&cluster_.GetNode(GetCoordinatorId(0))});
+  ASSERT_TRUE(ReadSum(1, cluster_.Begin(1)).IsOk());
+  EXPECT_FALSE(ReadSum(0, reader).IsOk());
+}
+
 // Group 1 has no evidence of the loss, and is the first to report.
 TEST_F(LostStateTest, ManagersWithOldDisksServeNothingBeforeTheyStop) {
   for (uint16_t index = 0; index < kMemberCount; ++index)
