@@ -28,16 +28,16 @@ Participant* FindLeastContended(Attempt& attempt) {
 void SendProceed(const Attempt& attempt, const Participant& participant,
                  ContentionLevel max_level) {
   // No snapshot sees an undecided version, so it would make an unlocked read outdated.
-  participant.client->Send(data_protocol::Proceed{.transaction_id = attempt.start.id,
+  participant.client->Send(data_protocol::Proceed{.transaction_id = attempt.id,
                                                   .max_level = max_level,
-                                                  .may_chain = !attempt.unlocked_read_version,
+                                                  .may_chain = !attempt.snapshot.HasUnlockedRead(),
                                                   .lock_release = participant.lock_release});
 }
 
 LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) {
   // The results of a failed transaction, too, are consistent only if it held all locks at once.
   if (!has_all_other_locks || attempt.unsent_request_count > 0) return LockRelease::kAtDecision;
-  if (!attempt.has_sent_final_request || attempt.unlocked_read_version || attempt.keeps_locks)
+  if (!attempt.has_sent_final_request || attempt.snapshot.HasUnlockedRead() || attempt.keeps_locks)
     return LockRelease::kAtDecision;
   return attempt.has_failed_request ? LockRelease::kWithoutPrepare : LockRelease::kAtPrepare;
 }
@@ -45,7 +45,8 @@ LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) 
 }  // namespace
 
 void ResumePausedRequests(Attempt& attempt) {
-  while (attempt.unlocked_read_version || std::ranges::none_of(attempt.participants, IsRunning)) {
+  while (attempt.snapshot.HasUnlockedRead() ||
+         std::ranges::none_of(attempt.participants, IsRunning)) {
     Participant* participant = FindLeastContended(attempt);
     if (participant == nullptr) {
       if (ChooseLockRelease(attempt, /*has_all_other_locks=*/true) == LockRelease::kAtPrepare)

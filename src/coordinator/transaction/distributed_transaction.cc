@@ -1,61 +1,40 @@
 #include "coordinator/transaction/distributed_transaction.h"
 
 #include <algorithm>
-#include <list>
 
 #include "common/metrics.h"
 #include "common/scoped_value.h"
-#include "coordinator/transaction/commit_request.h"
 #include "coordinator/transaction/contended_requests.h"
-#include "coordinator/transaction/control_call.h"
 #include "coordinator/transaction/fragment_stream.h"
-#include "coordinator/transaction/release_confirmation.h"
 
 namespace snapshard::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
-constexpr Duration kEarlyPrepareTimeout = 500ms;
-// A retry without reserved rows waits for a random time of up to this much per earlier retry.
-constexpr Duration kRetryBackoffStep = 2ms;
-constexpr Duration kMaxRetryBackoff = 100ms;
-// A session repeats attempts for 20 s, so a longer Attempt::loss_backoff only delays its error.
-constexpr Duration kMaxLossBackoff = 10s;
 // A client's retry may not touch the contended rows again. So it waits no longer than this for
 // one, and keeps an unused reservation no longer.
 constexpr std::chrono::milliseconds kClientRetryTimeout = 1s;
 
-Counter commit_counter("coordinator_commits_total",
-                       "Transactions that committed, read-only ones included.");
-Counter abort_counter("coordinator_aborts_total", "Transaction attempts that aborted.");
 Counter retry_counter("coordinator_retries_total", "Attempts that the coordinator repeated.");
 Counter client_retry_counter("coordinator_client_retries_total",
                              "Transactions that a client repeated after a conflict.");
-Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
-                                "Commits that were answered with 08007.");
-Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
 
 }  // namespace
 
-DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
+DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionId age)
     : cluster_(cluster),
+      attempt_{.age = age, .snapshot = SnapshotValidity(cluster.proxy.GetTableUses())},
+      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_) {}
 
-      early_prepares_(cluster.predictor, attempt_, context_),
-      probe_forwarder_(cluster.probe_forwarders, start.id, attempt_, context_) {
-  attempt_.age = start.id;
-  attempt_.start = std::move(start);
+DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
+    : DistributedTransaction(cluster, start.id) {
+  StartAttempt(std::move(start));
 }
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
                                                const ConflictHistory& history)
-    : cluster_(cluster),
-
-      early_prepares_(cluster.predictor, attempt_, context_),
-      probe_forwarder_(cluster.probe_forwarders, history.age, attempt_, context_),
-      state_(State::kFinished) {
-  attempt_.age = history.age;
+    : DistributedTransaction(cluster, history.age) {
   context_.lock_timeout = history.lock_timeout.count() > 0
                               ? std::min(history.lock_timeout, kClientRetryTimeout)
                               : kClientRetryTimeout;
@@ -75,8 +54,6 @@ GroupId DistributedTransaction::ChooseReplicaGroup() const {
 }
 
 std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest request) {
-  CHECK(!attempt_.start.is_provisional || context_.is_whole ||
-        (request.acquires_locks && !request.is_final));
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   if (request.acquires_locks && attempt_.fatal_status.IsOk() &&
@@ -86,7 +63,7 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
                                       "a lock was requested after the transaction's final request");
   }
   GroupClient& client = *cluster_.groups.at(request.group);
-  early_prepares_.Withdraw(client);
+  commit_.WithdrawEarlyPrepare(client);
   const bool acquires_locks = request.acquires_locks;
   const bool accepts_any_replica = request.accepts_any_replica;
   const uint64_t fragment_id = request.code->id;
@@ -96,53 +73,22 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
     stream->SetReplicaChooser(
         [this]() -> GroupClient& { return *cluster_.groups[ChooseReplicaGroup()]; });
   }
-  if (acquires_locks) PrepareEarly(client, fragment_id);
+  if (acquires_locks) commit_.PrepareEarly(client, fragment_id);
   return stream;
 }
 
-void DistributedTransaction::PrepareEarly(const GroupClient& client, uint64_t fragment_id) {
-  const Participant* participant = attempt_.FindParticipant(client);
-  if (participant == nullptr || participant->HasLostState() || !attempt_.fatal_status.IsOk())
-    return;
-  if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
-  if (early_prepare_timer_ != nullptr) return;
-  early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
-  early_prepare_timer_->Start(kEarlyPrepareTimeout);
-}
-
-// A withdrawal is lost with its link, and then only an abort removes the prepare.
-void DistributedTransaction::HandleEarlyPrepareTimeout() {
-  early_prepares_.WithdrawAll();
-  if (!CheckAlive().IsOk()) {
-    if (!locks_.HasExplicitLocks()) return Abort();
-    // An abort at the manager would release locks on which the client relies until its next error.
-    for (const Participant& participant : attempt_.participants) {
-      participant.client->SendDecision(
-          {.transaction_id = GetId(), .version = cluster_.snapshots.GetLatest().GetVersion()});
-    }
-  }
-  early_prepare_timer_->Start(kEarlyPrepareTimeout);
-}
-
 void DistributedTransaction::AdvanceRequests() {
-  if (state_ != State::kActive || !attempt_.fatal_status.IsOk()) return;
-  if (!attempt_.has_sent_final_request &&
-      std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
-    attempt_.has_sent_final_request = true;
-    early_prepare_timer_.reset();
-    early_prepares_.PrepareAll();
-  }
+  if (!commit_.IsActive() || !attempt_.fatal_status.IsOk()) return;
+  commit_.PrepareAfterFinalRequest();
   ResumePausedRequests(attempt_);
 }
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {
-  size_t& index = attempt_.committed_predecessor_count;
-  for (; index < attempt_.predecessor_ids.size(); ++index) {
-    const TransactionOutcome outcome =
-        co_await cluster_.proxy.WaitForOutcome(attempt_.predecessor_ids[index]);
-    if (outcome != TransactionOutcome::kCommitted) {
+  while (const auto id = attempt_.snapshot.FindUndecidedPredecessor()) {
+    const TransactionOutcome outcome = co_await cluster_.proxy.WaitForOutcome(*id);
+    if (outcome != TransactionOutcome::kCommitted)
       co_return attempt_.fatal_status = MakePredecessorError();
-    }
+    attempt_.snapshot.RecordPredecessorCommit(*id);
   }
   co_return Status();
 }
@@ -156,36 +102,35 @@ Task<Status> DistributedTransaction::WaitForLockingRequests() {
 
 Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog) {
   std::shared_ptr<const SharedSnapshot> snapshot;
-  uint64_t newer_response_count = 0;
+  SnapshotValidity::RenewalEpoch epoch{};
   // The new snapshot must follow all locks of a whole transaction, and a statement that was started
   // early can request more of them meanwhile.
   do {
-    if (context_.is_whole) CO_RETURN_IF_ERROR(co_await WaitForLockingRequests());
+    if (attempt_.snapshot.IsWhole()) CO_RETURN_IF_ERROR(co_await WaitForLockingRequests());
     CO_RETURN_IF_ERROR(attempt_.fatal_status);
     CO_RETURN_IF_ERROR(CheckReads());
-    newer_response_count = attempt_.newer_response_count;
+    epoch = attempt_.snapshot.GetRenewalEpoch();
     CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
     auto result = co_await cluster_.proxy.TakeSnapshot();
     // The session must not wait a second time in order to report this timeout.
-    if (!result.IsOk() && context_.is_whole && !IsSnapshotConfirmed())
+    if (!result.IsOk() && attempt_.snapshot.IsWhole() && !IsSnapshotConfirmed())
       attempt_.fatal_status = result.GetStatus();
     CO_ASSIGN_OR_RETURN(snapshot, std::move(result));
     if (load_catalog) CO_RETURN_IF_ERROR(co_await load_catalog(snapshot->catalog));
-  } while (newer_response_count != attempt_.newer_response_count);
+  } while (epoch != attempt_.snapshot.GetRenewalEpoch());
   // The provisional results hold if their locks were held until this snapshot. A primary keeps them
   // until the ID has finished or its term has ended, and the snapshot would show either.
   CO_RETURN_IF_ERROR(CheckAlive());
   CO_RETURN_IF_ERROR(CheckReads());
   if (keeps_catalog) CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));
-  attempt_.start = {.id = GetId(), .shared_snapshot = std::move(snapshot)};
-  attempt_.needs_new_snapshot = false;
+  attempt_.snapshot.ReplaceSnapshot(std::move(snapshot), epoch);
   co_return Status();
 }
 
 Task<Status> DistributedTransaction::TakeLatestSnapshot() {
   CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
-  CO_ASSIGN_OR_RETURN(attempt_.latest_snapshot,
-                      co_await cluster_.proxy.TakeSnapshot(&context_.interrupt));
+  CO_ASSIGN_OR_RETURN(auto snapshot, co_await cluster_.proxy.TakeSnapshot(&context_.interrupt));
+  attempt_.snapshot.SetLatest(std::move(snapshot));
   // As in Execute(), a transaction that has only read outlives its manager session.
   if (attempt_.participants.empty() && !locks_.HasExplicitLocks()) co_return attempt_.fatal_status;
   co_return CheckAlive();
@@ -193,53 +138,17 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
 
 void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   ExposeId();
-  auto imported = std::make_shared<SharedSnapshot>();
-  imported->snapshot = std::move(snapshot);
-  imported->catalog = GetCatalog();
-  attempt_.start.shared_snapshot = std::move(imported);
-}
-
-Status DistributedTransaction::EndWhole() {
-  if (!IsSnapshotConfirmed() || !attempt_.stable_table_ids.empty())
-    attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
-  if (!IsSnapshotConfirmed()) return CheckReads();
-  context_.is_whole = false;
-  return {};
+  attempt_.snapshot.ImportSnapshot(std::move(snapshot));
 }
 
 Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& snapshot) {
   if (snapshot.catalog->version == GetCatalog()->version) return {};
-  attempt_.has_outdated_catalog = true;
+  context_.retry_policy.RecordOutdatedCatalog();
   return attempt_.fatal_status = MakeConcurrentSchemaChangeError();
 }
 
-bool DistributedTransaction::AreStableTablesUnused() const {
-  return std::ranges::all_of(attempt_.stable_table_ids, [&](ObjectId table_id) {
-    return cluster_.proxy.GetTableUses().IsUnusedSince(table_id, attempt_.GetSnapshotVersion());
-  });
-}
-
-Status DistributedTransaction::CheckReads() {
-  if (!AreStableTablesUnused()) attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
-  if (!attempt_.HasOutdatedRead()) return {};
-  return attempt_.fatal_status = Attempt::MakeOutdatedReadError();
-}
-
-Status DistributedTransaction::CheckAlive() {
-  if (attempt_.fatal_status.IsOk() && cluster_.snapshots.GetLatest().IsVisible(GetId())) {
-    attempt_.fatal_status = MakeError(
-        sql_state::kSerializationFailure,
-        "transaction {} was aborted when the coordinator's manager session expired", GetId());
-  }
-  const auto lost = std::ranges::find_if(attempt_.participants, &Participant::HasLostState);
-  if (attempt_.fatal_status.IsOk() && lost != attempt_.participants.end()) {
-    attempt_.fatal_status = lost->MakeLostStateError();
-  }
-  return attempt_.fatal_status;
-}
-
 void DistributedTransaction::ReleaseRetryReservations() {
-  if (retry_count_ > 0) reservations_.Release();
+  if (context_.retry_policy.HasRetried()) reservations_.Release();
   locks_.ReleaseReservedLocks();
 }
 
@@ -250,9 +159,9 @@ void DistributedTransaction::SetIdle(bool is_idle) {
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   // A transaction is no longer whole once it reports an error or waits for its client.
-  if (!context_.is_whole) ReleaseRetryReservations();
+  if (!attempt_.snapshot.IsWhole()) ReleaseRetryReservations();
   RETURN_IF_ERROR(attempt_.fatal_status);
-  early_prepares_.WithdrawAll();
+  commit_.WithdrawEarlyPrepares();
   locks_.RollBackToCommand(command_id);
   for (const Participant& participant : attempt_.participants) {
     if (participant.is_prepare_requested || participant.HasLostState()) {
@@ -263,9 +172,9 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
     }
     participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
   }
-  attempt_.has_released_read |= attempt_.last_locking_command_id >= command_id;
+  attempt_.snapshot.RecordRollback(command_id);
   attempt_.has_failed_request = false;
-  attempt_.contended_row.reset();
+  context_.retry_policy.ClearContendedRow();
   return {};
 }
 
@@ -273,11 +182,10 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
   const ScopedValue is_waiting(is_waiting_for_tables_, true);
-  while (attempt_.HasUncheckedCatalogRead()) {
-    const SnapshotVersion required_version = attempt_.required_version;
+  while (const auto version = attempt_.snapshot.FindUncheckedCatalogVersion()) {
     CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster_.proxy.TakeSnapshot());
     CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));
-    attempt_.catalog_checked_version = required_version;
+    attempt_.snapshot.RecordCatalogCheck(*version);
   }
   Status status = co_await locks_.WaitForTables(accesses);
   context_.progress
@@ -313,172 +221,50 @@ void DistributedTransaction::ClearInterrupt() {
 }
 
 Task<Status> DistributedTransaction::Commit() {
-  if (state_ != State::kActive) {
-    CHECK(!attempt_.fatal_status.IsOk());
-    co_return attempt_.fatal_status;
-  }
-  CHECK(!attempt_.start.is_provisional || context_.is_whole);
+  // Without votes, nothing else shows that the catalog of a provisional snapshot is current.
+  if (commit_.IsActive() && attempt_.snapshot.IsProvisional() && attempt_.participants.empty())
+    return ConfirmAndCommit();
+  return commit_.Commit(catalog_change_);
+}
+
+Task<Status> DistributedTransaction::ConfirmAndCommit() {
+  CHECK(attempt_.snapshot.IsWhole());
   CO_RETURN_IF_ERROR(CheckReads());
-  if (attempt_.start.is_provisional && attempt_.participants.empty()) {
-    CO_RETURN_IF_ERROR(co_await ConfirmSnapshotAndCatalog());
-  }
-  if (attempt_.participants.empty() && catalog_change_ == nullptr && !is_id_exposed_ &&
-      !locks_.HasExplicitLocks() && attempt_.fatal_status.IsOk()) {
-    state_ = State::kFinished;
-    reservations_.Release();
-    locks_.ReleaseAll();
-    cluster_.proxy.CommitReadOnly(GetId());
-    commit_counter.Increment();
-    co_return Status();
-  }
-  const TimePoint start_time = cluster_.loop.GetTime();
-  if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
-    Abort();
-    co_return status;
-  }
-
-  for (Participant& participant : attempt_.participants) {
-    participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
-  }
-  state_ = State::kDeciding;
-  reservations_.Release();
-  const TimePoint decision_start_time = cluster_.loop.GetTime();
-  session_protocol::Commit request = BuildCommitRequest(
-      GetId(), *attempt_.start.shared_snapshot, locks_.GetTableAccesses(), catalog_change_.get());
-  request.is_provisional = !IsSnapshotConfirmed() || attempt_.HasUncheckedCatalogRead();
-  request.predecessor_ids = attempt_.predecessor_ids;
-  for (const Participant& participant : attempt_.participants) {
-    if (participant.write_position.index == 0) continue;
-    request.write_positions.push_back(participant.write_position);
-  }
-  if (!IsSnapshotConfirmed()) request.read_table_ids = attempt_.stable_table_ids;
-  Status status = co_await cluster_.proxy.Commit(std::move(request));
-  context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
-  commit_histogram.Record(cluster_.loop.GetTime() - start_time);
-  if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
-    unknown_outcome_counter.Increment();
-    // The votes have shown that the locked rows are current.
-    if (attempt_.committed_predecessor_count == attempt_.predecessor_ids.size() &&
-        attempt_.stable_table_ids.empty() && !attempt_.has_read_catalog &&
-        cluster_.snapshots.GetCatalog()->version == GetCatalog()->version) {
-      attempt_.start.is_provisional = attempt_.needs_new_snapshot = false;
-    }
-  } else {
-    attempt_.has_outdated_catalog =
-        IsConflict(status) && cluster_.snapshots.GetCatalog()->version != GetCatalog()->version;
-    SendDecision({.is_committed = status.IsOk(),
-                  .reserves_rows = attempt_.has_outdated_catalog && context_.is_whole});
-  }
-  CO_RETURN_IF_ERROR(status);
-  for (const Participant& participant : attempt_.participants) {
-    CopyTracker& tracker = participant.client->GetCopyTracker();
-    if (!tracker.HasCopies(participant.vote_index))
-      co_await tracker.WaitForCopies(participant.vote_index);
-  }
-  co_return status;
-}
-
-Task<Status> DistributedTransaction::PrepareParticipants() {
-  CO_RETURN_IF_ERROR(CheckAlive());
-  early_prepare_timer_.reset();
-  early_prepares_.RecordCommit();
-  PassContendedLocksOn(attempt_);
-  std::list<ControlCall> calls;
-  const auto send_prepare = [&](const Participant& participant) -> Status {
-    if (participant.HasLostState()) return participant.MakeLostStateError();
-    calls.emplace_back(
-        *participant.client,
-        data_protocol::Prepare{.transaction_id = GetId(),
-                               .locking_request_count = participant.locking_request_count},
-        context_);
-    return {};
-  };
-  for (const Participant& participant : attempt_.participants) {
-    if (participant.is_prepared || early_prepares_.FindPrepare(*participant.client)) continue;
-    CO_RETURN_IF_ERROR(send_prepare(participant));
-  }
-  for (const Participant& participant : attempt_.participants) {
-    ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
-    if (early_prepare == nullptr) continue;
-    if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
-    early_prepare->RecordVote(attempt_);
-  }
-  for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
-  for (ControlCall& call : calls) call.RecordVote(attempt_);
-  // Abort() may have been called while the votes were awaited.
-  co_return attempt_.fatal_status;
-}
-
-void DistributedTransaction::Abort() {
-  reservations_.Release();
-  AbortAttempt(/*reserves_rows=*/false);
-}
-
-std::unique_ptr<RowLockRelease> DistributedTransaction::TrackRowLockRelease() {
-  std::map<GroupId, TransactionId> aborted_ids = aborted_ids_;
-  if (state_ == State::kActive) {
-    for (const Participant& participant : attempt_.participants)
-      aborted_ids.emplace(participant.client->GetRoute().group, kInvalidTransactionId);
-  }
-  if (aborted_ids.empty()) return nullptr;
-  return std::make_unique<ReleaseConfirmation>(cluster_, aborted_ids);
-}
-
-void DistributedTransaction::AbortAttempt(bool reserves_rows) {
-  if (state_ != State::kActive) return;
-  early_prepare_timer_.reset();
-  if (attempt_.fatal_status.IsOk()) {
-    attempt_.fatal_status = MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted");
-  }
-  context_.progress.NotifyAll();
-  // No commit was sent, so none can be recorded, and the participants need not wait for the
-  // manager.
-  cluster_.proxy.Abort(GetId());
-  SendDecision({.reserves_rows = reserves_rows});
-}
-
-void DistributedTransaction::SendDecision(data_protocol::Decide decision) {
-  state_ = State::kFinished;
-  locks_.ReleaseAll();
-  (decision.is_committed ? commit_counter : abort_counter).Increment();
-  decision.transaction_id = GetId();
-  decision.version = cluster_.snapshots.GetLatest().GetVersion();
-  for (const Participant& participant : attempt_.participants) {
-    participant.client->SendDecision(decision);
-    if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = GetId();
-    if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
-  }
+  CO_RETURN_IF_ERROR(co_await ConfirmSnapshotAndCatalog());
+  co_return co_await commit_.Commit(catalog_change_);
 }
 
 bool DistributedTransaction::CanRetry(const Status& error) const {
-  return IsConflict(error) && !is_id_exposed_ && state_ != State::kDeciding &&
+  return context_.retry_policy.CanRetry(error) && !commit_.IsDeciding() &&
          !locks_.IsDeadlockedBySessionLock();
 }
 
 Task<Status> DistributedTransaction::Retry() {
-  CHECK(!is_id_exposed_ && state_ != State::kDeciding);
-  // The victim of a deadlock must release its locks.
-  const bool reserves_rows =
-      (attempt_.HasOutdatedRead() || attempt_.has_outdated_catalog || locks_.NeedsReservedRows()) &&
-      !attempt_.contended_row && !locks_.WasAbortedByTableLock() &&
-      !locks_.WasAbortedByAdvisoryLock() && !attempt_.loss_backoff;
+  RetryPolicy& policy = context_.retry_policy;
+  CHECK(!policy.IsIdExposed() && !commit_.IsDeciding());
+  const bool reserves_rows = policy.ShouldReserveLockedRows(
+      {.has_outdated_read = attempt_.snapshot.HasOutdatedRead(),
+       .needs_reserved_rows = locks_.NeedsReservedRows(),
+       .was_aborted_by_global_lock =
+           locks_.WasAbortedByTableLock() || locks_.WasAbortedByAdvisoryLock()});
   if (!reserves_rows) reservations_.Release();
-  if (reserves_rows && context_.is_whole) co_await locks_.ReserveLocksThatPrecedeRows();
-  AbortAttempt(reserves_rows);
-  if (attempt_.loss_backoff)
-    co_await Sleep(cluster_.loop, std::min(*attempt_.loss_backoff, kMaxLossBackoff));
+  if (reserves_rows && attempt_.snapshot.IsWhole()) co_await locks_.ReserveLocksThatPrecedeRows();
+  commit_.AbortAttempt(reserves_rows);
+  if (const auto backoff = policy.GetLossBackoff()) co_await Sleep(cluster_.loop, *backoff);
   if (locks_.WasAbortedByTableLock())
     CO_RETURN_IF_ERROR(co_await locks_.WaitForBlockingTableLocks());
   if (locks_.WasAbortedByAdvisoryLock()) co_await locks_.WaitForRowWaiters();
-  if (attempt_.contended_row) {
-    reservations_.AddRow(*std::exchange(attempt_.contended_row, std::nullopt));
+  const Duration max_backoff =
+      policy.GetMaxRandomBackoff(reserves_rows || locks_.HasReservedLocks());
+  if (policy.GetContendedRow()) {
+    reservations_.AddRow(*policy.GetContendedRow());
+    policy.ClearContendedRow();
     CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false));
-  } else if (!reserves_rows && !locks_.HasReservedLocks() && retry_count_ > 0) {
-    const Duration limit = std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
-    co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % limit.count()));
+  } else if (max_backoff > Duration::zero()) {
+    co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % max_backoff.count()));
   }
   locks_.RecordRetryStart();
-  ++retry_count_;
+  policy.RecordRetry();
   retry_counter.Increment();
   CO_RETURN_IF_ERROR(co_await BeginNextAttempt());
   co_await locks_.DetectSessionLockDeadlock();
@@ -490,7 +276,7 @@ Task<Status> DistributedTransaction::Retry() {
 ConflictHistory DistributedTransaction::GetConflictHistory() const {
   ConflictHistory history{.age = attempt_.age, .rows = reservations_.GetRows()};
   std::ranges::reverse(history.rows);
-  if (attempt_.contended_row) history.rows.push_back(*attempt_.contended_row);
+  if (const auto& row = context_.retry_policy.GetContendedRow()) history.rows.push_back(*row);
   return history;
 }
 
@@ -503,19 +289,23 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
   co_return co_await BeginNextAttempt();
 }
 
+void DistributedTransaction::StartAttempt(TransactionStart start) {
+  attempt_.id = start.id;
+  attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional);
+  context_.retry_policy.StartAttempt();
+  commit_.StartAttempt();
+}
+
 Task<Status> DistributedTransaction::BeginNextAttempt() {
   Result<TransactionStart> start = co_await cluster_.proxy.Begin();
   if (!start.IsOk()) {
     reservations_.Release();
     co_return start.GetStatus();
   }
-  early_prepares_.Clear();
-  attempt_ = {.start = *std::move(start),
-              .age = attempt_.age,
-              .keeps_locks = attempt_.has_outdated_catalog,
-              .allows_stable_reads = attempt_.allows_stable_reads && AreStableTablesUnused()};
-  context_.is_whole = false;
-  state_ = State::kActive;
+  attempt_ = {.age = attempt_.age,
+              .snapshot = std::move(attempt_.snapshot),
+              .keeps_locks = context_.retry_policy.ShouldKeepLocks()};
+  StartAttempt(*std::move(start));
   last_command_id_ = 0;
   locks_.ReleaseAll();
   catalog_change_.reset();

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "coordinator/transaction/attempt.h"
-#include "coordinator/transaction/early_prepares.h"
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/row_reservations.h"
 #include "coordinator/transaction/transaction_locks.h"
+#include "coordinator/transaction/two_phase_commit.h"
 #include "runtime/loop_computation.h"
 #include "txn/bucket_map.h"
 #include "txn/transaction.h"
@@ -24,14 +23,14 @@ class DistributedTransaction final : public Transaction {
   DistributedTransaction(const ClusterAccess& cluster, const ConflictHistory& history);
   ~DistributedTransaction() override { Abort(); }
 
-  const Snapshot& GetSnapshot() const override { return attempt_.start.shared_snapshot->snapshot; }
+  const Snapshot& GetSnapshot() const override { return attempt_.snapshot.GetShared().snapshot; }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const override {
-    return attempt_.start.shared_snapshot->catalog;
+    return attempt_.snapshot.GetShared().catalog;
   }
-  TransactionId GetId() const override { return attempt_.start.id; }
+  TransactionId GetId() const override { return attempt_.id; }
   void ExposeId() override {
-    CHECK(!context_.is_whole);
-    is_id_exposed_ = true;
+    CHECK(!attempt_.snapshot.IsWhole());
+    context_.retry_policy.ExposeId();
   }
 
   GroupId GetGroupCount() const override { return cluster_.groups.size(); }
@@ -45,11 +44,11 @@ class DistributedTransaction final : public Transaction {
   size_t GetQueuedRequestSize(GroupId group) const override {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
-  void MarkWhole() override { context_.is_whole = true; }
-  Status EndWhole() override;
+  void MarkWhole() override { attempt_.snapshot.MarkWhole(); }
+  Status EndWhole() override { return attempt_.FailOnError(attempt_.snapshot.EndWhole()); }
   Task<Status> WaitForLockingRequests() override;
-  void RecordCatalogRead() override { attempt_.has_read_catalog = true; }
-  bool IsSnapshotConfirmed() const override { return attempt_.IsSnapshotConfirmed(); }
+  void RecordCatalogRead() override { attempt_.snapshot.RecordCatalogRead(); }
+  bool IsSnapshotConfirmed() const override { return attempt_.snapshot.IsConfirmed(); }
   Task<Status> ConfirmSnapshot(CatalogLoader load_catalog = nullptr) override {
     return MoveSnapshot(/*keeps_catalog=*/false, std::move(load_catalog));
   }
@@ -59,7 +58,7 @@ class DistributedTransaction final : public Transaction {
   Status RollBackToCommand(CommandId command_id) override;
 
   bool CanAccessTables(const TableAccessSet& accesses) override {
-    return !attempt_.HasUncheckedCatalogRead() && locks_.CanAccessTables(accesses);
+    return !attempt_.snapshot.FindUncheckedCatalogVersion() && locks_.CanAccessTables(accesses);
   }
   Task<Status> WaitForTables(const TableAccessSet& accesses) override;
   void RecordTableAccess(const TableAccess& access) override { locks_.RecordTableAccess(access); }
@@ -86,58 +85,45 @@ class DistributedTransaction final : public Transaction {
   }
 
   Task<Status> Commit() override;
-  void Abort() override;
-  std::unique_ptr<RowLockRelease> TrackRowLockRelease() override;
+  void Abort() override { commit_.Abort(); }
+  std::unique_ptr<RowLockRelease> TrackRowLockRelease() override {
+    return commit_.TrackRowLockRelease();
+  }
 
   bool CanRetry(const Status& error) const override;
   Task<Status> Retry() override;
-  void RecordContendedRow(const ContendedRow& row) override { attempt_.contended_row = row; }
+  void RecordContendedRow(const ContendedRow& row) override {
+    context_.retry_policy.RecordContendedRow(row);
+  }
   ConflictHistory GetConflictHistory() const override;
   WaitTimes GetWaitTimes() const override { return context_.wait_times; }
   Task<Status> BeginClientRetry();
 
  private:
-  enum class State : uint8_t {
-    kActive,
-    // The commit has gone to the proxy. Only the manager's record can end this state; without it,
-    // the participants ask the manager themselves.
-    kDeciding,
-    kFinished,
-  };
+  DistributedTransaction(const ClusterAccess& cluster, TransactionId age);
 
-  // Returns the error that has aborted the attempt as a whole, if there is one.
-  Status CheckAlive();
-  // Fails the attempt if a new snapshot is needed, and could change what it has read.
-  Status CheckReads();
-  bool AreStableTablesUnused() const;
+  Status CheckAlive() { return attempt_.CheckAlive(cluster_.snapshots.GetLatest()); }
+  Status CheckReads() { return attempt_.FailOnError(attempt_.snapshot.CheckReads()); }
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
   Task<Status> MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog = nullptr);
-  void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
-  void HandleEarlyPrepareTimeout();
   void AdvanceRequests();
   // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
-  Task<Status> PrepareParticipants();
+  Task<Status> ConfirmAndCommit();
   // Releases what Retry() has reserved. The rows of a client's retry have their own timeout.
   void ReleaseRetryReservations();
-  void AbortAttempt(bool reserves_rows);
-  void SendDecision(data_protocol::Decide decision);
+  void StartAttempt(TransactionStart start);
   Task<Status> BeginNextAttempt();
 
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_{cluster_.loop, [this] { AdvanceRequests(); }};
-  EarlyPrepares early_prepares_;
   ProbeForwarder probe_forwarder_;
-  std::unique_ptr<Timer> early_prepare_timer_;  // From the first early prepare until the commit.
   RowReservations reservations_{cluster_, context_};
-  std::map<GroupId, TransactionId> aborted_ids_;  // The last aborted attempt on each group.
-  State state_ = State::kActive;
-  bool is_id_exposed_ = false;
-  uint32_t retry_count_ = 0;
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
+  TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
   bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};

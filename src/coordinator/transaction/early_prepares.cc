@@ -23,7 +23,7 @@ void EarlyPrepares::Withdraw(GroupClient& client) {
   if (latest->slot) predictor_.RecordNotLast(*latest->slot);
   if (latest->prepare != nullptr) {
     latest->prepare.reset();
-    client.Send(data_protocol::WithdrawPrepare{attempt_.start.id});
+    client.Send(data_protocol::WithdrawPrepare{attempt_.id});
     withdrawn_prepare_counter.Increment();
   }
   latest_requests_.erase(latest);
@@ -58,7 +58,7 @@ void EarlyPrepares::PrepareAll() {
 void EarlyPrepares::SendPrepare(const Participant& participant, LatestRequest& latest) {
   latest.prepare = std::make_unique<ControlCall>(
       *participant.client,
-      data_protocol::Prepare{.transaction_id = attempt_.start.id,
+      data_protocol::Prepare{.transaction_id = attempt_.id,
                              .locking_request_count = participant.locking_request_count,
                              .is_early = true},
       context_);

@@ -20,10 +20,7 @@ FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Att
       request_(std::move(request)),
       attempt_(attempt),
       context_(context),
-      proxy_(proxy),
-      shared_snapshot_(request_.uses_latest_snapshot ? attempt.latest_snapshot
-                                                     : attempt.start.shared_snapshot) {
-  CHECK(shared_snapshot_ != nullptr);
+      proxy_(proxy) {
   const size_t size = request_.code->bytes.size() + request_.arguments.size();
   memory_charge_.SetSize(std::ssize(request_.arguments));
   if (size <= kMaxRequestSize) {
@@ -77,14 +74,14 @@ void FragmentStream::SendRequest() {
 
   data_protocol::Execute execute{
       .request_id = GetRequestId(),
-      .transaction_id = attempt_.start.id,
-      .age_offset = attempt_.start.id - attempt_.age,
-      .snapshot_version = shared_snapshot_->snapshot.GetVersion(),
+      .transaction_id = attempt_.id,
+      .age_offset = attempt_.id - attempt_.age,
+      .snapshot_version = read_mode_.shared_snapshot->snapshot.GetVersion(),
       .command_id = request_.command_id,
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
-      .is_snapshot_provisional = is_snapshot_provisional_,
-      .locks_first = locks_first_,
+      .is_snapshot_provisional = read_mode_.is_snapshot_provisional,
+      .locks_first = read_mode_.locks_first,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
@@ -94,7 +91,7 @@ void FragmentStream::SendRequest() {
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
   stable_time_ = send_time_ - GetClient().GetLossTime();
-  GetClient().SendPrerequisites(shared_snapshot_->snapshot, *request_.code);
+  GetClient().SendPrerequisites(read_mode_.shared_snapshot->snapshot, *request_.code);
   if (latest_snapshot_ != nullptr) {
     execute.min_mirror_version = latest_snapshot_->snapshot.GetVersion();
     GetClient().SendPrerequisites(latest_snapshot_->snapshot, *request_.code);
@@ -129,61 +126,14 @@ void FragmentStream::EndLockingRequest() {
   context_.advance_call.Schedule();
 }
 
-bool FragmentStream::RecordStableRead() {
-  const std::vector<ObjectId>& table_ids = request_.code->scanned_table_ids;
-  const auto is_stable = [&](ObjectId table_id) {
-    return proxy_.GetTableUses().IsRarelyUsed(table_id) &&
-           proxy_.GetTableUses().IsUnusedSince(table_id, shared_snapshot_->snapshot.GetVersion());
-  };
-  if (!locks_first_ || !context_.is_whole || !attempt_.allows_stable_reads || table_ids.empty() ||
-      !std::ranges::all_of(table_ids, is_stable))
-    return false;
-  for (const ObjectId table_id : table_ids) {
-    if (std::ranges::count(attempt_.stable_table_ids, table_id) == 0)
-      attempt_.stable_table_ids.push_back(table_id);
-  }
-  return true;
-}
-
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
-  const auto [has_unlocked_read, required_version] = response.snapshot_use;
-  const bool has_new_predecessor = attempt_.AddPredecessors(response.predecessor_ids);
-  if (locks_first_ && (has_new_predecessor || required_version > 0)) {
-    attempt_.needs_new_snapshot = true;
-    ++attempt_.newer_response_count;
-    // No later snapshot is known to give the results that were sent, or whose locks were released.
-    if (!context_.is_whole || attempt_.has_released_read)
-      attempt_.RecordUnlockedRead(attempt_.GetSnapshotVersion());
-  }
-  const bool is_repeated = is_snapshot_provisional_ && !locks_first_ && !response.status.IsOk();
-  if (request_.uses_latest_snapshot || is_repeated || !attempt_.fatal_status.IsOk()) return {};
-  if (request_.acquires_locks) {
-    attempt_.last_locking_command_id =
-        std::max(attempt_.last_locking_command_id, request_.command_id);
-  }
-  if (required_version > 0 ? has_unlocked_read || attempt_.has_released_read
-                           : has_unlocked_read && !RecordStableRead()) {
-    attempt_.RecordUnlockedRead(shared_snapshot_->snapshot.GetVersion());
-  }
-  const bool may_wait = !request_.is_statement_non_waiting;
-  if (!locks_first_ && required_version > attempt_.required_version) {
-    attempt_.required_version = required_version;
-    attempt_.required_row = {request_.group, response.conflict_key, may_wait};
-  }
-  if (IsConflict(response.status) && !response.conflict_key.empty()) {
+  SnapshotValidity::ResponseEffect effect = attempt_.snapshot.RecordResponse(
+      request_, read_mode_, response, /*has_attempt_failed=*/!attempt_.fatal_status.IsOk());
+  if (effect.contended_row) {
     conflict_counter.Increment();
-    attempt_.contended_row = {request_.group, response.conflict_key, may_wait};
-    return {};
+    context_.retry_policy.RecordContendedRow(*std::move(effect.contended_row));
   }
-  // A statement that runs to its end locks all the rows that its next attempt needs.
-  const bool continues = locks_first_ && context_.is_whole && !is_snapshot_provisional_ &&
-                         (request_.acquires_locks || request_.is_statement_locking);
-  if (continues || !attempt_.HasOutdatedRead()) return {};
-  if (!locks_first_) {
-    conflict_counter.Increment();
-    attempt_.contended_row = attempt_.required_row;
-  }
-  return Attempt::MakeOutdatedReadError();
+  return std::move(effect.status);
 }
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
@@ -246,7 +196,7 @@ void FragmentStream::HandleSnapshotMiss() {
   // The request starts on the arrival of its own snapshot.
   if (latest_snapshot_ != nullptr)
     GetClient().Send(data_protocol::AddSnapshot{latest_snapshot_->snapshot});
-  GetClient().Send(data_protocol::AddSnapshot{shared_snapshot_->snapshot});
+  GetClient().Send(data_protocol::AddSnapshot{read_mode_.shared_snapshot->snapshot});
 }
 
 void FragmentStream::HandleContention(data_protocol::ContentionLevel level) {
@@ -284,7 +234,7 @@ void FragmentStream::HandleFailure(const Status& status) {
                 /*is_fatal=*/holds_state);
   }
   if (!is_link_lost || holds_state) {
-    attempt_.loss_backoff = std::max(attempt_.loss_backoff, backoff);
+    context_.retry_policy.RecordPrimaryLoss(backoff);
     return Fail(status, /*is_fatal=*/holds_state);
   }
   partial_chunk_ = std::string();

@@ -39,8 +39,6 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);
-  // Returns false, and records nothing, unless the request has scanned only rarely used tables.
-  bool RecordStableRead();
   // Fails if the attempt now has an outdated read.
   Status RecordSnapshotUse(const data_protocol::Response& response);
   void AddChunk(data_protocol::Response& response);
@@ -55,12 +53,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   Attempt& attempt_;
   WaitContext& context_;
   const ManagerProxy& proxy_;
-  std::shared_ptr<const SharedSnapshot> shared_snapshot_;
+  const SnapshotValidity::ReadMode read_mode_ = attempt_.snapshot.ChooseReadMode(request_);
   // Null unless it has NOWAIT or SKIP LOCKED. It shows which lock holders have finished.
   const std::shared_ptr<const SharedSnapshot> latest_snapshot_ =
-      request_.is_statement_non_waiting ? attempt_.latest_snapshot : nullptr;
-  const bool is_snapshot_provisional_ = attempt_.start.is_provisional;
-  const bool locks_first_ = context_.is_whole && !request_.uses_latest_snapshot;
+      request_.is_statement_non_waiting ? attempt_.snapshot.GetLatest() : nullptr;
   boost::container::small_vector<ResultChunk, 1> chunks_;
   size_t next_chunk_index_ = 0;
   uint64_t received_row_count_ = 0;

@@ -155,8 +155,8 @@ Task<> GlobalLockClient::DetectBlockedRowsPeriodically() {
       if (!is_due(waiter)) continue;
       waiter.check_interval = std::min(2 * waiter.check_interval, kMaxCheckInterval);
       waiter.check_time = loop_.GetTime() + waiter.check_interval;
-      waiter.is_blocking_row = blocking_ids.contains(waiter.attempt->start.id);
-      waiter.row_waiter_ids = waiter_ids[waiter.attempt->start.id];
+      waiter.is_blocking_row = blocking_ids.contains(waiter.attempt->id);
+      waiter.row_waiter_ids = waiter_ids[waiter.attempt->id];
       if (waiter.is_blocking_row) waiter.progress->NotifyAll();
     }
   }

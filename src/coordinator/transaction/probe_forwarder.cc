@@ -21,7 +21,7 @@ ProbeForwarder::~ProbeForwarder() {
 
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The locks of an earlier attempt are about to be released.
-  if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.start.id) return;
+  if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);

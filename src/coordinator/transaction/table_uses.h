@@ -10,7 +10,18 @@
 namespace snapshard::coordinator {
 
 // When a commit has last written, locked or checked rows of each table, as of the latest snapshot.
-class TableUses {
+class TableUseHistory {
+ public:
+  virtual bool IsUnusedSince(ObjectId table_id, SnapshotVersion version) const = 0;
+  // Whether the table is unlikely to be used before a running transaction commits.
+  virtual bool IsRarelyUsed(ObjectId table_id) const = 0;
+
+ protected:
+  ~TableUseHistory() = default;
+};
+
+// The history that the manager's updates report.
+class TableUses final : public TableUseHistory {
  public:
   explicit TableUses(EventLoop& loop) : loop_(loop) {}
 
@@ -27,12 +38,11 @@ class TableUses {
     for (const auto& [version, table_id] : uses) uses_[table_id] = {version, now};
   }
 
-  bool IsUnusedSince(ObjectId table_id, SnapshotVersion version) const {
+  bool IsUnusedSince(ObjectId table_id, SnapshotVersion version) const override {
     const auto entry = uses_.find(table_id);
     return (entry == uses_.end() ? forgotten_version_ : entry->second.version) <= version;
   }
-  // Whether the table is unlikely to be used before a running transaction commits.
-  bool IsRarelyUsed(ObjectId table_id) const {
+  bool IsRarelyUsed(ObjectId table_id) const override {
     const auto entry = uses_.find(table_id);
     return entry == uses_.end() || loop_.GetTime() - entry->second.time >= kMinIdleTime;
   }

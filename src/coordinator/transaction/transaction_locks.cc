@@ -71,7 +71,7 @@ Status TransactionLocks::CheckLocksAreHeld() {
     attempt_.fatal_status = MakeError(
         sql_state::kSerializationFailure,
         "the locks of transaction {} ended when the coordinator's manager session expired",
-        attempt_.start.id);
+        attempt_.id);
   }
   return attempt_.fatal_status;
 }
@@ -93,9 +93,9 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
   for (const TableAccess& access : accesses.GetAccesses())
     release_version = std::max(release_version, GetReleaseVersion(access));
   // Any statement may read the catalog, through its names, functions or system tables.
-  if (catalog.version > attempt_.start.shared_snapshot->catalog->version &&
+  if (catalog.version > attempt_.snapshot.GetCatalogVersion() &&
       std::max(release_version, explicit_ ? explicit_->any_change_version : 0) >
-          attempt_.GetSnapshotVersion()) {
+          attempt_.snapshot.GetVersion()) {
     return MakeOutdatedSnapshotError();
   }
   for (const TableAccess& access : accesses.GetAccesses()) {
@@ -113,7 +113,7 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
       change_version = std::max({change_version, explicit_->any_change_version,
                                  table == explicit_->changed_tables.end() ? 0 : table->second});
     }
-    if (change_version > attempt_.GetSnapshotVersion()) return MakeOutdatedSnapshotError();
+    if (change_version > attempt_.snapshot.GetVersion()) return MakeOutdatedSnapshotError();
   }
   return {};
 }
@@ -142,9 +142,9 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   CO_RETURN_IF_ERROR(status);
   status = CheckAccessesAreCurrent(accesses);
   if (!status.IsOk() && HasExplicitLocks() &&
-      explicit_->any_change_version > attempt_.GetSnapshotVersion()) {
+      explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
     // A reservation would end at the same ROLLBACK TO.
-    const bool reserves_locks = context_.is_whole && !explicit_->has_rolled_back_lock;
+    const bool reserves_locks = attempt_.snapshot.IsWhole() && !explicit_->has_rolled_back_lock;
     if (reserves_locks && has_missed_holder_ && !has_any_rolled_back_lock_) ExtendReservations();
     CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));
   }
@@ -155,7 +155,7 @@ std::list<GlobalLockClient::Request> TransactionLocks::ReportImplicitLocks(uint3
   std::list<Request> requests;
   for (GlobalLockRequest& lock : ListImplicitLocks(holder_.accesses, client_id)) {
     requests.emplace_back(cluster_.locks, AcquireLock{.request = std::move(lock),
-                                                      .transaction_id = attempt_.start.id,
+                                                      .transaction_id = attempt_.id,
                                                       .is_implicit = true});
   }
   return requests;
@@ -167,8 +167,7 @@ Task<Status> TransactionLocks::WaitForTablesInQueue(const TableAccessSet& access
   const std::vector<GlobalLockRequest> awaited_locks = ListImplicitLocks(accesses, client_id);
   std::list<Request> requests = ReportImplicitLocks(client_id);
   for (const GlobalLockRequest& lock : awaited_locks) {
-    AcquireLock missing{
-        .request = lock, .transaction_id = attempt_.start.id, .obeys_queue_order = true};
+    AcquireLock missing{.request = lock, .transaction_id = attempt_.id, .obeys_queue_order = true};
     std::erase_if(missing.request.keys,
                   [&](const GlobalLockKey& key) { return IsHeld(key, lock); });
     requests.emplace_back(cluster_.locks, std::move(missing));
@@ -274,7 +273,7 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
   std::erase_if(request.keys, [&](const GlobalLockKey& key) { return IsHeld(key, request); });
   // The client may rely on its lock for work that no commit validates.
   if (request.keys.empty() && !request.protects_all_reads) co_return CheckLocksAreHeld();
-  auto result = co_await Acquire(request, attempt_.start.id);
+  auto result = co_await Acquire(request, attempt_.id);
   // The query fails. After a deadlock or a timeout, other sessions need the locks of its fetch.
   if (!result.IsOk() && !request.is_nowait && HasExplicitLocks()) {
     for (HeldLock& lock : explicit_->locks) {
@@ -333,7 +332,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
     reported_locks = ReportImplicitLocks(parameters.client_id);
   AcquireLock lock{.request = parameters,
                    .transaction_id = transaction_id,
-                   .snapshot_version = attempt_.GetSnapshotVersion(),
+                   .snapshot_version = attempt_.snapshot.GetVersion(),
                    .obeys_queue_order = true};
   Result<std::unique_ptr<Request>> result = co_await SendRequest(std::move(lock));
   if (!attempt_.fatal_status.IsOk() && IsTableLock(parameters)) {
@@ -388,7 +387,7 @@ void TransactionLocks::RecordChanges(const GlobalLockRequest& parameters,
   const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
   for (const GlobalLockKey& key : parameters.keys) {
     if (catalog.GetDefinitionVersion(key.value) !=
-        attempt_.start.shared_snapshot->catalog->GetDefinitionVersion(key.value)) {
+        attempt_.snapshot.GetShared().catalog->GetDefinitionVersion(key.value)) {
       any_change_version = std::max(any_change_version, catalog.version);
     }
   }
@@ -456,7 +455,7 @@ Task<> TransactionLocks::DetectSessionLockDeadlock() {
   parameters->protects_all_reads = false;  // Its release must not outdate any snapshot.
   const Request probe(
       cluster_.locks,
-      {.request = *parameters, .transaction_id = attempt_.start.id, .obeys_queue_order = true});
+      {.request = *parameters, .transaction_id = attempt_.id, .obeys_queue_order = true});
   co_await WaitForAnswer(probe);
   has_session_lock_deadlock_ = probe.GetStatus().state == LockState::kDeadlocked;
 }
@@ -494,8 +493,8 @@ Task<Status> TransactionLocks::AcquirePendingReservations() {
     lock.parameters.protects_all_reads = false;  // Its release must not outdate any snapshot.
     const ScopedValue lock_timeout(context_.lock_timeout, lock.lock_timeout);
     AcquireLock message{.request = lock.parameters,
-                        .transaction_id = attempt_.start.id,
-                        .snapshot_version = attempt_.GetSnapshotVersion(),
+                        .transaction_id = attempt_.id,
+                        .snapshot_version = attempt_.snapshot.GetVersion(),
                         .obeys_queue_order = true};
     const LockName name(lock.parameters.keys[0], lock.parameters.mode);
     Result<std::unique_ptr<Request>> request = co_await SendRequest(std::move(message));
@@ -561,8 +560,7 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
 }
 
 std::vector<GlobalLockDescription> TransactionLocks::ListGlobalLocks(uint32_t client_id) const {
-  std::vector<GlobalLockDescription> locks =
-      cluster_.locks.ListOtherLocks(client_id, attempt_.start.id);
+  std::vector<GlobalLockDescription> locks = cluster_.locks.ListOtherLocks(client_id, attempt_.id);
   const auto add_requests = [&](const std::vector<GlobalLockRequest>& requests, bool is_granted) {
     for (const GlobalLockRequest& request : requests) {
       for (const GlobalLockKey& key : request.keys)

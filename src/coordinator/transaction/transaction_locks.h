@@ -115,7 +115,7 @@ class TransactionLocks {
   };
 
   ImplicitLocks::Holder& GetHolder() {
-    holder_.transaction_id = attempt_.start.id;
+    holder_.transaction_id = attempt_.id;
     return holder_;
   }
   // Fails the attempt if the expiry of the manager session has released any of its locks.

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "runtime/event_loop.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+// Why the current attempt of a transaction has failed, and what the next one does about it. A state
+// machine without I/O.
+class RetryPolicy {
+ public:
+  // What the snapshot and the global locks of the failed attempt report.
+  struct FailureCauses {
+    bool has_outdated_read = false;
+    bool needs_reserved_rows = false;  // As in TransactionLocks.
+    bool was_aborted_by_global_lock = false;
+  };
+
+  // The client may learn the ID, so no other attempt can replace this one.
+  void ExposeId() { is_id_exposed_ = true; }
+  bool IsIdExposed() const { return is_id_exposed_; }
+  bool CanRetry(const Status& error) const;
+
+  void RecordContendedRow(ContendedRow row) { contended_row_ = std::move(row); }
+  const std::optional<ContendedRow>& GetContendedRow() const { return contended_row_; }
+  // After a rollback of the conflict, or a reservation of its row.
+  void ClearContendedRow() { contended_row_.reset(); }
+  // The attempt has failed because DDL has committed since its start.
+  void RecordOutdatedCatalog() { has_outdated_catalog_ = true; }
+  // `backoff` comes from PrimaryLosses.
+  void RecordPrimaryLoss(std::optional<Duration> backoff) {
+    loss_backoff_ = std::max(loss_backoff_, backoff);
+  }
+
+  // Whether the abort turns the attempt's row locks into reservations for the next one.
+  bool ShouldReserveLockedRows(const FailureCauses& causes) const;
+  // The delay that directly follows the abort.
+  std::optional<Duration> GetLossBackoff() const;
+  // The exclusive bound of the random delay before the next attempt, or 0 for none.
+  // `has_reservations` tells whether rows or global locks are held for that attempt.
+  Duration GetMaxRandomBackoff(bool has_reservations) const;
+  // Whether the next attempt passes no lock on, so that it can reserve all for its successor.
+  bool ShouldKeepLocks() const { return has_outdated_catalog_; }
+
+  void RecordRetry() { ++retry_count_; }
+  bool HasRetried() const { return retry_count_ > 0; }
+  // Forgets why the previous attempt has failed.
+  void StartAttempt();
+
+ private:
+  uint32_t retry_count_ = 0;
+  bool is_id_exposed_ = false;
+  bool has_outdated_catalog_ = false;
+  std::optional<ContendedRow> contended_row_;
+  std::optional<Duration> loss_backoff_;
+};
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "coordinator/transaction/snapshot_cache.h"
+#include "coordinator/transaction/table_uses.h"
+#include "txn/data_protocol.h"
+#include "txn/session_protocol.h"
+#include "txn/transaction.h"
+
+namespace snapshard::coordinator {
+
+// The snapshot of an attempt, and whether one current snapshot explains all its results. A state
+// machine without I/O. It alone can replace the snapshot or declare it confirmed, so every request,
+// response, rollback and commit goes through it. Each error that it returns is fatal to the
+// attempt.
+class SnapshotValidity {
+ public:
+  // How a request reads. The flags are as in data_protocol::Execute.
+  struct ReadMode {
+    std::shared_ptr<const SharedSnapshot> shared_snapshot;
+    bool is_snapshot_provisional = false;
+    bool locks_first = false;
+  };
+
+  struct ResponseEffect {
+    Status status;
+    std::optional<ContendedRow> contended_row;  // A retry that reserves it avoids the conflict.
+  };
+
+  // Identifies the locks that precede a request for a new snapshot.
+  enum class RenewalEpoch : uint64_t {};
+
+  // `table_uses` outlives this object. StartAttempt() precedes every other call.
+  explicit SnapshotValidity(const TableUseHistory& table_uses) : table_uses_(&table_uses) {}
+
+  // Forgets the previous attempt, except that one of its stable reads has become outdated.
+  void StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot, bool is_provisional);
+
+  const SharedSnapshot& GetShared() const { return *shared_snapshot_; }
+  SnapshotVersion GetVersion() const { return shared_snapshot_->snapshot.GetVersion(); }
+  SnapshotVersion GetCatalogVersion() const { return shared_snapshot_->catalog->version; }
+  bool IsProvisional() const { return is_provisional_; }
+  bool IsConfirmed() const { return !is_provisional_ && !reads_.needs_new_snapshot; }
+  // The second snapshot, of Transaction::TakeLatestSnapshot(). Null until it is set.
+  const std::shared_ptr<const SharedSnapshot>& GetLatest() const { return latest_snapshot_; }
+  void SetLatest(std::shared_ptr<const SharedSnapshot> snapshot) {
+    latest_snapshot_ = std::move(snapshot);
+  }
+
+  // As in Transaction.
+  void MarkWhole() { is_whole_ = true; }
+  Status EndWhole();
+  bool IsWhole() const { return is_whole_; }
+  void ImportSnapshot(Snapshot snapshot);
+  void RecordCatalogRead() { reads_.has_read_catalog = true; }
+
+  ReadMode ChooseReadMode(const FragmentRequest& request) const;
+  // `mode` is the request's result of ChooseReadMode(). After `has_attempt_failed`, no result
+  // reaches the client, and the response matters only to the retry.
+  ResponseEffect RecordResponse(const FragmentRequest& request, const ReadMode& mode,
+                                const data_protocol::Response& response, bool has_attempt_failed);
+  // The locks of `command_id` and later commands are released. Their reads still count, because the
+  // client may have seen the results.
+  void RecordRollback(CommandId command_id) {
+    reads_.has_released_read |= reads_.last_locking_command_id >= command_id;
+  }
+
+  // Predecessors are the undecided transactions whose locks the attempt has taken over. Returns
+  // whether any of `transaction_ids` is new.
+  bool AddPredecessors(std::span<const TransactionId> transaction_ids);
+  // Returns the first one that is not known to have committed.
+  std::optional<TransactionId> FindUndecidedPredecessor() const;
+  void RecordPredecessorCommit(TransactionId transaction_id);
+
+  bool HasUnlockedRead() const { return reads_.unlocked_version.has_value(); }
+  // Whether no current snapshot is known to give the results of both its locked and its other
+  // reads.
+  bool HasOutdatedRead() const {
+    return HasUnlockedRead() &&
+           (!IsConfirmed() ||
+            *reads_.unlocked_version < std::max(reads_.required_version, GetVersion()));
+  }
+  // Fails if a new snapshot is needed, and could change what the attempt has read.
+  Status CheckReads();
+  // Returns the version up to which the catalog that it has read must be shown to be unchanged,
+  // because it may lack the DDL of an earlier holder of its locks.
+  std::optional<SnapshotVersion> FindUncheckedCatalogVersion() const {
+    if (!reads_.has_read_catalog ||
+        reads_.required_version <= std::max(GetVersion(), reads_.catalog_checked_version))
+      return std::nullopt;
+    return reads_.required_version;
+  }
+  void RecordCatalogCheck(SnapshotVersion version) { reads_.catalog_checked_version = version; }
+
+  // It changes with each response that needs a newer snapshot than any requested so far.
+  RenewalEpoch GetRenewalEpoch() const { return RenewalEpoch{newer_response_count_}; }
+  // Makes `snapshot` the confirmed one. Requires: it was requested in `epoch` after all
+  // predecessors had committed, that epoch is the current one, and CheckReads() has just succeeded.
+  void ReplaceSnapshot(std::shared_ptr<const SharedSnapshot> snapshot, RenewalEpoch epoch);
+
+  // Adds what the manager must validate in place of a confirmation.
+  void AddCommitConditions(session_protocol::Commit& commit) const;
+  // All participants have voted, but the outcome is unknown. That confirms the snapshot if the
+  // commit had no condition that can fail.
+  void RecordUnknownOutcome(SnapshotVersion latest_catalog_version);
+
+ private:
+  // What the results so far depend on.
+  struct Reads {
+    // The oldest snapshot under which it has read without a lock.
+    std::optional<SnapshotVersion> unlocked_version;
+    bool has_read_catalog = false;
+    SnapshotVersion catalog_checked_version = 0;  // The catalog is known to be unchanged up to it.
+    // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
+    // they hold under a later snapshot if the tables stay unused.
+    session_protocol::TableIds stable_table_ids;
+    // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
+    // needs it.
+    SnapshotVersion required_version = 0;
+    ContendedRow required_row;
+    // It has locked first, and only a new snapshot would see the earlier holders of its locks.
+    bool needs_new_snapshot = false;
+    // The highest command whose locking request has had a result that the client may have seen.
+    CommandId last_locking_command_id = 0;
+    // Such a command was rolled back. For the locks that follow, its reads count as unlocked.
+    bool has_released_read = false;
+  };
+
+  void RecordUnlockedRead(SnapshotVersion version) {
+    reads_.unlocked_version = std::min(reads_.unlocked_version.value_or(version), version);
+  }
+  // Returns false, and records nothing, unless `request` has scanned only rarely used tables.
+  bool RecordStableRead(const FragmentRequest& request, const ReadMode& mode);
+  bool AreStableTablesUnused() const;
+
+  const TableUseHistory* table_uses_;
+  std::shared_ptr<const SharedSnapshot> shared_snapshot_;
+  std::shared_ptr<const SharedSnapshot> latest_snapshot_;
+  bool is_provisional_ = false;
+  bool is_whole_ = false;
+  bool allows_stable_reads_ = true;
+  Reads reads_;
+  uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.
+  std::vector<TransactionId> predecessor_ids_;
+  size_t committed_predecessor_count_ = 0;  // The first ones are known to have committed.
+};
+
+inline bool IsConflict(const Status& status) {
+  return status.HasCode(sql_state::kSerializationFailure) ||
+         status.HasCode(sql_state::kDeadlockDetected);
+}
+
+}  // namespace snapshard::coordinator

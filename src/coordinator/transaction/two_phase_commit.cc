@@ -1,0 +1,205 @@
+#include "coordinator/transaction/two_phase_commit.h"
+
+#include <algorithm>
+#include <list>
+
+#include "common/metrics.h"
+#include "coordinator/transaction/commit_request.h"
+#include "coordinator/transaction/contended_requests.h"
+#include "coordinator/transaction/control_call.h"
+#include "coordinator/transaction/release_confirmation.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A prepared transaction keeps its groups from truncating their logs, so an idle one withdraws.
+constexpr Duration kEarlyPrepareTimeout = 500ms;
+
+Counter commit_counter("coordinator_commits_total",
+                       "Transactions that committed, read-only ones included.");
+Counter abort_counter("coordinator_aborts_total", "Transaction attempts that aborted.");
+Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
+                                "Commits that were answered with 08007.");
+Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
+
+}  // namespace
+
+void TwoPhaseCommit::StartAttempt() {
+  CHECK(state_ == State::kFinished);
+  early_prepares_.Clear();
+  state_ = State::kActive;
+}
+
+void TwoPhaseCommit::PrepareEarly(const GroupClient& client, uint64_t fragment_id) {
+  const Participant* participant = attempt_.FindParticipant(client);
+  if (participant == nullptr || participant->HasLostState() || !attempt_.fatal_status.IsOk())
+    return;
+  if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
+  if (early_prepare_timer_ != nullptr) return;
+  early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
+  early_prepare_timer_->Start(kEarlyPrepareTimeout);
+}
+
+// A withdrawal is lost with its link, and then only an abort removes the prepare.
+void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
+  early_prepares_.WithdrawAll();
+  if (!attempt_.CheckAlive(cluster_.snapshots.GetLatest()).IsOk()) {
+    if (!locks_.HasExplicitLocks()) return Abort();
+    // An abort at the manager would release locks on which the client relies until its next error.
+    for (const Participant& participant : attempt_.participants) {
+      participant.client->SendDecision(
+          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()});
+    }
+  }
+  early_prepare_timer_->Start(kEarlyPrepareTimeout);
+}
+
+void TwoPhaseCommit::PrepareAfterFinalRequest() {
+  if (!attempt_.has_sent_final_request &&
+      std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
+    attempt_.has_sent_final_request = true;
+    early_prepare_timer_.reset();
+    early_prepares_.PrepareAll();
+  }
+}
+
+Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog_change) {
+  if (state_ != State::kActive) {
+    CHECK(!attempt_.fatal_status.IsOk());
+    co_return attempt_.fatal_status;
+  }
+  CHECK(!attempt_.snapshot.IsProvisional() ||
+        (attempt_.snapshot.IsWhole() && !attempt_.participants.empty()));
+  CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
+  if (attempt_.participants.empty() && catalog_change == nullptr &&
+      !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
+      attempt_.fatal_status.IsOk()) {
+    state_ = State::kFinished;
+    reservations_.Release();
+    locks_.ReleaseAll();
+    cluster_.proxy.CommitReadOnly(attempt_.id);
+    commit_counter.Increment();
+    co_return Status();
+  }
+  const TimePoint start_time = cluster_.loop.GetTime();
+  if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
+    Abort();
+    co_return status;
+  }
+
+  const TimePoint decision_start_time = cluster_.loop.GetTime();
+  Status status = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()));
+  context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
+  commit_histogram.Record(cluster_.loop.GetTime() - start_time);
+  HandleOutcome(status);
+  CO_RETURN_IF_ERROR(status);
+  for (const Participant& participant : attempt_.participants) {
+    CopyTracker& tracker = participant.client->GetCopyTracker();
+    if (!tracker.HasCopies(participant.vote_index))
+      co_await tracker.WaitForCopies(participant.vote_index);
+  }
+  co_return status;
+}
+
+session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* catalog_change) {
+  state_ = State::kDeciding;
+  reservations_.Release();
+  session_protocol::Commit request = BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(),
+                                                        locks_.GetTableAccesses(), catalog_change);
+  attempt_.snapshot.AddCommitConditions(request);
+  for (Participant& participant : attempt_.participants) {
+    participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
+    if (participant.write_position.index != 0)
+      request.write_positions.push_back(participant.write_position);
+  }
+  return request;
+}
+
+void TwoPhaseCommit::HandleOutcome(const Status& outcome) {
+  const SnapshotVersion catalog_version = cluster_.snapshots.GetCatalog()->version;
+  if (outcome.HasCode(sql_state::kTransactionResolutionUnknown)) {
+    unknown_outcome_counter.Increment();
+    return attempt_.snapshot.RecordUnknownOutcome(catalog_version);
+  }
+  const bool has_outdated_catalog =
+      IsConflict(outcome) && catalog_version != attempt_.snapshot.GetCatalogVersion();
+  if (has_outdated_catalog) context_.retry_policy.RecordOutdatedCatalog();
+  SendDecision({.is_committed = outcome.IsOk(),
+                .reserves_rows = has_outdated_catalog && attempt_.snapshot.IsWhole()});
+}
+
+Task<Status> TwoPhaseCommit::PrepareParticipants() {
+  CO_RETURN_IF_ERROR(attempt_.CheckAlive(cluster_.snapshots.GetLatest()));
+  early_prepare_timer_.reset();
+  early_prepares_.RecordCommit();
+  PassContendedLocksOn(attempt_);
+  std::list<ControlCall> calls;
+  const auto send_prepare = [&](const Participant& participant) -> Status {
+    if (participant.HasLostState()) return participant.MakeLostStateError();
+    calls.emplace_back(
+        *participant.client,
+        data_protocol::Prepare{.transaction_id = attempt_.id,
+                               .locking_request_count = participant.locking_request_count},
+        context_);
+    return {};
+  };
+  for (const Participant& participant : attempt_.participants) {
+    if (participant.is_prepared || early_prepares_.FindPrepare(*participant.client)) continue;
+    CO_RETURN_IF_ERROR(send_prepare(participant));
+  }
+  for (const Participant& participant : attempt_.participants) {
+    ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
+    if (early_prepare == nullptr) continue;
+    if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
+    early_prepare->RecordVote(attempt_);
+  }
+  for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
+  for (ControlCall& call : calls) call.RecordVote(attempt_);
+  // Abort() may have been called while the votes were awaited.
+  co_return attempt_.fatal_status;
+}
+
+void TwoPhaseCommit::Abort() {
+  reservations_.Release();
+  AbortAttempt(/*reserves_rows=*/false);
+}
+
+std::unique_ptr<RowLockRelease> TwoPhaseCommit::TrackRowLockRelease() const {
+  std::map<GroupId, TransactionId> aborted_ids = aborted_ids_;
+  if (state_ == State::kActive) {
+    for (const Participant& participant : attempt_.participants)
+      aborted_ids.emplace(participant.client->GetRoute().group, kInvalidTransactionId);
+  }
+  if (aborted_ids.empty()) return nullptr;
+  return std::make_unique<ReleaseConfirmation>(cluster_, aborted_ids);
+}
+
+void TwoPhaseCommit::AbortAttempt(bool reserves_rows) {
+  if (state_ != State::kActive) return;
+  early_prepare_timer_.reset();
+  if (attempt_.fatal_status.IsOk()) {
+    attempt_.fatal_status = MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted");
+  }
+  context_.progress.NotifyAll();
+  // No commit was sent, so none can be recorded, and the participants need not wait for the
+  // manager.
+  cluster_.proxy.Abort(attempt_.id);
+  SendDecision({.reserves_rows = reserves_rows});
+}
+
+void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
+  state_ = State::kFinished;
+  locks_.ReleaseAll();
+  (decision.is_committed ? commit_counter : abort_counter).Increment();
+  decision.transaction_id = attempt_.id;
+  decision.version = cluster_.snapshots.GetLatest().GetVersion();
+  for (const Participant& participant : attempt_.participants) {
+    participant.client->SendDecision(decision);
+    if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;
+    if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
+  }
+}
+
+}  // namespace snapshard::coordinator
