@@ -204,7 +204,8 @@ Status CoordinatorLink::Handle(const protocol::Cancel& message) {
 
 Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
   if (LocalTransaction* transaction = context_.transactions.Find(message.transaction_id)) {
-    context_.transactions.RollBackToCommand(*transaction, message.command_id);
+    context_.transactions.RollBackToCommand(*transaction, message.command_id,
+                                            message.repetition_number);
   }
   return {};
 }

@@ -13,12 +13,12 @@ namespace snapshard::datanode {
 // next attempt sees those, and is outdated too if one of them changes before its scan gets there.
 // So they are reserved as a set for each storage: a younger transaction that needs one waits for a
 // lock whose key is not that of a row. NOWAIT and SKIP LOCKED ignore it, so after repeated failures
-// insertions wait for it too.
+// insertions wait for it too. The runs of a READ COMMITTED statement are like such attempts.
 class NewRowReservations {
  public:
   explicit NewRowReservations(LockTable& locks) : locks_(locks) {}
 
-  // `transaction` is whole, and has locked the existing row `row_key` under `snapshot`.
+  // `transaction` locks first, and has locked the existing row `row_key` under `snapshot`.
   static void RecordRowLock(LocalTransaction& transaction, std::string_view row_key,
                             const Snapshot& snapshot);
   // Extends the reservation `holder` to the new rows of each storage in which it has many locks, or

@@ -24,6 +24,13 @@ class ReadTracker {
   // The request has locked a row whose newest version the snapshot does not see.
   void RecordNewerVersion() { has_outdated_key_ |= !keys_.empty(); }
 
+  // The request has read the newest version of `key`.
+  void RecordNewestRead(std::string_view key) {
+    if (first_newest_key_.empty()) first_newest_key_ = key;
+    has_several_keys_ |= key != first_newest_key_;
+  }
+  bool HasSeveralKeys() const { return has_several_keys_; }
+
   // Whether the reads are outdated, but would not be if the request ran again with its locks.
   bool NeedsRestart() const { return has_outdated_key_ && !has_unlocked_read_; }
 
@@ -41,6 +48,8 @@ class ReadTracker {
   static constexpr size_t kMaxKeyCount = 4096;
 
   absl::InlinedVector<std::string, 2> keys_;
+  std::string first_newest_key_;
+  bool has_several_keys_ = false;
   bool has_unlocked_read_ = false;
   bool has_outdated_key_ = false;
 };

@@ -221,7 +221,7 @@ bool Request::HasUnlockedRead() {
 
 void Request::SendResponse(Response response) {
   response.request_id = request_id_;
-  response.snapshot_use = {HasUnlockedRead(), required_version_};
+  response.snapshot_use = {HasUnlockedRead(), required_version_, read_tracker_.HasSeveralKeys()};
   response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
   if (transaction_ != nullptr) response.predecessor_ids = transaction_->predecessor_ids;
   response.conflict_key = conflict_key_;

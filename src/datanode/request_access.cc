@@ -88,6 +88,7 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
+  if (request_.GetMessage().is_read_committed) request_.GetReadTracker().RecordNewestRead(key);
   InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
   if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();
   LocalTransaction& transaction = *request_.GetTransaction();
@@ -237,6 +238,10 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
                         .is_written_by_transaction = true};
   }
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
+  if (is_newer && policy == LockWaitPolicy::kSkip && request_.GetMessage().is_read_committed) {
+    ReleaseNewLock();
+    co_return LockedRow{.is_skipped = true};
+  }
   if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
   if (is_newer || request_.GetSnapshot().IsVisible(newest->writer_id)) {
     const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
@@ -309,7 +314,7 @@ bool RequestAccess::RespectsNewRowReservations(LockMode mode, LockWaitPolicy pol
 }
 
 bool RequestAccess::IsEligibleForChains() const {
-  return request_.GetMessage().locks_first &&
+  return request_.GetMessage().locks_first && !request_.GetMessage().is_read_committed &&
          !request_.GetReadTracker().HasRecordedUnlockedRead() &&
          request_.GetTransaction()->owner.acquisitions.GetSize() < CommitChains::kMaxLockCount;
 }

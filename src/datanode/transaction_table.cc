@@ -251,7 +251,8 @@ void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t reques
   transaction.changed.NotifyAll();
 }
 
-void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id) {
+void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
+                                         uint32_t repetition_number) {
   if (transaction.phase != TransactionPhase::kActive) return;
   if (transaction.failed_command_id >= command_id) transaction.failure = {};
   if (transaction.spills != nullptr) transaction.spills->RollBackToCommand(command_id);
@@ -260,6 +261,14 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
       std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
   if (start == starts.end()) return;
   transaction.rollback_target = *start;
+  new_row_reservations_.RemoveHolder(transaction);
+  if (repetition_number > 0) {
+    // This reservation lasts until the commit, so the first repetition runs without it.
+    if (repetition_number > 1)
+      new_row_reservations_.ReserveNewRows(transaction, repetition_number - 2);
+    transaction.rollback_target->acquisition_count = transaction.owner.acquisitions.GetSize();
+    ++start;
+  }
   starts.erase(start, starts.end());
   if (RollBackSlice(transaction)) return;
   rolling_back_ids_.push_back(transaction.GetId());
@@ -354,6 +363,7 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
          write_bytes_.size() + lock_bytes_.size() < 2 * options_.prepare_part_size;
        ++index) {
     RowLock& lock = *owner.acquisitions[index].lock;
+    if (IsLockMarker(lock.key)) continue;  // A reservation of new rows protects no result.
     const LockMode mode = LockTable::FindHolder(lock, owner)->mode;
     const WriteBuffer::Write* write = transaction.writes.Find(lock.key);
     const bool is_lock_logged = std::exchange(transaction.is_next_lock_logged, false);
@@ -473,7 +483,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 }
 
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
-  if (transaction->owner.is_reservation) new_row_reservations_.RemoveHolder(*transaction);
+  new_row_reservations_.RemoveHolder(*transaction);
   // A chain has only members that are in transactions_.
   if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
   // Many large transactions can end in one turn, which releases a slice of only the first.

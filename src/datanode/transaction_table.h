@@ -66,8 +66,9 @@ class TransactionTable final : private GroupStateListener {
   static void StartRequest(LocalTransaction& transaction, CommandId command_id);
   static void EndRequest(LocalTransaction& transaction, uint32_t request_index,
                          CommandId command_id, const Status& status);
-  // Has no effect once the prepare has started.
-  void RollBackToCommand(LocalTransaction& transaction, CommandId command_id);
+  // As in data_protocol::RollBackToCommand. Has no effect once the prepare has started.
+  void RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
+                         uint32_t repetition_number = 0);
 
   SpillQueue& GetSpillQueue(LocalTransaction& transaction);
 

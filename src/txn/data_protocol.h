@@ -73,6 +73,9 @@ struct Execute {
   // A locked row is read in its newest version. If the snapshot does not see that, the request
   // reports it in SnapshotUse::required_version, and does not fail.
   bool locks_first = false;
+  // With `locks_first`: only its statement can be repeated, so it joins no chain. SKIP LOCKED also
+  // skips a row with a newer version, which was locked after the snapshot.
+  bool is_read_committed = false;
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
@@ -89,8 +92,8 @@ struct Execute {
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
-                   locks_first, lock_timeout_ms, skipped_row_count, fragment_id, arguments,
-                   history_position, min_mirror_version, read_command_offset)
+                   locks_first, is_read_committed, lock_timeout_ms, skipped_row_count, fragment_id,
+                   arguments, history_position, min_mirror_version, read_command_offset)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -156,7 +159,10 @@ struct Cancel {
 struct RollBackToCommand {
   TransactionId transaction_id = kInvalidTransactionId;
   CommandId command_id = 0;
-  SNAPSHARD_FIELDS(transaction_id, command_id)
+  // Unless it is 0, the locks stay, for this repetition of a READ COMMITTED statement. A later
+  // rollback to the same command can release them.
+  uint32_t repetition_number = 0;
+  SNAPSHARD_FIELDS(transaction_id, command_id, repetition_number)
 };
 
 // Answered by an OK Response once the writes and locks are replicated, also if they already were.
@@ -240,7 +246,9 @@ struct SnapshotUse {
   // Unless it is 0, the snapshot misses an earlier holder of a row that the request has locked, and
   // the snapshot of this version sees them all. With `locks_first`, only a new snapshot does.
   SnapshotVersion required_version = 0;
-  SNAPSHARD_FIELDS(has_unlocked_read, required_version)
+  // Only with `is_read_committed`: it has read the newest versions of more than one key.
+  bool has_several_keys = false;
+  SNAPSHARD_FIELDS(has_unlocked_read, required_version, has_several_keys)
 };
 
 struct Response {

@@ -49,7 +49,7 @@ SnapshotValidity::ReadMode SnapshotValidity::ChooseReadMode(const FragmentReques
 SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
     const FragmentRequest& request, const ReadMode& mode, const data_protocol::Response& response,
     bool has_attempt_failed) {
-  const auto [has_unlocked_read, required_version] = response.snapshot_use;
+  const auto [has_unlocked_read, required_version, has_several_keys] = response.snapshot_use;
   const bool has_new_predecessor = AddPredecessors(response.predecessor_ids);
   if (mode.locks_first && (has_new_predecessor || required_version > 0)) {
     reads_.needs_new_snapshot = true;
