@@ -6,8 +6,11 @@ namespace {
 // An unknown coordinator gets a stream that fails.
 PeerStream ConnectToNode(SystemEventLoop& loop, const NodeLinkPolicy& policy, NodeId peer) {
   const Address address = policy.GetLinkAddress(peer);
-  if (policy.IsOnSameHost(peer)) return {.stream = loop.ConnectLocally(address)};
-  return {.stream = loop.Connect(address), .is_encrypted = policy.RequiresEncryption(peer)};
+  if (policy.IsOnSameHost(peer))
+    return {.stream = loop.ConnectLocally(address), .address = address};
+  return {.stream = loop.Connect(address),
+          .is_encrypted = policy.RequiresEncryption(peer),
+          .address = address};
 }
 
 }  // namespace

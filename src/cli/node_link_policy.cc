@@ -77,10 +77,10 @@ std::optional<uint64_t> NodeLinkPolicy::FindListeningIncarnation(NodeId peer) co
   return entry == listening_incarnations_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-void NodeLinkPolicy::RecordListeningIncarnation(NodeId peer, uint64_t incarnation) {
-  const std::pair key(peer, GetLinkAddress(peer));
+void NodeLinkPolicy::RecordListeningIncarnation(NodeId peer, const Address& address,
+                                                uint64_t incarnation) {
   const std::lock_guard lock(mutex_);
-  listening_incarnations_[key] = incarnation;
+  listening_incarnations_[{peer, address}] = incarnation;
 }
 
 std::optional<std::string> NodeLinkPolicy::BuildTimeZoneUpdate(std::string& peer_version) const {

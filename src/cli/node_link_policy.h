@@ -17,15 +17,17 @@ class NodeLinkPolicy final : public LinkPolicy {
   NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
                  Function<void(const Status&)> stop_node);
 
-  // Returns an empty address for an unknown node.
-  Address GetLinkAddress(NodeId peer) const { return GetPeerConfig(peer).GetLinkAddress(); }
   bool IsOnSameHost(NodeId peer) const { return GetPeerConfig(peer).host == process_.host; }
 
   ProcessDescription DescribeProcess(NodeId peer) const override;
   Status CheckPeer(NodeId peer, const ProcessDescription& process) override;
   bool RequiresEncryption(NodeId peer) const override;
+  Address GetLinkAddress(NodeId peer) const override {
+    return GetPeerConfig(peer).GetLinkAddress();
+  }
   std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const override;
-  void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) override;
+  void RecordListeningIncarnation(NodeId peer, const Address& address,
+                                  uint64_t incarnation) override;
   std::optional<std::string> BuildTimeZoneUpdate(std::string& peer_version) const override;
   Status ApplyTimeZoneUpdate(std::string_view update, std::string& peer_version) override;
 

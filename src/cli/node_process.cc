@@ -71,8 +71,9 @@ class NodeProcess {
     ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
-    const LinkCredentials credentials{config->cluster_id, node_id_, cluster_key, &link_policy_};
+    LinkCredentials credentials{config->cluster_id, node_id_, cluster_key, &link_policy_};
     for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, link_policy_, credentials);
+    credentials.is_relay = true;
     relay_.emplace(relay_loop_.emplace(config_, link_policy_, credentials).routing_environment);
     if (directory.IsNew() && !is_coordinator) {
       LogWarning(

@@ -27,6 +27,7 @@ struct LinkCredentials {
   NodeId node_id;
   std::string cluster_key;
   LinkPolicy* policy = nullptr;  // Null outside a node. It outlives the links.
+  bool is_relay = false;         // Whether other nodes rely on the checks of these links.
 };
 
 struct Hello {

@@ -7,6 +7,7 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "net/address.h"
 
 namespace snapshard {
 
@@ -33,9 +34,12 @@ class LinkPolicy {
   // Whether a socket that this node connects to `peer` must be encrypted.
   virtual bool RequiresEncryption(NodeId peer) const = 0;
 
-  // The incarnation that has last answered on a socket that this node connected to `peer`.
+  // Returns an empty address for an unknown node.
+  virtual Address GetLinkAddress(NodeId peer) const = 0;
+  // The incarnation that has last answered at GetLinkAddress(peer).
   virtual std::optional<uint64_t> FindListeningIncarnation(NodeId peer) const = 0;
-  virtual void RecordListeningIncarnation(NodeId peer, uint64_t incarnation) = 0;
+  virtual void RecordListeningIncarnation(NodeId peer, const Address& address,
+                                          uint64_t incarnation) = 0;
 
   // If this process has later time zone rules than `peer_version`, returns them and raises it.
   virtual std::optional<std::string> BuildTimeZoneUpdate(std::string& peer_version) const = 0;

@@ -40,8 +40,9 @@ StreamLink::StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> strea
   network_.Register(*this);
 }
 
-void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted) {
+void StreamLink::SendHello(NodeId peer, Service service, bool is_encrypted, Address address) {
   peer_ = peer;
+  connected_address_ = std::move(address);
   hello_ = {.cluster_id = network_.credentials_.cluster_id,
             .sender = network_.credentials_.node_id,
             .receiver = peer,
@@ -138,16 +139,26 @@ Status StreamLink::CheckPolicy() const {
   LinkPolicy* const policy = FindPolicy();
   if (policy == nullptr) return {};
   RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
-  if (FindSocket() == nullptr) return {};  // Each trunk of a channel's route has the other checks.
-  if (const auto incarnation = policy->FindListeningIncarnation(peer_);
-      incarnation && *incarnation != peer_process_.incarnation) {
-    return MakeError(sql_state::kConfigFileError,
-                     "another process answers at the configured address of {}", peer_.GetName());
-  }
-  if (is_connector_ && !hello_.is_encrypted && policy->RequiresEncryption(peer_)) {
+  RETURN_IF_ERROR(CheckAddress(*policy));
+  if (FindSocket() != nullptr && is_connector_ && !hello_.is_encrypted &&
+      policy->RequiresEncryption(peer_)) {
     return MakeError(sql_state::kConnectionFailure, "encrypt_node_links has been enabled");
   }
   return {};
+}
+
+// A relay may have another configuration than the ends of a channel. So all that it guarantees is
+// that a peer listens at the address that the peer states.
+Status StreamLink::CheckAddress(const LinkPolicy& policy) const {
+  const Address address = policy.GetLinkAddress(peer_);
+  const bool is_listening = policy.FindListeningIncarnation(peer_) == peer_process_.incarnation;
+  if (GetStatedAddress() != address && (network_.credentials_.is_relay || !is_listening)) {
+    return MakeError(sql_state::kConfigFileError, "{} was started with the address {}; expected {}",
+                     peer_.GetName(), GetStatedAddress().ToString(), address.ToString());
+  }
+  if (is_listening || FindSocket() == nullptr) return {};
+  return MakeError(sql_state::kConfigFileError,
+                   "another process answers at the configured address of {}", peer_.GetName());
 }
 
 void StreamLink::HandleInput(std::string_view bytes) {
@@ -221,7 +232,8 @@ void StreamLink::HandleProof(std::string_view frame) {
   if (!status.IsOk()) return Refuse(status);
   if (policy == nullptr || FindSocket() == nullptr ||
       policy->FindListeningIncarnation(peer_) == peer_process_.incarnation) {
-    return Accept();
+    status = CheckPolicy();
+    return status.IsOk() ? Accept() : Refuse(status);
   }
   state_ = State::kAwaitingIdentity;
   FindSocket()->SetInputPaused(true);
@@ -292,9 +304,13 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
     ASSIGN_OR_RETURN(HelloReply reply, Decode<HelloReply>(challenge.reply));
     peer_process_ = std::move(reply.process);
     RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
-    // The last trunk of a channel's route is a socket to the peer's configured address.
-    if (FindSocket() != nullptr || hello_.service == Service::kIdentity)
-      policy->RecordListeningIncarnation(peer_, peer_process_.incarnation);
+    if (FindSocket() != nullptr)
+      policy->RecordListeningIncarnation(peer_, connected_address_, peer_process_.incarnation);
+    RETURN_IF_ERROR(CheckAddress(*policy));
+    if (FindSocket() == nullptr && hello_.service == Service::kIdentity &&
+        GetStatedAddress() == policy->GetLinkAddress(peer_)) {
+      policy->RecordListeningIncarnation(peer_, GetStatedAddress(), peer_process_.incarnation);
+    }
   }
   if (hello_.service == Service::kIdentity) return {};
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));

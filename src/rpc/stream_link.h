@@ -20,7 +20,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // Acts as the acceptor unless SendHello() is called at once.
   StreamLink(StreamNetwork& network, std::unique_ptr<LinkStream> stream);
 
-  void SendHello(NodeId peer, Service service, bool is_encrypted);
+  void SendHello(NodeId peer, Service service, bool is_encrypted, Address address);
   // May destroy the link.
   void HandleInterval();
 
@@ -72,6 +72,9 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // Returns null if the stream is a channel.
   ByteStream* FindSocket() const { return dynamic_cast<ByteStream*>(stream_.get()); }
   Status CheckPolicy() const;
+  // Fails unless the peer is known to listen at its configured address.
+  Status CheckAddress(const LinkPolicy& policy) const;
+  Address GetStatedAddress() const { return {peer_process_.host, peer_process_.port}; }
   // A firewall may admit the connector's sockets, but none to it. Later calls have no effect.
   void StartRoutedIdentityQuery();
 
@@ -90,6 +93,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   std::unique_ptr<LinkStream> stream_;  // Null once closed.
   LinkHandler* handler_ = nullptr;      // Null while the network owns the link.
   NodeId peer_;
+  Address connected_address_;  // Of a connector's socket.
   State state_ = State::kAwaitingHello;
   Hello hello_;
   ProcessDescription peer_process_;

@@ -28,7 +28,7 @@ std::unique_ptr<Link> StreamNetwork::ConnectOver(PeerStream peer_stream, NodeId 
                                                  Service service, LinkHandler& handler) {
   auto link = std::make_unique<StreamLink>(*this, std::move(peer_stream.stream));
   link->SetHandler(handler);
-  link->SendHello(peer, service, peer_stream.is_encrypted);
+  link->SendHello(peer, service, peer_stream.is_encrypted, std::move(peer_stream.address));
   return link;
 }
 

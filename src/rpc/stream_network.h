@@ -21,6 +21,7 @@ inline constexpr uint8_t kRelayLinkFirstByte = 0xff;
 struct PeerStream {
   std::unique_ptr<LinkStream> stream;
   bool is_encrypted = false;  // Whether the link must start TLS on the stream.
+  Address address;            // To which a socket connects. Only a LinkPolicy needs it.
 };
 
 // Authenticated, framed links with heartbeats over any LinkStream. It must outlive them.

@@ -96,6 +96,24 @@ def test_a_replacement_member_joins_and_the_old_one_is_refused(start_cluster, na
         assert result.returncode == 1 and "generation" in result.stderr
 
 
+def test_running_nodes_are_accepted_under_a_new_name_of_their_host(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    with run_transfers(cluster) as load:
+        config = cluster.config_file.read_text()
+        for name in ["data-0-0", "data-0-1", "manager-0", "manager-1"]:
+            prefix, header, suffix = config.partition(f"[nodes.{name}]")
+            config = prefix + header + suffix.replace("127.0.0.1", "localhost", 1)
+        assert config.count("localhost") == 4
+        cluster.config_file.write_text(config)
+        cluster.run("reload")
+        for name in ["data-0-2", "manager-2"]:
+            cluster.run("stop", name)
+            cluster.run("start", name)
+            cluster.wait_until_recovered()
+            cluster.run("switchover", name)
+            load.wait_for_commits()
+
+
 def test_coordinators_are_added_and_removed_without_a_restart(start_cluster):
     cluster = start_cluster(groups=1, coordinators=1)
     first_connection = cluster.connect()
