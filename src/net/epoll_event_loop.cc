@@ -83,8 +83,8 @@ Worker& EpollEventLoop::GetResolver() {
   return *resolver_;
 }
 
-Worker& EpollEventLoop::GetHandshakeWorker() {
-  if (!handshake_worker_) handshake_worker_ = CreateWorker({"tls-handshake"});
+HandshakeWorker& EpollEventLoop::GetHandshakeWorker() {
+  if (!handshake_worker_) handshake_worker_ = std::make_unique<HandshakeWorker>(*this);
   return *handshake_worker_;
 }
 

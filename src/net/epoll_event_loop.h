@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/atomic_queue.h"
+#include "net/handshake_worker.h"
 #include "net/system_event_loop.h"
 #include "runtime/computation_scheduler.h"
 
@@ -80,8 +81,7 @@ class EpollEventLoop final : public SystemEventLoop {
   std::string& GetDecryptionBuffer() { return decryption_buffer_; }
   // For the resolution of host names.
   Worker& GetResolver();
-  // For the TLS handshakes of clients.
-  Worker& GetHandshakeWorker();
+  HandshakeWorker& GetHandshakeWorker();
 
  private:
   friend class WatchedSocket;
@@ -137,7 +137,7 @@ class EpollEventLoop final : public SystemEventLoop {
   // Last, because their threads call Post().
   ComputationScheduler computation_scheduler_{*this};
   std::unique_ptr<Worker> resolver_;
-  std::unique_ptr<Worker> handshake_worker_;
+  std::unique_ptr<HandshakeWorker> handshake_worker_;
 };
 
 }  // namespace snapshard

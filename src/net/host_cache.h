@@ -20,5 +20,8 @@ struct CachedHost {
 CachedHost FindCachedHost(const std::string& host);
 // Blocks. A success replaces the cached addresses.
 Result<std::vector<std::string>> ResolveHost(const std::string& host);
+void CacheIpAddresses(const std::string& host, std::vector<std::string> ip_addresses);
+// Makes `ip_address` the first of FindCachedHost(host), for as long as `host` resolves to it.
+void PreferIpAddress(const std::string& host, const std::string& ip_address);
 
 }  // namespace snapshard

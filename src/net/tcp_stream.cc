@@ -8,9 +8,9 @@
 
 #include "crypto/tls_session.h"
 #include "net/epoll_event_loop.h"
-#include "net/host_cache.h"
 #include "net/socket_address.h"
 #include "net/socket_reader.h"
+#include "net/tcp_connector.h"
 #include "runtime/blocking_call.h"
 #include "runtime/lifetime.h"
 
@@ -52,7 +52,10 @@ bool IsPeerUnresponsive(int socket) {
          std::max(info.tcpi_retransmits, info.tcpi_probes) >= 3;
 }
 
-class TcpStream final : public ByteStream, private ScheduledCall, private WatchedSocket {
+class TcpStream final : public ByteStream,
+                        private ScheduledCall,
+                        private WatchedSocket,
+                        private HandshakeWorker::Waiter {
  public:
   explicit TcpStream(EpollEventLoop& loop)
       : WatchedSocket(loop),
@@ -70,20 +73,12 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   void Connect(const Address& address) {
     peer_address_ = address.ToString();
-    if (address.host.empty()) return Close("the peer has no address");
-    if (IsIpAddress(address.host)) return ConnectToAny({address.host}, address.port);
-    const CachedHost cached = FindCachedHost(address.host);
-    const bool is_cached = !cached.ip_addresses.empty();
-    if (is_cached) ConnectToAny(cached.ip_addresses, address.port);
-    if (is_cached && cached.refresh_token == nullptr) return;
-    RunBlockingCall(
-        loop_.GetResolver(),
-        [host = address.host, token = cached.refresh_token] { return ResolveHost(host); },
-        lifetime_.Guard([this, is_cached, port = address.port](const auto& result) {
-          if (is_cached) return;
-          result.IsOk() ? ConnectToAny(*result, port)
-                        : Close(result.GetStatus().GetError().message);
-        }));
+    connector_ =
+        std::make_unique<TcpConnector>(loop_, address, [this](Result<FileDescriptor> socket) {
+          connector_.reset();
+          socket.IsOk() ? Adopt(*std::move(socket)) : Close(socket.GetStatus().GetError().message);
+        });
+    connector_->Start();
   }
 
   void ConnectLocally(const Address& address) {
@@ -143,6 +138,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   void StartTls(const TlsContext& context) override {
     CHECK(!tls_);
     tls_ = std::make_shared<TlsSession>(context, output_);
+    is_awaiting_client_hello_ = tls_->IsInCertificateHandshake();
     ScheduleOutput();
   }
 
@@ -154,37 +150,6 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
 
   void Post(auto callback) { loop_.Post(lifetime_.Guard(callback)); }
-
-  void ConnectToAny(const std::vector<std::string>& ip_addresses, uint16_t port) {
-    for (const std::string& ip_address : ip_addresses) {
-      const auto addresses = SocketAddress::Resolve({ip_address, port});
-      if (addresses.IsOk())
-        untried_addresses_.insert(untried_addresses_.begin(), addresses->front());
-    }
-    ConnectToNext(EADDRNOTAVAIL);
-  }
-
-  void ConnectToNext(int last_error) {
-    while (!untried_addresses_.empty()) {
-      SocketAddress address = untried_addresses_.back();
-      untried_addresses_.pop_back();
-      FileDescriptor socket = address.CreateSocket();
-      if (socket.Get() >= 0 && (connect(socket.Get(), address.GetPointer(), address.size) == 0 ||
-                                errno == EINPROGRESS)) {
-        SetSocket(std::move(socket));
-        return WatchEvents(EPOLLOUT);
-      }
-      last_error = errno;
-    }
-    Close(last_error);
-  }
-
-  void FinishConnecting() {
-    int error = 0;
-    socklen_t size = sizeof(error);
-    getsockopt(GetSocket(), SOL_SOCKET, SO_ERROR, &error, &size);
-    error != 0 ? ConnectToNext(error) : Open();
-  }
 
   void Open() {
     SocketAddress peer;
@@ -205,14 +170,14 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   }
 
   void HandleEvents(uint32_t events) override {
-    if (state_ == State::kConnecting) return FinishConnecting();
+    if (Waiter::is_linked() && (events & EPOLLRDHUP) != 0) return Close("closed by the peer");
     if ((events & EPOLLOUT) != 0) loop_.Schedule(TurnPhase::kOutput, *this);
     if ((events & EPOLLRDHUP) != 0) {
       WatchEvents(GetWatchedEvents() & ~EPOLLRDHUP);
       return handler_->HandlePeerShutdown();
     }
     if ((events & EPOLLIN) == 0) return;
-    if (IsReading()) return ReadInput();
+    if (IsReading()) return is_awaiting_client_hello_ ? RequestHandshake() : ReadInput();
     // Only input that arrives during a pause makes the pause cost system calls.
     const uint32_t shutdown_event =
         is_input_paused_ && handler_ != nullptr ? uint32_t{EPOLLRDHUP} : 0;
@@ -221,7 +186,17 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
 
   bool IsReading() const {
     return state_ == State::kOpen && handler_ != nullptr && !is_input_paused_ &&
-           !is_handshake_on_worker_;
+           !is_handshake_on_worker_ && !Waiter::is_linked();
+  }
+
+  void RequestHandshake() {
+    WatchEvents((GetWatchedEvents() & ~EPOLLIN) | EPOLLRDHUP);
+    loop_.GetHandshakeWorker().RequestHandshake(*this);
+  }
+
+  void StartHandshake() override {
+    WatchInput();
+    if (IsReading()) ReadInput();
   }
 
   void WatchInput() {
@@ -263,6 +238,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
                       is_handshake_on_worker_ = false;
                       tls_->SetOutput(output_);
                       if (state_ != State::kOpen) return;
+                      is_awaiting_client_hello_ &= outcome.output.empty();
                       output_ += outcome.output;
                       ScheduleOutput();
                       WatchInput();
@@ -393,7 +369,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   EpollEventLoop& loop_;
   Lifetime lifetime_;
   std::unique_ptr<Timer> delivery_timer_;
-  std::vector<SocketAddress> untried_addresses_;
+  std::unique_ptr<TcpConnector> connector_;
   ByteStreamHandler* handler_ = nullptr;
   std::string peer_address_;
   Status close_reason_;  // Set from the close until the handler has been told.
@@ -408,6 +384,7 @@ class TcpStream final : public ByteStream, private ScheduledCall, private Watche
   bool is_peer_loopback_ = false;
   bool is_input_paused_ = false;
   bool is_handshake_on_worker_ = false;  // The loop must not use `tls_` meanwhile.
+  bool is_awaiting_client_hello_ = false;
   bool is_drain_expected_ = false;
   bool is_delivery_check_pending_ = false;
   bool has_write_failed_ = false;

@@ -25,7 +25,8 @@ ComputationScheduler::ComputationScheduler(EventLoop& loop)
     : loop_(loop), slice_call_(loop, TurnPhase::kComputation, [this] { RunSlices(); }) {}
 
 void ComputationScheduler::Enqueue(Class queue_class, ScheduledCall& call) {
-  queues_[static_cast<size_t>(queue_class)].push_back(call);
+  ScheduledCall::Queue& queue = queues_[static_cast<size_t>(queue_class)];
+  queue_class == Class::kNewLogin ? queue.push_front(call) : queue.push_back(call);
   slice_call_.Schedule();
 }
 
@@ -65,16 +66,23 @@ void ComputationScheduler::RunSlices() {
   next_turn_timer_->Start({});
 
   const ScopedValue is_in_slice(is_in_slice_, true);
-  for (ScheduledCall::Queue& queue : queues_) {
-    const TimePoint start_time = loop_.GetTime();
+  RunSlice({Class::kShort});
+  RunSlice({Class::kLong});
+  RunSlice({Class::kLogin, Class::kNewLogin});
+}
+
+void ComputationScheduler::RunSlice(std::initializer_list<Class> classes) {
+  const TimePoint start_time = loop_.GetTime();
+  for (const Class queue_class : classes) {
+    ScheduledCall::Queue& queue = queues_[static_cast<size_t>(queue_class)];
     while (!queue.empty() && used_budget_ < kBudget) {
       ScheduledCall& call = queue.front();
       queue.pop_front();
       call.Run();
       used_budget_ = std::max(used_budget_ + kMinCallDuration, loop_.GetTime() - start_time);
     }
-    used_budget_ = {};
   }
+  used_budget_ = {};
 }
 
 std::unique_ptr<Fiber> ComputationScheduler::AcquireFiber() {

@@ -17,8 +17,9 @@ class ComputationScheduler {
  public:
   // By the time that a computation has used so far. Separate queues keep a statement of a
   // millisecond from waiting behind hundreds of reports, and the reverse. Logins wait behind
-  // neither.
-  enum class Class : uint8_t { kShort, kLong, kLogin };
+  // neither. kNewLogin gets what kLogin leaves of its budget, and runs its newest call first, so
+  // that a burst does not delay every login beyond its client's timeout.
+  enum class Class : uint8_t { kShort, kLong, kLogin, kNewLogin };
 
   explicit ComputationScheduler(EventLoop& loop);
 
@@ -37,9 +38,11 @@ class ComputationScheduler {
 
  private:
   void RunSlices();
+  // The classes share one budget, in this order.
+  void RunSlice(std::initializer_list<Class> classes);
 
   EventLoop& loop_;
-  std::array<ScheduledCall::Queue, 3> queues_;  // By Class.
+  std::array<ScheduledCall::Queue, 4> queues_;  // By Class.
   DeferredCall slice_call_;
   std::unique_ptr<Timer> next_turn_timer_;
   bool has_run_slices_ = false;  // In this turn.

@@ -83,6 +83,22 @@ TEST_F(ComputationTest, AllComputationsShareTheBudgetOfATurn) {
   EXPECT_EQ(unwind_count_, 4 * kMaxStepCountPerTurn);
 }
 
+TEST_F(ComputationTest, StartedLoginsPrecedeNewOnesOfWhichTheNewestIsFirst) {
+  using enum ComputationScheduler::Class;
+  std::vector<size_t> finished_indexes;
+  const auto run_step = [](Task<> yield, std::vector<size_t>& indexes, size_t index) -> Task<> {
+    co_await yield;
+    indexes.push_back(index);
+  };
+  std::list<Task<>> tasks;
+  for (const auto queue_class : {kNewLogin, kLogin, kNewLogin, kLogin}) {
+    Task<> yield = loop_->GetComputationScheduler().Yield(queue_class);
+    tasks.emplace_back(run_step(std::move(yield), finished_indexes, tasks.size())).Start();
+  }
+  while (finished_indexes.size() < tasks.size()) RunTurn();
+  EXPECT_EQ(finished_indexes, (std::vector<size_t>{1, 3, 2, 0}));
+}
+
 TEST_F(ComputationTest, AShortComputationDoesNotQueueBehindLongOnes) {
   std::vector<size_t> step_counts(50);
   for (size_t& step_count : step_counts) StartEndlessLoop(step_count);

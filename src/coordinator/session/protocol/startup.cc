@@ -82,7 +82,7 @@ class Startup {
     CO_RETURN_IF_ERROR(CheckConnectionIsAllowed());
     CO_RETURN_IF_ERROR(admit_session());
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
-    co_await YieldToSessions();
+    co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
     if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
     if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
@@ -102,9 +102,8 @@ class Startup {
 
  private:
   // Each step of a login takes tens of microseconds, and thousands can be due in one turn.
-  Task<> YieldToSessions() {
-    return session_.host.GetLoop().GetComputationScheduler().Yield(
-        ComputationScheduler::Class::kLogin);
+  Task<> YieldToSessions(ComputationScheduler::Class queue_class) {
+    return session_.host.GetLoop().GetComputationScheduler().Yield(queue_class);
   }
 
   // Returns the first packet that is not a request for encryption.
@@ -125,7 +124,7 @@ class Startup {
         co_return MakeError(sql_state::kProtocolViolation, "repeated request for encryption");
       }
       answered_requests.push_back(packet->kind);
-      co_await YieldToSessions();
+      co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
       CO_RETURN_IF_ERROR(
           AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && options_.tls_context));
     }
@@ -211,7 +210,7 @@ class Startup {
     connection_.Flush();
     CO_ASSIGN_OR_RETURN(const pgwire::Message message,
                         co_await session_.ReadMessage(pgwire::kMaxStartupMessageSize));
-    co_await YieldToSessions();
+    co_await YieldToSessions(ComputationScheduler::Class::kLogin);
     if (message.type == pgwire::frontend::kPassword) co_return message.body;
     co_return MakeError(sql_state::kProtocolViolation,
                         "expected SASL response, got message type {}",
