@@ -25,7 +25,7 @@ CommitChains::CommitChains(EventLoop& loop, LockTable& locks, const LocalTransac
 void CommitChains::PassLocksOn(LocalTransaction& transaction) {
   if (transaction.lock_release != data_protocol::LockRelease::kAtPrepare ||
       transaction.phase == TransactionPhase::kActive || transaction.HasMoreToPrepare() ||
-      transaction.owner.IsChained() || transaction.spills != nullptr ||
+      transaction.must_abort || transaction.owner.IsChained() || transaction.spills != nullptr ||
       transaction.owner.acquisitions.GetSize() > kMaxLockCount ||
       transaction.writes.GetWriteCount() > kMaxLockCount) {
     return;
@@ -46,7 +46,9 @@ std::optional<RowVersion> CommitChains::JoinChain(LocalTransaction& transaction,
   if (member != nullptr &&
       std::ranges::count(transaction.predecessor_ids, member->transaction_id) == 0) {
     transaction.predecessor_ids.push_back(member->transaction_id);
-    transactions_.at(member->transaction_id)->dependent_ids.push_back(transaction.GetId());
+    LocalTransaction& predecessor = *transactions_.at(member->transaction_id);
+    predecessor.dependent_ids.push_back(transaction.GetId());
+    transaction.must_abort |= predecessor.must_abort;
     dependency_counter.Increment();
   }
   for (; member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
@@ -56,30 +58,53 @@ std::optional<RowVersion> CommitChains::JoinChain(LocalTransaction& transaction,
   return std::nullopt;
 }
 
-std::vector<TransactionId> CommitChains::ListAncestors(const LocalTransaction& transaction) const {
-  return ListReachable(transaction, &LocalTransaction::predecessor_ids);
+void CommitChains::RequireAbort(LocalTransaction& transaction) {
+  absl::InlinedVector<LocalTransaction*, 4> pending = {&transaction};
+  while (!pending.empty()) {
+    LocalTransaction& member = *pending.back();
+    pending.pop_back();
+    if (std::exchange(member.must_abort, true)) continue;
+    LockTable::CloseChains(member.owner);
+    for (const TransactionId dependent_id : member.dependent_ids) {
+      const auto dependent = transactions_.find(dependent_id);
+      if (dependent != transactions_.end()) pending.push_back(dependent->second.get());
+    }
+  }
 }
 
-std::vector<TransactionId> CommitChains::ListDescendants(
-    const LocalTransaction& transaction) const {
-  return ListReachable(transaction, &LocalTransaction::dependent_ids);
+bool CommitChains::MayHaveUndecidedPredecessor(const LocalTransaction& transaction) const {
+  return transaction.may_chain_elsewhere ||
+         std::ranges::any_of(transaction.predecessor_ids,
+                             [&](TransactionId id) { return transactions_.contains(id); });
 }
 
-std::vector<TransactionId> CommitChains::ListReachable(
-    const LocalTransaction& start, std::vector<TransactionId> LocalTransaction::* edges) const {
+void CommitChains::ReleaseRowsBehindPredecessors(LocalTransaction& transaction) {
+  LockOwner& owner = transaction.owner;
+  if (transaction.may_chain_elsewhere || owner.acquisitions.GetSize() > kMaxLockCount) return;
+  for (size_t index = owner.acquisitions.GetSize(); index-- > 0;) {
+    const RowLock& lock = *owner.acquisitions[index].lock;
+    const bool has_all = std::ranges::all_of(transaction.predecessor_ids, [&](TransactionId id) {
+      const auto entry = transactions_.find(id);
+      return entry == transactions_.end() || LockTable::IsInChain(lock, entry->second->owner);
+    });
+    if (has_all) locks_.UndoAcquisition(lock.key, owner, index);
+  }
+}
+
+std::vector<TransactionId> CommitChains::ListAncestors(const LocalTransaction& start) const {
   std::vector<TransactionId> reached_ids;
-  if ((start.*edges).empty()) return reached_ids;
+  if (start.predecessor_ids.empty()) return reached_ids;
   HashSet<TransactionId> visited_ids;
   // Each transaction with the index of its next edge.
   std::vector<std::pair<const LocalTransaction*, size_t>> path = {{&start, 0}};
   while (!path.empty()) {
     auto& [transaction, edge_index] = path.back();
-    if (edge_index == (transaction->*edges).size()) {
+    if (edge_index == transaction->predecessor_ids.size()) {
       if (transaction != &start) reached_ids.push_back(transaction->GetId());
       path.pop_back();
       continue;
     }
-    const auto next = transactions_.find((transaction->*edges)[edge_index++]);
+    const auto next = transactions_.find(transaction->predecessor_ids[edge_index++]);
     if (next != transactions_.end() && visited_ids.insert(next->first).second) {
       path.emplace_back(next->second.get(), 0);
     }

@@ -30,15 +30,19 @@ class CommitChains {
   // if there is one. Requires: `transaction` has locked `key` against writers.
   std::optional<RowVersion> JoinChain(LocalTransaction& transaction, std::string_view key);
 
-  // The undecided transactions that have committed if `transaction` has, in the order of the log.
-  std::vector<TransactionId> ListAncestors(const LocalTransaction& transaction) const;
-  // The transactions that can never commit if `transaction` aborts.
-  std::vector<TransactionId> ListDescendants(const LocalTransaction& transaction) const;
+  // The undecided transactions that have committed if `start` has, in the order of the log.
+  std::vector<TransactionId> ListAncestors(const LocalTransaction& start) const;
+  // Records that `transaction` and those that depend on it can never commit, and closes their
+  // chains. Each keeps its locks, because its coordinator may not know that predecessor.
+  void RequireAbort(LocalTransaction& transaction);
+
+  // Whether `transaction` may have an undecided predecessor on any group.
+  bool MayHaveUndecidedPredecessor(const LocalTransaction& transaction) const;
+  // Releases the rows whose chains contain all undecided predecessors of `transaction`, so that the
+  // next holder inherits them. Requires: `transaction` never prepares.
+  void ReleaseRowsBehindPredecessors(LocalTransaction& transaction);
 
  private:
-  // Returns what is reachable from `start` through `edges`, each after all that it reaches.
-  std::vector<TransactionId> ListReachable(
-      const LocalTransaction& start, std::vector<TransactionId> LocalTransaction::* edges) const;
   void CloseStalledChains();
 
   EventLoop& loop_;

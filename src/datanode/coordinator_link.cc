@@ -228,6 +228,7 @@ Status CoordinatorLink::Handle(const protocol::Proceed& message) {
   if (transaction == nullptr || transaction->owner.link_id != link_id_) return {};
   transaction->max_level = message.max_level;
   transaction->may_chain |= message.may_chain;
+  transaction->may_chain_elsewhere = message.may_chain_elsewhere;
   transaction->lock_release = message.lock_release;
   transaction->changed.NotifyAll();
   context_.transactions.GetChains().PassLocksOn(*transaction);

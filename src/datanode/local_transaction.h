@@ -84,6 +84,9 @@ struct LocalTransaction {
   data_protocol::ContentionLevel max_level = 0;
   bool may_chain = false;
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
+  bool may_chain_elsewhere = false;
+  // A predecessor has aborted, or it has withdrawn a prepare whose locks it had passed on.
+  bool must_abort = false;
   // Those whose locks it has taken over, and those that have taken over its own.
   std::vector<TransactionId> predecessor_ids;
   std::vector<TransactionId> dependent_ids;
@@ -100,6 +103,8 @@ struct LocalTransaction {
   std::optional<std::string_view> next_write_key = "";
   size_t next_acquisition_index = 0;
   bool is_next_lock_logged = false;  // Only the lock marker of that acquisition is left.
+  uint32_t unapplied_part_count = 0;
+  size_t unapplied_size = 0;  // Of those parts, in bytes.
   bool has_withdrawn_prepare = false;
   uint32_t withdrawn_part_count = 0;  // Proposed, and not applied yet.
 

@@ -124,7 +124,7 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_cha
 
 bool CanJoinChain(const LockRequest& request) {
   RowLock& lock = *request.lock;
-  if (!request.may_chain || lock.chain_length >= kMaxChainLength || lock.stalled_owner != nullptr)
+  if (!request.may_chain || lock.chain_length >= kMaxChainLength || lock.closing_member_count > 0)
     return false;
   for (auto head = lock.waiters.begin(); head != lock.waiters.end() && !head->may_chain;
        head = FindNextQueue(*head)) {
@@ -191,8 +191,10 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
     const auto [lock, previous_mode] = owner.acquisitions.GetLast();
     owner.acquisitions.RemoveLast();
     const LockHolder holder = *FindHolder(*lock, owner);
-    if (IsChainMember(holder) && previous_mode < LockMode::kNoKeyUpdate) --lock->chain_length;
-    if (lock->stalled_owner == &owner) lock->stalled_owner = nullptr;
+    if (IsChainMember(holder) && previous_mode < LockMode::kNoKeyUpdate) {
+      --lock->chain_length;
+      if (owner.closes_chains) --lock->closing_member_count;
+    }
     if (previous_mode) {
       ChangeMode(*lock, holder, *previous_mode);
     } else {
@@ -242,12 +244,17 @@ void LockTable::AppendToChains(LockOwner& owner) {
   }
 }
 
-void LockTable::CloseChains(const LockOwner& owner) {
+void LockTable::CloseChains(LockOwner& owner) {
+  if (!owner.IsChained() || std::exchange(owner.closes_chains, true)) return;
   for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
     const auto [lock, previous_mode] = owner.acquisitions[index];
-    if (lock->stalled_owner == nullptr && IsChainMember(*FindHolder(*lock, owner)))
-      lock->stalled_owner = &owner;
+    if (!previous_mode && IsInChain(*lock, owner)) ++lock->closing_member_count;
   }
+}
+
+bool LockTable::IsInChain(const RowLock& lock, const LockOwner& owner) {
+  const LockHolder* holder = FindHolder(lock, owner);
+  return holder != nullptr && IsChainMember(*holder);
 }
 
 const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,

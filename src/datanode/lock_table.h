@@ -40,6 +40,7 @@ struct LockOwner {
   bool is_reservation = false;
   bool is_revocable = false;   // As in data_protocol::ReserveRow.
   bool is_releasing = false;   // It has ended, and its locks are being released in slices.
+  bool closes_chains = false;  // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;  // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().
   SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
@@ -104,7 +105,7 @@ struct RowLock {
   std::string key;
   size_t hash = 0;
   uint32_t chain_length = 0;
-  const LockOwner* stalled_owner = nullptr;  // The chain does not grow while it has this member.
+  uint32_t closing_member_count = 0;  // The chain grows only while it is 0.
   // Never empty. Equal holders are a transaction and its spilled batches or late requests.
   absl::btree_multiset<LockHolder> holders;
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
@@ -134,7 +135,8 @@ class LockTable {
   // waits for it. Requires: `owner` acquires no further lock.
   void AppendToChains(LockOwner& owner);
   // Closes the chains of `owner` until it has released its locks.
-  static void CloseChains(const LockOwner& owner);
+  static void CloseChains(LockOwner& owner);
+  static bool IsInChain(const RowLock& lock, const LockOwner& owner);
   // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
   // null. Requires: `owner` holds `key`.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;

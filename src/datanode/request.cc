@@ -64,7 +64,8 @@ Status Request::JoinTransaction(uint64_t link_id) {
                                                 transaction_id - message_.age_offset, link_id);
     transaction->history_position = message_.history_position;
   }
-  if (transaction == nullptr || transaction->request_count != expected_count ||
+  if (transaction == nullptr || transaction->must_abort ||
+      transaction->request_count != expected_count ||
       (message_.acquires_locks && transaction->phase != TransactionPhase::kActive)) {
     return MakeError(sql_state::kSerializationFailure,
                      "transaction {} has lost its locks and writes on group {}", transaction_id,
@@ -134,7 +135,7 @@ Task<> Request::Run() {
     }
     EndLocking(Status());
     if (transaction_->lock_release == LockRelease::kWithoutPrepare) {
-      context_.transactions.RollBackToCommand(*transaction_, 0);
+      context_.transactions.ReleaseLocksBeforeAbort(*transaction_);
       co_return Finish(std::move(result));
     }
     context_.transactions.StartPrepare(*transaction_);
@@ -238,11 +239,9 @@ void Request::Finish(Result<ResultChunk> result) {
   }
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));
-  // No savepoint can revive such a transaction, so a contended row need not wait for its abort.
-  if (is_locking_ && !status.IsOk() && transaction_->lock_release != LockRelease::kAtDecision) {
-    transaction_->lock_request.unlink();
-    context_.transactions.RollBackToCommand(*transaction_, 0);
-  }
+  // No savepoint can revive such a transaction.
+  if (is_locking_ && !status.IsOk() && transaction_->lock_release != LockRelease::kAtDecision)
+    context_.transactions.ReleaseLocksBeforeAbort(*transaction_);
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
   LeaveTransaction(status);
   if (aborts) context_.transactions.Abort(message_.transaction_id, status);

@@ -15,6 +15,9 @@ constexpr Duration kUnresolvedAge = 400ms;
 
 constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
 constexpr size_t kMaxWithdrawnLockCount = 256;
+// A prepare proposes its next part while less than this is being replicated.
+constexpr size_t kPrepareWindowSize = size_t{32} << 10;
+constexpr uint32_t kMaxUnappliedPartCount = 16;
 // A longer key's lock and marker go to separate parts, because both may not fit in one log entry.
 constexpr size_t kMaxRepeatedKeySize = size_t{1} << 20;
 // A new primary restores a transaction of up to this many chunks before it serves.
@@ -64,7 +67,13 @@ void ConsumeLocks(std::string_view& records, size_t max_size, auto visit) {
     visit(decoder.Read<LoggedLock>());
 }
 
-// A prepare logs one slice per round trip. A release takes one in every turn, so it is smaller.
+bool CanProposePreparePart(const LocalTransaction& transaction) {
+  return transaction.HasMoreToPrepare() &&
+         transaction.unapplied_part_count < kMaxUnappliedPartCount &&
+         transaction.unapplied_size < kPrepareWindowSize;
+}
+
+// A prepare logs few slices per round trip. A release takes one in every turn, so it is smaller.
 size_t GetReleaseSliceCount(const DataNodeOptions& options) {
   constexpr size_t kMaxCount = 512;
   return std::min(options.lock_slice_count, kMaxCount);
@@ -266,6 +275,13 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   cleanup_timer_->Start(0s);
 }
 
+void TransactionTable::ReleaseLocksBeforeAbort(LocalTransaction& transaction) {
+  transaction.lock_request.unlink();
+  if (!chains_.MayHaveUndecidedPredecessor(transaction)) return RollBackToCommand(transaction, 0);
+  if (transaction.phase == TransactionPhase::kActive)
+    chains_.ReleaseRowsBehindPredecessors(transaction);
+}
+
 bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   if (!transaction.rollback_target) return true;
   const auto [command_id, write_count, acquisition_count, write_size] =
@@ -325,12 +341,13 @@ bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
 
 void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   if (transaction.phase == TransactionPhase::kActive) return;
-  if (transaction.owner.IsChained()) return Decide({.transaction_id = transaction.GetId()});
+  if (transaction.owner.IsChained()) return chains_.RequireAbort(transaction);
   const auto& prepared = state_.GetPreparedTransactions();
   if (const auto logged = prepared.find(transaction.GetId()); logged != prepared.end()) {
     logged->second->write_set.outcome = TransactionOutcome::kAborted;
   }
-  if (transaction.phase == TransactionPhase::kPreparing) ++transaction.withdrawn_part_count;
+  transaction.withdrawn_part_count += std::exchange(transaction.unapplied_part_count, 0);
+  transaction.unapplied_size = 0;
   log_writer_.AppendLazily(DecisionRecord{.transaction_id = transaction.GetId()});
   transaction.phase = TransactionPhase::kActive;
   transaction.has_withdrawn_prepare = true;
@@ -366,6 +383,8 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
     if (transaction.is_next_lock_logged) break;
     AppendLockMarker(lock.key, mode, write_bytes_);
   }
+  transaction.unapplied_size += write_bytes_.size() + lock_bytes_.size();
+  ++transaction.unapplied_part_count;
   log_writer_.Append(PrepareRecord{.transaction_id = owner.transaction_id,
                                    .age_offset = owner.transaction_id - owner.age,
                                    .writes = write_bytes_,
@@ -384,9 +403,14 @@ void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_
   }
   if (transaction == nullptr || transaction->phase != TransactionPhase::kPreparing) {
     logged.write_set.outcome = TransactionOutcome::kAborted;  // Its decision follows in the log.
-  } else if (transaction->HasMoreToPrepare()) {
+    return;
+  }
+  --transaction->unapplied_part_count;
+  transaction->unapplied_size -= segment.size() + logged.parts.back().locks_size;
+  // Each applied part admits two more, so the window fills within a few round trips.
+  for (int count = 0; count < 2 && CanProposePreparePart(*transaction); ++count)
     ProposePreparePart(*transaction);
-  } else {
+  if (transaction->unapplied_part_count == 0) {
     transaction->phase = TransactionPhase::kPrepared;
     transaction->changed.NotifyAll();
   }
@@ -427,12 +451,13 @@ void TransactionTable::AbortUnprepared(uint64_t link_id) {
 }
 
 void TransactionTable::EndTransaction(const DecisionRecord& decision, const Status& reason) {
-  const LocalTransaction* transaction = Find(decision.transaction_id);
+  LocalTransaction* transaction = Find(decision.transaction_id);
   if (transaction == nullptr) return;
-  const bool is_committed = IsCommit(decision, *transaction);
-  for (const TransactionId other_id :
-       is_committed ? chains_.ListAncestors(*transaction) : chains_.ListDescendants(*transaction)) {
-    ReleaseLocks(RemoveTransaction({other_id, is_committed, decision.version}, GetEndedError()));
+  if (IsCommit(decision, *transaction)) {
+    for (const TransactionId ancestor_id : chains_.ListAncestors(*transaction))
+      ReleaseLocks(RemoveTransaction({ancestor_id, true, decision.version}, GetEndedError()));
+  } else {
+    chains_.RequireAbort(*transaction);
   }
   ReleaseLocks(RemoveTransaction(decision, reason));
 }

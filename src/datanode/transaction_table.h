@@ -68,6 +68,10 @@ class TransactionTable final : private GroupStateListener {
                          CommandId command_id, const Status& status);
   // Has no effect once the prepare has started.
   void RollBackToCommand(LocalTransaction& transaction, CommandId command_id);
+  // For a transaction that will not commit, so that a contended row need not wait for its abort.
+  // Its results may still reach the client, so it keeps each lock whose next holder could commit
+  // before one of its predecessors.
+  void ReleaseLocksBeforeAbort(LocalTransaction& transaction);
 
   SpillQueue& GetSpillQueue(LocalTransaction& transaction);
 
@@ -80,13 +84,13 @@ class TransactionTable final : private GroupStateListener {
   // costly to repeat.
   static bool CanWithdrawPrepare(const LocalTransaction& transaction);
   // Logs an abort of what has been prepared, and makes the phase kActive again. The locks and the
-  // buffered writes stay, but a transaction that has passed its locks on is aborted. Requires:
+  // buffered writes stay, but a transaction that has passed its locks on must abort. Requires:
   // CanWithdrawPrepare() held at the start of the prepare.
   void WithdrawPrepare(LocalTransaction& transaction);
 
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
-  // the same outcome from the manager. An unknown ID is ignored. It also decides the transactions
-  // of a chain whose outcomes follow from this one.
+  // the same outcome from the manager. An unknown ID is ignored. A commit also commits the
+  // transaction's predecessors.
   void Decide(const DecisionRecord& decision);
   // Aborts a transaction, and returns it with its locks as a reservation, which the caller passes
   // to ReleaseLocks() later. Returns null for an unknown ID, a member of a chain, or if the retry

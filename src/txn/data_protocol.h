@@ -144,7 +144,8 @@ struct Proceed {
   ContentionLevel max_level = kMaxContentionLevel;  // Its requests pause only for rows above it.
   bool may_chain = false;  // They may take over the locks of undecided transactions.
   LockRelease lock_release = LockRelease::kAtDecision;
-  SNAPSHARD_FIELDS(transaction_id, max_level, may_chain, lock_release)
+  bool may_chain_elsewhere = false;  // It may have predecessors on another group.
+  SNAPSHARD_FIELDS(transaction_id, max_level, may_chain, lock_release, may_chain_elsewhere)
 };
 
 // Asks for the next chunk after a Response whose chunk was not the last.

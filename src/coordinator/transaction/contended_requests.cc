@@ -27,11 +27,16 @@ Participant* FindLeastContended(Attempt& attempt) {
 
 void SendProceed(const Attempt& attempt, const Participant& participant,
                  ContentionLevel max_level) {
+  const bool may_chain_elsewhere =
+      std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+        return &other != &participant && other.contention_level > 0;
+      });
   // No snapshot sees an undecided version, so it would make an unlocked read outdated.
   participant.client->Send(data_protocol::Proceed{.transaction_id = attempt.id,
                                                   .max_level = max_level,
                                                   .may_chain = !attempt.snapshot.HasUnlockedRead(),
-                                                  .lock_release = participant.lock_release});
+                                                  .lock_release = participant.lock_release,
+                                                  .may_chain_elsewhere = may_chain_elsewhere});
 }
 
 LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) {

@@ -159,7 +159,8 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     EndLockingRequest();
     if (request_.acquires_locks && request_.is_final) {
       Participant& participant = *attempt_.FindParticipant(GetClient());
-      participant.is_prepared = true;
+      participant.is_prepared =
+          participant.lock_release != data_protocol::LockRelease::kWithoutPrepare;
       participant.write_position = GetClient().GetWritePosition(response);
     }
   } else if (request_.acquires_locks) {

@@ -15,8 +15,8 @@ class ChainedCommitTest : public ContentionFixture {
         "CREATE TABLE entries (account_id bigint, id bigint, PRIMARY KEY (account_id, id))");
   }
 
-  // Runs `query` behind `head_query`, which locks account 1 and whose commit is held back.
-  void StartChain(std::string_view head_query, std::string_view query) {
+  // `head_query` locks account 1 and passes it on, and its commit is held back.
+  void StartHead(std::string_view head_query) {
     const auto holder = cluster_.LogIn();
     RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 0));
     StartQuery(*other_client_, head_query);
@@ -24,6 +24,11 @@ class ChainedCommitTest : public ContentionFixture {
       simulation_.Block(head_coordinator_, cluster_.GetNode(GetManagerId(index)));
     }
     RunSuccessfully(*holder, "ROLLBACK");
+    simulation_.RunFor(kStepTime);
+  }
+
+  void StartChain(std::string_view head_query, std::string_view query) {
+    StartHead(head_query);
     chained_response_count_ = 0;
     StartQuery(*client_, query);
     EXPECT_GT(chained_response_count_, 0);
@@ -83,6 +88,86 @@ TEST_F(ChainedCommitTest, ReadSeesTheEntryOfAPredecessorThatOnlyLockedTheRow) {
   StartChain(fmt::format("{}; INSERT INTO entries VALUES (1, 1)", kLock),
              fmt::format("{}; SELECT count(*) FROM entries", kLock));
   EXPECT_EQ(CommitHead(), ";SELECT 1;1;SELECT 1;Z;");
+}
+
+// A transaction adds 1 to an uncontended account, follows the head on account 1, and does not
+// commit.
+class UncommittedChainMemberTest : public ChainedCommitTest {
+ protected:
+  UncommittedChainMemberTest() {
+    while (&FindPrimaryOfAccount(uncontended_id_) != &primary_) ++uncontended_id_;
+    RunSuccessfully(*client_,
+                    fmt::format("INSERT INTO accounts VALUES ({}, 100)", uncontended_id_));
+  }
+
+  void StartMember(std::string_view prefix, std::string_view suffix) {
+    StartChain(FormatAddition(1, -60),
+               fmt::format("{} {}; {}", prefix, FormatAddition(uncontended_id_, 1), suffix));
+  }
+
+  // Tries to commit an update of `account_id` before the head. Returns the member's replies, which
+  // must not miss that update if it has succeeded.
+  std::string UpdateAndCommitHead(int account_id) {
+    const auto writer = cluster_.LogIn();
+    writer->SendQuery(FormatAddition(account_id, 1000));
+    simulation_.RunFor(200ms);
+    is_update_before_head_ = writer->TakeReplies() == "1100;UPDATE 1;Z;";
+    simulation_.HealNetwork();
+    return client_->AwaitReplies();
+  }
+
+  SimulatedNode& primary_ = FindPrimaryOfAccount(1);
+  int uncontended_id_ = 3;
+  bool is_update_before_head_ = false;
+};
+
+TEST_F(UncommittedChainMemberTest, KeepsItsLocksAfterAFailure) {
+  StartMember("", FormatAddition(1, -60));
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "101;UPDATE 1;error 23514;Z;");
+  EXPECT_FALSE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, KeepsItsLocksAfterAFailureOnAnotherGroup) {
+  StartMember("", FormatAddition(1, 1) + ";" + FormatAddition(2, -200));
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "101;UPDATE 1;41;UPDATE 1;error 23514;Z;");
+  EXPECT_FALSE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, RunsAgainIfAFailoverReleasesItsLocks) {
+  RunSuccessfully(*client_, "INSERT INTO entries VALUES (2, 1)");
+  StartMember("", FormatAddition(1, 1) + "; INSERT INTO entries VALUES (1, 1), (2, 1)");
+  primary_.Kill();
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "1101;UPDATE 1;41;UPDATE 1;error 23505;Z;");
+  EXPECT_TRUE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, KeepsItsLocksWhenItsLinkCloses) {
+  StartMember("", FormatAddition(1, -60));
+  simulation_.GetNetwork().BreakLinks(cluster_.GetNode(GetCoordinatorId(0)).GetHost());
+  EXPECT_TRUE(UpdateAndCommitHead(uncontended_id_).ends_with("error 23514;Z;"));
+  EXPECT_FALSE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, KeepsItsLocksAtARollbackToASavepoint) {
+  StartMember("BEGIN; SAVEPOINT s;", FormatAddition(1, 1) + "; ROLLBACK TO s; COMMIT");
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_),
+            "BEGIN;SAVEPOINT;101;UPDATE 1;41;UPDATE 1;ROLLBACK;COMMIT;Z;");
+  EXPECT_FALSE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, ShowsNoResultIfATimeoutReleasesItsLocks) {
+  RunSuccessfully(*client_, "SET statement_timeout = 100");
+  StartMember("", FormatAddition(1, -60));
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "error 57014;Z;");
+  EXPECT_TRUE(is_update_before_head_);
+}
+
+TEST_F(UncommittedChainMemberTest, KeepsAContendedRowIfItsPredecessorIsOnAnotherGroup) {
+  // Account 2 becomes the most contended row, which is locked last.
+  RunTraffic(std::vector(8, FormatAddition(2, 0)), [&] { return chained_response_count_ >= 200; });
+  StartChain(FormatAddition(1, -60), FormatAddition(1, 1) + ";" + FormatAddition(2, -200));
+  EXPECT_EQ(UpdateAndCommitHead(2), "41;UPDATE 1;error 23514;Z;");
+  EXPECT_FALSE(is_update_before_head_);
 }
 
 TEST_F(ChainedCommitTest, TimeoutShowsNoUndecidedValue) {

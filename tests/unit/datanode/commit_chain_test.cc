@@ -94,15 +94,31 @@ TEST_F(CommitChainTest, PreparesInOneLogEntryAreOrderedByPosition) {
   EXPECT_EQ(CommitAndReadStoredRow({first, second}), "2");
 }
 
-TEST_F(CommitChainTest, AbortOrWithdrawalRemovesAllDependentsAtOnce) {
+TEST_F(CommitChainTest, AbortOrWithdrawalClosesTheChainUntilAllDependentsHaveAborted) {
   for (const bool is_withdrawn : {false, true}) {
     const std::vector<TestTransaction> chain = BuildChain(4);
     is_withdrawn ? SendMessage(protocol::WithdrawPrepare{chain[1].id}) : Abort(chain[1]);
-    TestTransaction next = Begin();
-    EXPECT_EQ(Await(SendWhole(next, "update a 5"), 50ms), "1");
     EXPECT_EQ(Await(SendPrepare(chain[1])), "40001!");
+    TestTransaction next = Begin();
+    const RequestId request_id = SendWhole(next, "update a 5");
+    if (is_withdrawn) Abort(chain[1]);
+    Abort(chain[3]);
+    EXPECT_EQ(Await(request_id, 50ms), "waiting");
+    Abort(chain[2]);
+    EXPECT_EQ(Await(request_id, 50ms), "1");
     Abort(chain[0]);
+    Abort(next);
   }
+}
+
+// The coordinator may have cancelled the request that found the predecessor, and use earlier
+// results.
+TEST_F(CommitChainTest, DependentOfAnAbortedTransactionKeepsItsLocks) {
+  const std::vector<TestTransaction> chain = BuildChain(1);
+  TestTransaction dependent = Begin();
+  Await(SendWhole(dependent, "lock b update; update a 2"));
+  Abort(chain[0]);
+  EXPECT_EQ(RunAlone("lock b update skip"), "skipped");
 }
 
 TEST_F(CommitChainTest, PrepareAloneDoesNotPassALockOn) {

@@ -246,6 +246,13 @@ TEST(LockReleaseTest, SkipsNoRowThatAwaitsItsRelease) {
   }
 }
 
+TEST(PrepareTest, SmallPartsShareRoundTrips) {
+  TestGroup group({.packet_delay = {10ms}}, {.lock_slice_count = 1});
+  TestTransaction transaction = group.GetManager().Begin();
+  group.Run(transaction, "load a 400 1");
+  EXPECT_EQ(group.Await(group.SendPrepare(transaction), 2s), "");
+}
+
 TEST_F(TransactionTest, RollsBackWritesAndLocksOfLaterCommands) {
   TestTransaction transaction = Begin();
   Run(transaction, "update a 5");
