@@ -2,6 +2,9 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
 
+#include <cstring>
+#include <span>
+
 #include "backup/backup.h"
 #include "bench/command.h"
 #include "cli/cluster_commands.h"
@@ -63,10 +66,16 @@ class ClusterCommand {
                      CLI::Range(0, 86'400));
   }
 
-  ClusterCommand& AddTopology() {
-    return AddOption("--groups", &ClusterOptions::group_count,
-                     "Data groups of three nodes (default 2)",
-                     CLI::Range(1, cluster::kMaxGroupCount))
+  ClusterCommand& AddCreationOptions() {
+    const auto check_database_name = [](const std::string& name) {
+      const Status status = cluster::CheckDatabaseName(name);
+      return status.IsOk() ? "" : status.GetError().message;
+    };
+    return AddOption("--database", &ClusterOptions::database_name,
+                     "The name of the database (default snapshard)",
+                     CLI::Validator(check_database_name, "NAME"))
+        .AddOption("--groups", &ClusterOptions::group_count,
+                   "Data groups of three nodes (default 2)", CLI::Range(1, cluster::kMaxGroupCount))
         .AddOption("--coordinators", &ClusterOptions::coordinator_count, "Coordinators (default 2)",
                    CLI::Range(1, cluster::kMaxCoordinatorCount))
         .AddOption("--event-loops", &ClusterOptions::event_loop_count,
@@ -89,7 +98,7 @@ void AddLifecycleCommands(CLI::App& app) {
   const std::string host_description = "This machine's name in the configuration";
   AddCommand(app, "up", "Create a local cluster, or start the stopped nodes of this machine",
              StartCluster)
-      .AddTopology()
+      .AddCreationOptions()
       .AddTimeout()
       .AddOption("--host", &ClusterOptions::host, host_description)
       .AddFlag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
@@ -103,14 +112,16 @@ void AddLifecycleCommands(CLI::App& app) {
       .AddOption("--coordinator-hosts", &ClusterOptions::coordinator_hosts,
                  "Hosts for coordinators")
       .AddOption("--data-dir", &ClusterOptions::data_directory, "Where each host keeps its data")
-      .AddTopology();
+      .AddCreationOptions();
   AddCommand(app, "prepare", "Create this machine's data directories for a new cluster",
              PrepareHost)
       .AddOption("--host", &ClusterOptions::host, host_description);
 }
 
 void AddInspectionCommands(CLI::App& app) {
-  AddCommand(app, "url", "Print a connection URL for each coordinator", PrintUrls);
+  AddCommand(app, "url", "Print a connection URL for each coordinator", PrintUrls)
+      .AddFlag("--passfile", &ClusterOptions::uses_password_file,
+               "Name a password file in place of the password, for use in a command's arguments");
   AddCommand(app, "status", "Print the state of each node", PrintStatus)
       .AddFlag("--json", &ClusterOptions::is_json, "Print JSON");
   AddCommand(app, "wait", "Wait until the cluster serves SQL", WaitForCluster)
@@ -169,10 +180,21 @@ void AddBackupCommand(CLI::App& parent, const std::string& name, const std::stri
   app.callback([run, options] { ExitOnError(run(*options)); });
 }
 
+// Returns the arguments in CLI11's reverse order, and overwrites the URLs among the originals,
+// which every user can read.
+std::vector<std::string> TakeArguments(std::span<char*> arguments) {
+  std::vector<std::string> copies(arguments.rbegin(), arguments.rend());
+  for (char* argument : arguments) {
+    if (char* url = std::strstr(argument, "://")) std::memset(url, '*', std::strlen(url));
+  }
+  return copies;
+}
+
 }  // namespace
 }  // namespace snapshard::cli
 
 int main(int argument_count, char** arguments) {
+  auto options = snapshard::cli::TakeArguments(std::span(arguments, argument_count).subspan(1));
   // A crash leaves a stack trace on stderr, which is a node's log.
   absl::InitializeSymbolizer(arguments[0]);
   absl::InstallFailureSignalHandler({});
@@ -191,6 +213,10 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddBackupCommand(app, "restore", "Load a backup into an empty cluster",
                                    snapshard::backup::Restore);
   snapshard::bench::AddBenchCommand(app);
-  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    app.parse(options);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return EXIT_SUCCESS;
 }
