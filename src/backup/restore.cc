@@ -10,6 +10,7 @@
 #include "backup/client.h"
 #include "backup/jobs.h"
 #include "backup/rejected_definitions.h"
+#include "backup/transaction_ids.h"
 
 namespace snapshard::backup {
 namespace {
@@ -182,6 +183,9 @@ Status Restore(const Options& options) {
   RETURN_IF_ERROR(ProcessChunks(
       "verify", clients.size(), reader.GetManifest().chunks,
       [&](size_t, const Chunk& chunk) { return reader.ReadChunk(chunk).GetStatus(); }));
+  RETURN_IF_ERROR(SkipSourceTransactionIds(clients.front(), reader.GetManifest().snapshot));
+  // An awaited transaction may have created objects.
+  RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
   RejectedDefinitions rejected(clients.front());
   RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, rejected),
                              "the restore is incomplete; repeat it on a new cluster"));

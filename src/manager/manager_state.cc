@@ -28,8 +28,10 @@ StepResult ManagerState::ApplyStep(std::span<const Command> commands) {
   DecideDeferredCommits(step);
 
   step.delta.begin_count = xmax_ - previous_xmax;
-  if (step.delta.begin_count > 0 || !step.delta.finished_ids.empty() ||
-      routes_version_ == step.version) {
+  if (step.result.has_skipped_ids) {
+    version_ = step.version;
+  } else if (step.delta.begin_count > 0 || !step.delta.finished_ids.empty() ||
+             routes_version_ == step.version) {
     auto& ids = step.delta.finished_ids;
     boost::sort::pdqsort_branchless(ids.begin(), ids.end(), std::greater());
     step.result.encoded_delta = EncodeDelta(step.delta, previous_xmax);
@@ -81,6 +83,10 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   }
   in_flight_.Add(xmax_, batch.begin_count, batch.session_id);
   xmax_ += batch.begin_count;
+  if (batch.min_xmax > xmax_) {
+    skipped_ranges_.emplace(batch.min_xmax, std::exchange(xmax_, batch.min_xmax));
+    step.result.has_skipped_ids = true;
+  }
   for (const auto& operation : batch.counter_operations) {
     result.previous_counter_values.push_back(catalog_.ApplyCounterOperation(operation));
   }
@@ -247,6 +253,21 @@ void ManagerState::UpdateRetention(const Retention& report, Retention& retention
   }
   retention.pinned_snapshots = std::move(pinned_snapshots);
   retention.horizon = std::clamp(report.horizon, retention.horizon, version_);
+}
+
+bool ManagerState::IsSkipped(TransactionId transaction_id) const {
+  const auto range = skipped_ranges_.upper_bound(transaction_id);
+  return range != skipped_ranges_.end() && range->second <= transaction_id;
+}
+
+TransactionId ManagerState::FindRecentId(uint64_t count) const {
+  TransactionId end_id = xmax_;
+  for (auto range = skipped_ranges_.rbegin();
+       range != skipped_ranges_.rend() && end_id - range->first < count; ++range) {
+    count -= end_id - range->first;
+    end_id = range->second;
+  }
+  return end_id - std::min(end_id, count);
 }
 
 const Session* ManagerState::FindLiveSession(SessionId session_id) const {

@@ -55,8 +55,9 @@ struct WriteIndexes {
 struct StepResult {
   // For each OpenSession the new session, and 0 for the other commands.
   std::vector<SessionId> opened_session_ids;
-  // Absent if the step changed nothing that a snapshot version stands for.
+  // Absent if the step changed nothing that a snapshot version stands for, or if it skipped IDs.
   std::optional<std::string> encoded_delta;
+  bool has_skipped_ids = false;
   // The other finished transactions have committed.
   std::vector<TransactionId> aborted_ids;
   // The outcomes of lower IDs can be removed.
@@ -77,6 +78,12 @@ class ManagerState {
   bool IsInFlight(TransactionId transaction_id) const {
     return in_flight_.Contains(transaction_id);
   }
+  bool IsSkipped(TransactionId transaction_id) const;
+  TransactionId GetSkippedEndId() const {
+    return skipped_ranges_.empty() ? kInvalidTransactionId : skipped_ranges_.rbegin()->first;
+  }
+  // The lowest of the last `count` issued IDs, or kInvalidTransactionId if there are fewer.
+  TransactionId FindRecentId(uint64_t count) const;
   Snapshot BuildSnapshot() const { return {version_, xmax_, in_flight_.ListIds()}; }
 
   const std::map<SessionId, Session>& GetSessions() const { return sessions_; }
@@ -107,7 +114,8 @@ class ManagerState {
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
-  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_)
+  SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_,
+                         skipped_ranges_)
 
  private:
   struct Step;
@@ -155,6 +163,7 @@ class ManagerState {
   std::map<GroupId, WriteIndexes> write_indexes_;
   std::optional<NodeId> state_loss_reporter_;
   HistoryIndex history_;
+  std::map<TransactionId, TransactionId> skipped_ranges_;  // The first ID of each, by its end.
 };
 
 }  // namespace snapshard::manager

@@ -53,7 +53,8 @@ Status ManagerStore::Load() {
 }
 
 Result<std::optional<TransactionOutcome>> ManagerStore::FindOutcome(TransactionId transaction_id) {
-  if (transaction_id < kFirstTransactionId || transaction_id >= state_.GetXmax()) {
+  if (transaction_id < kFirstTransactionId || transaction_id >= state_.GetXmax() ||
+      state_.IsSkipped(transaction_id)) {
     return TransactionOutcome::kNotAssigned;
   }
   if (state_.IsInFlight(transaction_id)) return TransactionOutcome::kInProgress;
@@ -91,6 +92,7 @@ std::vector<SessionId> ManagerStore::ApplyStep(LogIndex index, std::span<const C
   StepResult result = state_.ApplyStep(commands);
   applied_index_ = index;
   if (result.encoded_delta) deltas_.Append(*result.encoded_delta);
+  if (result.has_skipped_ids) deltas_.Reset(state_.GetVersion());
   unsaved_aborted_ids_.insert(result.aborted_ids.begin(), result.aborted_ids.end());
   first_retained_id_ = std::max(first_retained_id_, result.first_retained_id);
   return std::move(result.opened_session_ids);

@@ -17,8 +17,8 @@ namespace snapshard::manager {
 // The applied state of one manager member: ManagerState in memory, its last saved copy, the recent
 // deltas, and the outcomes of transactions.
 //
-// Only aborts are stored. An ID from GetFirstRetainedId() up to xmax that is neither in flight nor
-// aborted has committed.
+// Only aborts are stored. An ID from GetFirstRetainedId() up to xmax that is not skipped, in flight
+// or aborted has committed.
 class ManagerStore {
  public:
   static Result<std::unique_ptr<ManagerStore>> Open(NodeEnvironment& environment,

@@ -18,9 +18,8 @@ void OutcomeRetention::RecordHeartbeat(GroupId group, const group_protocol::Hear
 
 std::optional<ForgetOutcomes> OutcomeRetention::BuildCommand(
     const ManagerState& state, TransactionId first_retained_id) const {
-  if (state.GetXmax() <= retained_outcome_count_) return std::nullopt;
   const TransactionId end_id =
-      std::min(std::ranges::min(decided_before_ids_), state.GetXmax() - retained_outcome_count_);
+      std::min(std::ranges::min(decided_before_ids_), state.FindRecentId(retained_outcome_count_));
   if (end_id <= first_retained_id + retained_outcome_count_ / kTruncationsPerRetentionPeriod) {
     return std::nullopt;
   }

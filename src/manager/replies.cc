@@ -29,7 +29,8 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
       session == nullptr ? nullptr : session->FindResult(request.batch.sequence);
   if (result == nullptr) return session_protocol::SessionExpired{};
 
-  session_protocol::BatchApplied reply{.result = *result};
+  session_protocol::BatchApplied reply{.result = *result,
+                                       .skipped_end_id = store.GetState().GetSkippedEndId()};
   for (const TransactionId id : request.outcome_queries) {
     ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.FindOutcome(id));
   }

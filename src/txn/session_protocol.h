@@ -112,10 +112,11 @@ struct Batch {
   std::optional<Retention> retention;          // Replaces the session's last report.
   std::vector<LockOperation> lock_operations;  // They take effect after the commits.
   std::vector<SequenceOperation> sequence_operations;
+  TransactionId min_xmax = kInvalidTransactionId;  // After the begins, all lower IDs are skipped.
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations)
+  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax)
 };
 
 struct Route {
@@ -224,8 +225,9 @@ struct BatchApplied {
   std::vector<std::optional<TransactionOutcome>> outcomes;
   StateUpdate update;
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
+  TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
 
-  SNAPSHARD_FIELDS(result, outcomes, update, locks)
+  SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id)
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.

@@ -241,6 +241,10 @@ class TransactionService {
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
+  // Makes the manager issue no further ID below `end_id`. Those that it has issued remain usable.
+  virtual Task<Status> SkipIds(TransactionId end_id) = 0;
+  // The end of the last skipped range, at least as recent as every result of GetOutcome().
+  virtual TransactionId GetSkippedEndId() const = 0;
   // Returns once the manager has applied the lock releases of `client_id`, or after `timeout`.
   virtual Task<> WaitForLockReleases(uint32_t /*client_id*/,
                                      std::chrono::milliseconds /*timeout*/) {

@@ -35,6 +35,8 @@ class DistributedTransactionService final : public TransactionService,
     return snapshots_.GetCatalog();
   }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Status> SkipIds(TransactionId end_id) override { return proxy_.SkipIds(end_id); }
+  TransactionId GetSkippedEndId() const override { return proxy_.GetSkippedEndId(); }
   Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {
     return locks_.WaitForLockReleases(client_id, timeout);
   }

@@ -245,6 +245,13 @@ Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_
   co_return co_await watch.WaitForOutcome(kPredecessorTimeout);
 }
 
+Task<Status> ManagerProxy::SkipIds(TransactionId end_id) {
+  BatchAwaiter batch(loop_, AddItem(kItemSize));
+  batch->request.batch.min_xmax = std::max(batch->request.batch.min_xmax, end_id);
+  RequestBatch();
+  co_return co_await batch.Wait();
+}
+
 Task<Result<uint64_t>> ManagerProxy::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   const size_t index = batch->request.batch.counter_operations.size();
@@ -433,6 +440,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.is_answered = true;
   batch.result = std::move(reply.result);
   batch.outcomes = std::move(reply.outcomes);
+  skipped_end_id_ = reply.skipped_end_id;
   outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
   if (outcome_watches_.HasUndecided()) RequestBatch();
   batch.answered.NotifyAll();

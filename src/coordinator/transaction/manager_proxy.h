@@ -79,6 +79,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   // Returns kInProgress if the outcome is not known within a second.
   Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
+  Task<Status> SkipIds(TransactionId end_id);
+  TransactionId GetSkippedEndId() const { return skipped_end_id_; }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation);
   // Its effect arrives as a LockView. It is dropped if the session expires first.
@@ -125,6 +127,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   std::string partial_reply_;
+  TransactionId skipped_end_id_ = kInvalidTransactionId;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
   std::vector<session_protocol::Route> unreachable_routes_;

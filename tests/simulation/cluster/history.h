@@ -55,6 +55,8 @@ struct History {
   std::deque<AttemptRecord> attempts;
   // What a counter returned to the calls that each advanced it by 1.
   std::vector<uint64_t> counter_values;
+  // The highest argument of a successful SkipIds().
+  TransactionId skipped_end_id = kInvalidTransactionId;
   // Those that a client can detect by itself.
   std::vector<std::string> violations;
   EventNumber event_count = 0;

@@ -11,6 +11,25 @@ using std::chrono::milliseconds;
 
 constexpr ObjectId kCounterId = 2;
 constexpr int kMaxAttemptCount = 5;
+constexpr uint64_t kCounterValuesPerSkip = 32;
+
+// Requires: `end_id` is a multiple of 2^40, so that its predecessor is never issued.
+Task<Status> SkipIds(Client client, TransactionId end_id) {
+  CO_RETURN_IF_ERROR(co_await client.service.SkipIds(end_id));
+  client.history.skipped_end_id = std::max(client.history.skipped_end_id, end_id);
+  co_return Status();
+}
+
+Task<Status> CheckSkippedIds(Client client) {
+  const TransactionId end_id = client.history.skipped_end_id;
+  if (end_id == kInvalidTransactionId) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto outcome, co_await client.service.GetOutcome(end_id - 1));
+  if (outcome != TransactionOutcome::kNotAssigned || client.service.GetSkippedEndId() < end_id) {
+    client.history.violations.push_back(
+        fmt::format("P4: the skip of the IDs below {} is lost", end_id));
+  }
+  co_return Status();
+}
 
 std::vector<Operation> ListOperations(OperationType type, GroupId group_count, uint8_t key_count) {
   std::vector<Operation> operations;
@@ -244,7 +263,9 @@ Task<Status> Workload::QueryManager(Client client, RecordedTransaction& /*transa
   auto& attempts = client.history.attempts;
   const size_t distance = random_.GenerateBelow(std::min<size_t>(attempts.size(), 30));
   std::ignore = co_await QueryOutcome(client, attempts[attempts.size() - 1 - distance]);
-  co_return Status();
+  CO_RETURN_IF_ERROR(co_await CheckSkippedIds(client));
+  if (value % kCounterValuesPerSkip != kCounterValuesPerSkip - 1) co_return Status();
+  co_return co_await SkipIds(client, value << 40);
 }
 
 RowKey Workload::ChooseAccount() {

@@ -41,6 +41,8 @@ class MemoryCluster final : public TransactionService {
   std::unique_ptr<Transaction> BeginProvisionally() override { Panic("unexpected call"); }
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
+  Task<Status> SkipIds(TransactionId /*end_id*/) override { Panic("unexpected call"); }
+  TransactionId GetSkippedEndId() const override { return kInvalidTransactionId; }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;

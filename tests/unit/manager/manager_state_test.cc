@@ -21,7 +21,12 @@ class ManagerStateTest : public testing::Test {
   StepResult Apply(const Command& command) {
     StepResult result = state_.ApplyStep({&command, 1});
     if (result.encoded_delta) deltas_.Append(*result.encoded_delta);
-    CHECK_OK(mirror_.ApplyDeltas(*deltas_.GetRange(0, state_.GetVersion())));
+    if (result.has_skipped_ids) {
+      deltas_.Reset(state_.GetVersion());
+      mirror_.Insert(state_.BuildSnapshot());
+    }
+    const SnapshotVersion known_version = mirror_.GetLatest().GetVersion();
+    CHECK_OK(mirror_.ApplyDeltas(*deltas_.GetRange(known_version, state_.GetVersion())));
     state_ = *Decode<ManagerState>(Encode(state_));
     EXPECT_EQ(Encode(mirror_.GetLatest()), Encode(state_.BuildSnapshot()));
     return result;
@@ -46,6 +51,22 @@ class ManagerStateTest : public testing::Test {
   DeltaLog deltas_{1 << 20};
   SnapshotMirror mirror_;
 };
+
+TEST_F(ManagerStateTest, SkipsIdsAndKeepsThoseInFlight) {
+  const SessionId session_id = Open({});
+  for (const TransactionId min_xmax : {100, 100, 200, 50}) {
+    Submit({.session_id = session_id, .begin_count = 1, .min_xmax = min_xmax});
+  }
+  EXPECT_THAT(ListInFlightIds(), ElementsAre(1, 100, 101, 200));
+  EXPECT_EQ(state_.GetSkippedEndId(), 200);
+  for (TransactionId id = kFirstTransactionId; id < state_.GetXmax(); ++id) {
+    EXPECT_NE(state_.IsSkipped(id), state_.IsInFlight(id)) << id;
+  }
+  uint64_t count = 0;
+  for (const TransactionId expected_id : {200, 101, 100, 1, 0, 0}) {
+    EXPECT_EQ(state_.FindRecentId(++count), expected_id);
+  }
+}
 
 TEST_F(ManagerStateTest, EvictedHistoryIdIsNoMismatch) {
   Apply(RecordHistoryId{1});

@@ -6,6 +6,7 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "crypto/crypto.h"
 #include "sql/dump/verification_plan.h"
 #include "sql/functions/registry.h"
 
@@ -53,14 +54,41 @@ Result<Value> PlanVerification(const FunctionCall& call) {
       Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
 }
 
+// The argument is the xmax of a backup. Returns the first ID after the skipped range.
+Task<Result<Value>> SkipTransactionIds(const FunctionCall& call) {
+  // What the backup's source can have issued since: nine years at a million IDs a second.
+  constexpr uint64_t kMinSkipCount = uint64_t{1} << 48;
+  // Separates the IDs of clusters that are restored from backups of the same source.
+  constexpr uint64_t kMaxRandomSkipCount = uint64_t{1} << 50;
+  constexpr TransactionId kMaxXmax = uint64_t{1} << 62;  // An ID must fit into a bigint.
+  SessionState& session = GetSession(call);
+  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
+    co_return MakeError(sql_state::kInsufficientPrivilege,
+                        "must be a superuser to skip transaction IDs");
+  }
+  const auto backup_xmax = static_cast<TransactionId>(call[0].AsInteger());
+  CO_RETURN_IF_ERROR(co_await session.PreventRetry());
+  const TransactionId xmax =
+      std::max(backup_xmax, session.block.GetTransaction().GetSnapshot().GetXmax());
+  if (xmax > kMaxXmax) {
+    co_return MakeError(sql_state::kProgramLimitExceeded,
+                        "cannot skip transaction IDs after {}: the limit is {}", xmax, kMaxXmax);
+  }
+  const TransactionId end_id = xmax + kMinSkipCount + GenerateSecureInteger() % kMaxRandomSkipCount;
+  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+      session.host.GetTransactionService().SkipIds(end_id)));
+  co_return Value::FromInteger(static_cast<int64_t>(end_id));
+}
+
 Task<Result<Value>> GetTransactionStatus(const FunctionCall& call) {
   SessionState& session = GetSession(call);
   const auto id = static_cast<TransactionId>(call[0].AsInteger());
   if (id == kInvalidTransactionId) co_return Value();
+  TransactionService& service = session.host.GetTransactionService();
   CO_ASSIGN_OR_RETURN(const TransactionOutcome outcome,
-                      co_await session.interrupter.RunInterruptibly(
-                          session.host.GetTransactionService().GetOutcome(id)));
-  if (outcome == TransactionOutcome::kForgotten) co_return Value();
+                      co_await session.interrupter.RunInterruptibly(service.GetOutcome(id)));
+  if (outcome == TransactionOutcome::kForgotten || id < service.GetSkippedEndId())
+    co_return Value();
   if (outcome == TransactionOutcome::kNotAssigned) {
     co_return MakeError(sql_state::kInvalidParameterValue, "transaction ID {} is in the future",
                         id);
@@ -152,6 +180,11 @@ void RegisterSessionFunctions() {
       {"txid_current_snapshot", {}, TypeId::kPgSnapshot, GetCurrentSnapshot, kStable},
       {"pg_export_snapshot", {}, TypeId::kText, ExportCurrentSnapshot, kVolatile},
       {"snapshard_plan_verification", {}, TypeId::kBytea, PlanVerification, kVolatile},
+      {"snapshard_skip_transaction_ids",
+       {TypeId::kXid8},
+       TypeId::kXid8,
+       SkipTransactionIds,
+       kVolatile},
       {"pg_xact_status", {TypeId::kXid8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"txid_status", {TypeId::kInt8}, TypeId::kText, GetTransactionStatus, kVolatile},
       {"current_user", {}, TypeId::kName, GetCurrentUser, kStable},
