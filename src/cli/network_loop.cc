@@ -27,4 +27,10 @@ NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& polic
   direct_network.SetRoutedNetwork(&network);
 }
 
+void NetworkLoop::AddSocket(AcceptedSocket socket) {
+  loop->Post([this, socket = std::move(socket)]() mutable {
+    direct_network.AddStream(loop->Adopt(std::move(socket)));
+  });
+}
+
 }  // namespace snapshard::cli

@@ -16,6 +16,9 @@ struct NetworkLoop {
               const LinkCredentials& credentials);
   ~NetworkLoop() { direct_network.SetRoutedNetwork(nullptr); }
 
+  // Takes an incoming connection. Thread-safe.
+  void AddSocket(AcceptedSocket socket);
+
   std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create(/*defers_acknowledgements=*/true);
   StreamNetwork direct_network;
   routing::RoutingEnvironment routing_environment;

@@ -141,9 +141,7 @@ class NodeProcess {
 
   void AcceptLink(AcceptedSocket socket, uint8_t first_byte) {
     NetworkLoop& target = first_byte == kRelayLinkFirstByte ? *relay_loop_ : *loops_.front();
-    target.loop->Post([&target, socket = std::move(socket)]() mutable {
-      target.direct_network.AddStream(target.loop->Adopt(std::move(socket)));
-    });
+    target.AddSocket(std::move(socket));
   }
 
   cluster::HttpResponse Respond(std::string_view path) {
