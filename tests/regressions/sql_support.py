@@ -19,15 +19,20 @@ def execute_statement(connection, statement):
 def check_cases(setup, cases):
     """Runs setup and cases in one session of a new cluster, and returns the violations.
 
-    A case is a list of (statement, expected result).
+    A case is a list of (statement, expected result). If several outcomes are allowed, a step has
+    one expected result for each, in the same order in all steps, or else one for all.
     """
     violations = []
     with support.start_cluster(group_count=3, coordinator_count=1) as cluster:
         connection = support.connect(cluster.urls[0])
         connection.execute(setup)
         for case in cases:
-            for statement, expected in case:
+            outcome_indexes = range(max(map(len, case), default=1) - 1)
+            for statement, *expected in case:
                 actual = execute_statement(connection, statement)
-                if actual != expected:
-                    violations.append(f"{' '.join(statement.split())}: expected {expected}, got {actual}")
+                matches = [i for i in outcome_indexes if actual == expected[i % len(expected)]]
+                outcome_indexes = matches or outcome_indexes
+                if not matches:
+                    violations.append(f"{' '.join(statement.split())}: "
+                                      f"expected {' or '.join(map(str, expected))}, got {actual}")
     return violations

@@ -15,6 +15,7 @@ DISTRIBUTION = re.compile(r"\s+distribute\s+by\s+(replication|hash\s*\([^)]*\))"
 CREATE_TABLE = re.compile(
     r"create\s+table\s+(?:if\s+not\s+exists\s+)?[\w.\"]+\s*\(.*\)\s*;?", re.IGNORECASE | re.DOTALL
 )
+SERVER_TEXT = re.compile(r"/\*(snapshard|postgresql): (.*?)\*/", re.DOTALL)
 # For each layout, whether consecutive CREATE TABLE statements become replicated; it repeats.
 LAYOUTS = {
     "hashed": [False],
@@ -36,6 +37,10 @@ class Outcome:
     rows: list = dataclasses.field(default_factory=list)
     transaction_status: int = 0
     message: str = dataclasses.field(default="", compare=False)
+
+
+def select_server_text(statement, server_name):
+    return SERVER_TEXT.sub(lambda match: match[2] if match[1] == server_name else "", statement)
 
 
 def prepare_statement(connection, case, outcome):
@@ -139,7 +144,7 @@ class Comparison:
 
     def run_case(self, case):
         """Records a mismatch, if there is one. Returns the expected outcome."""
-        statement = case.statement
+        statement = select_server_text(case.statement, "snapshard")
         portable_statement = DISTRIBUTION.sub("", statement)
         if CREATE_TABLE.fullmatch(portable_statement) and next(self.replication_choices):
             statement = portable_statement.rstrip(";") + " DISTRIBUTE BY REPLICATION"
@@ -147,8 +152,9 @@ class Comparison:
         if case.expected_sqlstate:
             expected = dataclasses.replace(actual, sqlstate=case.expected_sqlstate, message="")
         else:
+            reference_text = DISTRIBUTION.sub("", select_server_text(case.statement, "postgresql"))
             expected = execute_case(
-                self.reference_connection, dataclasses.replace(case, statement=portable_statement)
+                self.reference_connection, dataclasses.replace(case, statement=reference_text)
             )
         if actual != expected:
             self.mismatches.append(

@@ -49,6 +49,19 @@ class ForeignKeyGenerator:
             ]
         return "; ".join(statements + self.keys)
 
+    def generate_validation(self, rows):
+        """Returns statements that fail if rows, a result of generate_statement(), violate a key."""
+        insertions = [
+            f"insert into {table.decode()} values "
+            f"({b', '.join(value or b'null' for value in values).decode()})"
+            for table, *values in rows
+        ]
+        definitions = [
+            statement for statement in self.generate_setup().split("; ")
+            if statement.startswith(("drop", "create"))
+        ]
+        return "; ".join(definitions + insertions + self.keys)
+
     def generate_statement(self):
         """Returns a modification, followed by a query of all rows."""
         choose = self.random.choice

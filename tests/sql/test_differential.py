@@ -107,7 +107,11 @@ def execute_and_roll_back(connection, statement):
 ])
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, reference_url):
-    """PostgreSQL must have the same outcome for at least one insertion order of the rows."""
+    """PostgreSQL must have the same outcome for at least one insertion order of the rows.
+
+    It also checks a changed reference between two actions, at a time that its manual leaves open.
+    Snapshard may succeed instead, with rows that satisfy all keys.
+    """
     with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
         reference = comparison.reference_connection
         for schema_seed in range(seed * SCHEMAS_PER_SEED, (seed + 1) * SCHEMAS_PER_SEED):
@@ -119,6 +123,10 @@ def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, referen
                 actual = execute_and_roll_back(comparison.connection, statement)
                 expected = execute_and_roll_back(reference, statement)
                 if actual == expected:
+                    continue
+                if actual.sqlstate is None and expected.message.startswith("insert or update"):
+                    validation = generator.generate_validation(actual.rows)
+                    assert execute_and_roll_back(reference, validation).sqlstate is None
                     continue
                 for order_seed in range(INSERTION_ORDER_COUNT):
                     reference.exec_(generator.generate_setup(order_seed).encode())

@@ -16,4 +16,6 @@ statement that can change or delete the new parent key first. Here SET NULL clea
 its payment. Other cascades only queue one more row per changed reference, and only if the parent has a foreign key with an
 action.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/constraints/cyclic_update_passes_intermediate_check.py`.

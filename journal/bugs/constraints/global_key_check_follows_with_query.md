@@ -11,7 +11,9 @@ Found by the model-run tests of the area `upserts`.
   (src/sql/planner/modification_nodes.cc) have written the global index entry of the first row.
 - Repeats: every run; the control (the query is not read) passes. 5a984fe passes, and 45c4b11 passes.
 
-Fix: none yet, and none was implemented. The change stays, because [the bug that it fixed](../with_queries/upsert_of_locked_table_starts_unread_query.md) silently changed other rows,
+It stayed open at first, and none was implemented. The change stays, because [the bug that it fixed](../with_queries/upsert_of_locked_table_starts_unread_query.md) silently changed other rows,
 and did so in far more of the random statements.
+
+Since then, unique keys are [checked at the end of the statement](../../statement-order.md), and the test expects success.
 
 Test: `tests/regressions/constraints/global_key_check_follows_with_query.py`.

@@ -9,6 +9,8 @@ Found by the model-run tests of the area `ordering`.
 - Got: the statement succeeds. Its final rows are unique.
 - Cause: KeyCycleOperator (src/sql/executor/key_cycle_operator.cc) ignores the rows beyond its memory budget.
 
-Fix: none. A search for cycles on disk, which every large update of a key would pay for, has not been tried.
+It stayed open at first. A search for cycles on disk, which every large update of a key would pay for, has not been tried.
+
+Since then, unique keys are [checked at the end of the statement](../../statement-order.md), and the test expects success.
 
 Test: `tests/regressions/constraints/large_update_exchanges_unique_keys.py`.

@@ -15,4 +15,6 @@ Fix: `kEarlyRemovalCheck` also omits the references that a newer key removes for
 follows all actions. It costs one more search of the referencing table, only in such schemas. Rows count in key order, not in PostgreSQL's
 storage order. Not covered: an UPDATE of two different referenced keys. `tests/sql/cases/referential_row_order.sql` has further cases.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/constraints/multi_row_delete_fails_before_cascade.py`.

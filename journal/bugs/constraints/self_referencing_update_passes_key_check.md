@@ -13,4 +13,6 @@ Found by the model-run tests of the area `queries`. Line numbers are those of th
 Fix: an update within a cascade reports whether its transaction had written the old row, and such a row's references are checked
 as events of the ordered queue ([constraints/foreign_key_events_fire_out_of_order](../constraints/foreign_key_events_fire_out_of_order.md)).
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/constraints/self_referencing_update_passes_key_check.py`.

@@ -15,4 +15,6 @@ PostgreSQL's result depends on its physical row order, so a chain such as `id = 
 changed keys in memory, and [ignores the rows beyond `work_mem`](../constraints/large_update_exchanges_unique_keys.md). A cycle can pass through
 both a global and a local index, so it reads all changed unique keys. `tests/sql/cases/key_cycles.sql` has further cases.
 
+Since then, unique keys are [checked at the end of the statement](../../statement-order.md), and the test expects success.
+
 Test: `tests/regressions/constraints/update_exchanges_unique_keys.py`.

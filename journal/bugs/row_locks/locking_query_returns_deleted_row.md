@@ -13,4 +13,6 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
 
 Fix: the suspected cause was right. An insertion that follows a deletion from its table now counts as an update for later locks. It has no cost.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/row_locks/locking_query_returns_deleted_row.py`.

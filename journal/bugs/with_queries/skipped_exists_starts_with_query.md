@@ -17,4 +17,6 @@ That subquery also guards those of the other conjuncts, which can become index k
 In other expressions, a later operand of AND no longer counts as certain, nor does the DO UPDATE of a table that nothing else writes or locks.
 `tests/sql/cases/interleaved_queries.sql` has further cases.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/skipped_exists_starts_with_query.py`.

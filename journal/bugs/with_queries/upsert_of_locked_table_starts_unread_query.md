@@ -15,4 +15,6 @@ Random statements showed two further mistakes, which this would have exposed mor
 modification was not interleaved with a query that the statement had skipped. Of 33,654 random statements, 459 now agree with PostgreSQL 15.
 Two that fail with 21000 there, and did here, now fail with another SQLSTATE. `tests/sql/cases/interleaved_queries.sql` has further cases.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/upsert_of_locked_table_starts_unread_query.py`.

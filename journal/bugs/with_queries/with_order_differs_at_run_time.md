@@ -18,4 +18,6 @@ follows an update omits the updated rows. `tests/sql/cases/with_query_order.sql`
 Not covered: PostgreSQL runs a query only as far as it is read, and interleaves its rows with its reader's. Of 3,780 random statements whose parts change
 the same rows, 391 still differ from PostgreSQL. This fix made 131 agree and 19 differ.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/with_order_differs_at_run_time.py`.

@@ -18,4 +18,6 @@ row releases. Those rows pass through the coordinator. Of 31,594 random statemen
 now report another SQLSTATE. [Joins and set operations](../with_queries/with_query_beside_join_runs_whole.md) remain open: experiments there show that
 PostgreSQL's result depends on its plan.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/with_query_beside_cascade_runs_whole.py`.

@@ -9,6 +9,8 @@ Found by the model-run tests of the area `ordering`.
 - Got: 23503. In the opposite case, a statement succeeds with valid rows where PostgreSQL gives 23503.
 - Cause: TableConflicts (src/sql/planner/table_conflicts.cc) relates only the nodes that use the same table.
 
-Fix: none yet.
+It stayed open at first.
+
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
 
 Test: `tests/regressions/with_queries/with_query_precedes_write_of_linked_table.py`.

@@ -14,4 +14,6 @@ Found by the model-run tests of the area `cascades`. Line numbers are those of t
 Fix: a statement with a subquery in RETURNING, or in a select list above a locking clause, keeps the static order. A query that
 RETURNING reads thus precedes the first row, which PostgreSQL writes before it.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/with_query_runs_after_all_rows.py`.

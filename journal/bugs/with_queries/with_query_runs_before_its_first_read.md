@@ -21,4 +21,6 @@ forms](../with_queries/with_query_beside_join_runs_whole.md) keep the static ord
 further cases.
 Of 6,000 other random statements, 2 newly differ from PostgreSQL with index scans disabled. Its own result for them depends on its plan.
 
+Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+
 Test: `tests/regressions/with_queries/with_query_runs_before_its_first_read.py`.

@@ -265,10 +265,8 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
       RETURN_IF_ERROR(AddLockTargets(clause, range.lock_info, locks));
     }
   }
-  if (!locks.targets.empty()) MoveLocksBelowLimits(output.plan, locks);
   if (!locks.targets.empty()) {
-    for (const NamedExpression& column : output.columns)
-      locks.select_list.push_back(column.expression);
+    MoveLocksBelowLimits(output.plan, locks);
     AddParent(output.plan, std::move(locks));
   }
   for (const Range& range : scope.ranges) {

@@ -14,7 +14,6 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    if (operation_.avoids_read_ahead && !has_run_) row_count_hint = 1;
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count_hint));
     const ApplyKind kind = operation_.kind;
     const bool is_existence_test = kind == ApplyKind::kSemi || kind == ApplyKind::kAnti;
@@ -26,8 +25,6 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
           batch.MoveRow(input_.TakeRow());
           continue;
         }
-        if (operation_.splits_batch_at_first_run && !has_run_ && !batch.IsEmpty()) break;
-        has_run_ = true;
         for (const uint32_t buffer : operation_.reset_buffers) state_.GetBuffer(buffer) = {};
         if (!right_) right_ = CreateOperator(node_.children[1], state_);
         is_right_running_ = true;
@@ -65,7 +62,6 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
 
   OperatorPtr right_;
   RowBatch right_rows_;
-  bool has_run_ = false;
   bool is_right_running_ = false;
   bool is_matched_ = false;
 };

@@ -16,6 +16,18 @@ void StartBuffer(SharedBuffer& buffer, const PhysicalNode& producer, ExecutionSt
             .producer = CreateOperator(producer, state)};
 }
 
+// Appends one batch of the producer to `buffer`, and leaves it in `batch`.
+Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint) {
+  CO_RETURN_IF_ERROR(buffer.producer_status);
+  buffer.producer_status = co_await buffer.producer->Produce(batch, row_count_hint);
+  CO_RETURN_IF_ERROR(buffer.producer_status);
+  if (buffer.producer->IsFinished()) buffer.producer.reset();
+  for (size_t index = 0; index < batch.GetRowCount(); ++index) {
+    CO_RETURN_IF_ERROR(buffer.rows.AddRow(batch.GetRow(index)));
+  }
+  co_return {};
+}
+
 // Reads a buffer from its start, and extends it on demand.
 class BufferOperator final : public Operator {
  public:
@@ -30,6 +42,7 @@ class BufferOperator final : public Operator {
     co_return {};
   }
 
+ private:
   bool HasBufferedRow() const { return next_row_ < buffer_.rows.GetRowCount(); }
 
   Status CopyBufferedRows(RowBatch& batch, size_t row_count_hint) {
@@ -42,33 +55,9 @@ class BufferOperator final : public Operator {
     return {};
   }
 
- private:
   SharedBuffer& buffer_;
   size_t column_count_;
   size_t next_row_ = 0;
-};
-
-// Reads the result of a WITH query that modifies a table at its first read.
-class ModificationScanOperator final : public NodeOperator<physical::BufferScan> {
- public:
-  ModificationScanOperator(const physical::BufferScan& operation, OperatorSetup& setup)
-      : NodeOperator(operation, setup),
-        rows_(state_.GetBuffer(operation.buffer), GetColumnCount()) {}
-
-  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    const auto& run_modification = state_.coordinator->run_modification;
-    if (!operation_.is_partly_read) {
-      CO_RETURN_IF_ERROR(co_await run_modification(operation_.buffer, std::nullopt));
-    } else if (!rows_.HasBufferedRow()) {
-      CO_RETURN_IF_ERROR(co_await run_modification(operation_.buffer, row_count_hint));
-    }
-    CO_RETURN_IF_ERROR(rows_.CopyBufferedRows(batch, row_count_hint));
-    is_finished_ = rows_.IsFinished();
-    co_return {};
-  }
-
- private:
-  BufferOperator rows_;
 };
 
 // Yields the rows of a Cache that have the hash of its probes, then those that compare as NULL.
@@ -295,17 +284,6 @@ OperatorPtr MakeOperator(const physical::ContinueAfterLimit& operation, Operator
   return std::make_unique<ContinueAfterLimitOperator>(operation, setup);
 }
 
-Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint) {
-  CO_RETURN_IF_ERROR(buffer.producer_status);
-  buffer.producer_status = co_await buffer.producer->Produce(batch, row_count_hint);
-  CO_RETURN_IF_ERROR(buffer.producer_status);
-  if (buffer.producer->IsFinished()) buffer.producer.reset();
-  for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-    CO_RETURN_IF_ERROR(buffer.rows.AddRow(batch.GetRow(index)));
-  }
-  co_return {};
-}
-
 OperatorPtr CreateBufferOperator(SharedBuffer& buffer, size_t column_count) {
   return std::make_unique<BufferOperator>(buffer, column_count);
 }
@@ -327,7 +305,6 @@ OperatorPtr MakeOperator(const physical::Cache& operation, OperatorSetup& setup)
 OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& setup) {
   SharedBuffer& buffer = setup.state.GetBuffer(operation.buffer);
   const BufferPlan& plan = setup.state.coordinator->plan->buffers[operation.buffer];
-  if (plan.is_modification) return std::make_unique<ModificationScanOperator>(operation, setup);
   if (plan.producer && !buffer.is_started) StartBuffer(buffer, *plan.producer, setup.state);
   return CreateBufferOperator(buffer, setup.GetColumnCount());
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -51,14 +50,7 @@ struct CoordinatorState {
   // For each filter of `row_source`, the last one first: the input indexes of its output rows.
   std::list<RowNumberMap> filtered_row_indexes;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
-  // Runs the producer of a buffer with BufferPlan::is_modification to its end, or only for one
-  // batch if there is a `row_count_hint`.
-  std::function<Task<Status>(uint32_t buffer, std::optional<size_t> row_count_hint)>
-      run_modification;
 };
-
-// Appends one batch of the producer to `buffer`, and leaves it in `batch`.
-Task<Status> ExtendBuffer(SharedBuffer& buffer, RowBatch& batch, size_t row_count_hint);
 
 // Reads the outcomes of the oldest pending writes, until at most `max_pending_count` remain.
 Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count);

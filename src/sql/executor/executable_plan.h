@@ -12,7 +12,7 @@
 
 namespace snapshard::sql {
 
-// Work in the command of the root. It precedes the root, unless `follows_root` is set.
+// Work in the command of the root. It runs whole before the root.
 struct InitialStep {
   PhysicalNode node;
   // Receives the only value of an uncorrelated subquery.
@@ -22,49 +22,41 @@ struct InitialStep {
   // Set if the statement may not evaluate the subquery. Receives NULL, or the encoded error of
   // its evaluation, which the expressions that read `parameter` then raise.
   std::optional<uint32_t> error_parameter;
-  // It is a WITH query that modifies a table and that the root does not read, or an input of one.
-  bool follows_root = false;
-  // If it is set, the step instead runs when the producer of this buffer, a modification, starts.
-  std::optional<uint32_t> owner_buffer;
+};
+
+// Inserts the rows and index entries that a modification has queued in `buffer`. It runs in the
+// command of that modification, when that has ended.
+struct InsertionStep {
+  PhysicalNode node;
+  uint32_t buffer = 0;
+  bool follows_root = false;  // It also waits for the end of the root.
 };
 
 // Work that follows the root, for foreign keys. Each run is a command of its own.
 //
-// A queued row of an ordered step is an event, whose last column is its order key. Events take
-// effect as PostgreSQL fires its triggers: by modification, then by order key, then by step. Any
-// other step runs when no event is pending, its queue has rows, and all earlier queues are empty.
+// An ordered step runs once for each command that has queued rows for it: by command, then by step.
+// Any other step runs once, after all of those runs.
 struct DeferredStep {
   PhysicalNode node;
   uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
   uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
   bool is_ordered = false;
-  // The `queue_buffer` of each step whose earlier events must fire before an event of this step.
-  std::set<uint32_t> conflicting_queues;
-  // Set if there are any. Yields the events of `input_buffer` that can have an effect, by order
-  // key.
-  std::optional<PhysicalNode> ordering_node;
-  // For ON UPDATE CASCADE, an event starts with this many old values and as many new ones.
-  size_t cascaded_column_count = 0;
   // It scans tables, so the writes that were sent earlier must have finished.
   bool reads_rows = false;
   bool uses_latest_snapshot = false;
   // If the transaction defers this check, the queue moves to its PendingChecks instead.
   std::optional<DeferrableCheck> deferrable_check;
-  bool is_skipped_if_deferred = false;  // Another step defers the same keys.
 };
 
 struct BufferPlan {
   std::string name;
   std::optional<PhysicalNode> producer;  // Fills the buffer as far as it is read.
-  // The producer starts at the first read, after the producers of the buffers `prerequisites`. It
-  // runs to its end at a BufferScan without `is_partly_read`, or at the InitialStep of the buffer.
-  bool is_modification = false;
-  std::vector<uint32_t> prerequisites;
 };
 
 struct ExecutablePlan {
   std::vector<InitialStep> initial_steps;
   PhysicalNode root;
+  std::vector<InsertionStep> insertion_steps;
   std::vector<DeferredStep> deferred_steps;
   std::vector<BufferPlan> buffers;
   // The statement's parameters, followed by those that the plan sets.
@@ -92,8 +84,7 @@ struct ExecutablePlan {
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.
   bool runs_row_by_row = false;
-  bool has_interleaved_rows = false;  // As in BoundStatement. No write runs ahead of its reader.
-  std::vector<PlanColumn> columns;    // By ColumnId, for EXPLAIN.
+  std::vector<PlanColumn> columns;  // By ColumnId, for EXPLAIN.
   // If it is set, it runs instead when an initial step yields NULL. Those steps have no effects.
   std::shared_ptr<const ExecutablePlan> fallback;
 };

@@ -6,7 +6,6 @@
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/request_pattern.h"
-#include "sql/executor/row_events.h"
 
 namespace snapshard::sql {
 namespace {
@@ -60,9 +59,6 @@ class StatementExecution final : public Execution {
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
-    coordinator_.run_modification = [this](uint32_t buffer, std::optional<size_t> row_count_hint) {
-      return RunModification(buffer, /*is_read=*/true, row_count_hint);
-    };
     if (arguments.collects_statistics) {
       coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
     }
@@ -132,8 +128,7 @@ class StatementExecution final : public Execution {
       }
       if (!has_current_snapshot_ && NeedsFinishedHolders())
         CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
-      if (!plan_->initial_steps.empty())
-        CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false));
+      if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
       if (plan_->locked_rows_buffer)
         selected_row_count_ =
             state_.GetBuffer(plan_->initial_steps.back().buffer).rows.GetRowCount();
@@ -156,9 +151,8 @@ class StatementExecution final : public Execution {
     if (!root_->IsFinished()) co_return {};
 
     root_.reset();
-    ScheduleOrderedSteps();
-    if (!plan_->initial_steps.empty())
-      CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/true));
+    if (!plan_->insertion_steps.empty())
+      CO_RETURN_IF_ERROR(co_await RunInsertionSteps(/*is_root_finished=*/true));
     if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
@@ -184,14 +178,8 @@ class StatementExecution final : public Execution {
     return RunToEnd(node, [&rows](RowView row) { return rows.AddRow(row); });
   }
 
-  Task<Status> RunInitialSteps(bool follows_root,
-                               std::optional<uint32_t> owner_buffer = std::nullopt) {
+  Task<Status> RunInitialSteps() {
     for (const InitialStep& step : plan_->initial_steps) {
-      if (step.owner_buffer != owner_buffer || step.follows_root != follows_root) continue;
-      if (!step.parameter && plan_->buffers[step.buffer].is_modification) {
-        CO_RETURN_IF_ERROR(co_await RunModification(step.buffer, /*is_read=*/false));
-        continue;
-      }
       RowBuffer rows;
       const Status status = co_await CollectRows(step.node, rows);
       if (!status.IsOk()) {
@@ -204,41 +192,19 @@ class StatementExecution final : public Execution {
         state_.parameters[*step.parameter] = row[0];
       } else {
         state_.GetBuffer(step.buffer).rows = std::move(rows);
-        ScheduleOrderedSteps();
+        CO_RETURN_IF_ERROR(co_await RunInsertionSteps(/*is_root_finished=*/false));
       }
     }
     co_return {};
   }
 
-  Task<Status> StartModification(uint32_t index, bool is_read) {
-    const BufferPlan& plan = plan_->buffers[index];
-    if (is_read) {
-      for (const uint32_t prerequisite : plan.prerequisites)
-        CO_RETURN_IF_ERROR(co_await RunModification(prerequisite, /*is_read=*/false));
+  Task<Status> RunInsertionSteps(bool is_root_finished) {
+    for (const InsertionStep& step : plan_->insertion_steps) {
+      RowBuffer& rows = state_.GetBuffer(step.buffer).rows;
+      if (rows.GetRowCount() == 0 || (step.follows_root && !is_root_finished)) continue;
+      CO_RETURN_IF_ERROR(co_await RunToEnd(step.node, [](RowView) { return Status(); }));
+      rows = {};
     }
-    CO_RETURN_IF_ERROR(co_await RunInitialSteps(/*follows_root=*/false, index));
-    SharedBuffer& buffer = state_.GetBuffer(index);
-    buffer.rows = RowBuffer(plan.producer->columns.size(), state_.memory_budget_bytes);
-    buffer.producer = CreateOperator(*plan.producer, state_);
-    co_return {};
-  }
-
-  Task<Status> RunModification(uint32_t index, bool is_read,
-                               std::optional<size_t> row_count_hint = std::nullopt) {
-    SharedBuffer& buffer = state_.GetBuffer(index);
-    if (!std::exchange(buffer.is_started, true))
-      buffer.producer_status = co_await StartModification(index, is_read);
-    if (!buffer.producer) co_return buffer.producer_status;
-    ScheduleOrderedSteps();  // For the rows that the reader has changed so far.
-    RowBatch batch;
-    do {
-      state_.StartSlice();
-      buffer.producer_status =
-          co_await ExtendBuffer(buffer, batch, row_count_hint.value_or(kBatchRowCount));
-      CO_RETURN_IF_ERROR(buffer.producer_status);
-      state_.AddWork(batch.GetRowCount() + 1);
-    } while (buffer.producer && !row_count_hint);
-    ScheduleOrderedSteps();
     co_return {};
   }
 
@@ -253,89 +219,35 @@ class StatementExecution final : public Execution {
 
   Task<Status> SwitchToFallback() {
     ReplacePlan(plan_->fallback);
-    return RunInitialSteps(/*follows_root=*/false);
-  }
-
-  // Moves the queue of `step` to `events`. Returns false if it is empty.
-  bool TakeQueue(const DeferredStep& step, RowEvents& events) {
-    RowBuffer& queue = state_.GetBuffer(step.queue_buffer).rows;
-    if (queue.GetRowCount() == 0) return false;
-    events.push_back({.step = &step, .rows = std::exchange(queue, {})});
-    return true;
-  }
-
-  // Follows each modification.
-  void ScheduleOrderedSteps() {
-    RowEvents events;
-    for (const DeferredStep& step : plan_->deferred_steps) {
-      if (step.is_ordered) TakeQueue(step, events);
-    }
-    if (!events.empty()) event_queue_.push_back(std::move(events));
+    return RunInitialSteps();
   }
 
   Task<Status> RunDeferredSteps() {
-    CO_RETURN_IF_ERROR(MergeChainedCascades(event_queue_));
-    RowEvents events;
-    const auto take_queue = [&](const DeferredStep& step) { return TakeQueue(step, events); };
-    while (!event_queue_.empty() || std::ranges::any_of(plan_->deferred_steps, take_queue)) {
-      if (!event_queue_.empty()) {
-        events = std::move(event_queue_.front());
-        event_queue_.pop_front();
-      }
-      CO_RETURN_IF_ERROR(DeferChecks(events));
-      CO_RETURN_IF_ERROR(co_await OrderEvents(events));
-      while (true) {
-        CO_ASSIGN_OR_RETURN(auto run, TakeNextRun(events, state_.memory_budget_bytes));
-        if (!run) break;
-        const DeferredStep& step = *run->step;
-        CO_RETURN_IF_ERROR(co_await StartStepCommand(step));
-        state_.GetBuffer(step.input_buffer).rows = std::move(run->rows);
-        const bool is_last_run = event_queue_.empty() && std::ranges::all_of(events, IsExhausted);
-        const ScopedValue is_last_statement(coordinator_.is_last_statement,
-                                            coordinator_.is_last_statement && is_last_run);
-        CO_RETURN_IF_ERROR(co_await RunToEnd(step.node, [](RowView) { return Status(); }));
-        ScheduleOrderedSteps();
-      }
-    }
-    co_return {};
-  }
-
-  // Moves the checks that the transaction defers from `events` to its PendingChecks.
-  Status DeferChecks(RowEvents& events) {
-    const auto is_deferred = [this](const StepEvents& entry) {
-      const std::optional<DeferrableCheck>& check = entry.step->deferrable_check;
-      return check && pending_checks_ != nullptr && pending_checks_->IsDeferred(*check);
+    std::list<std::pair<const DeferredStep*, RowBuffer>> runs;
+    const auto take_queue = [&](const DeferredStep& step) {
+      RowBuffer& queue = state_.GetBuffer(step.queue_buffer).rows;
+      if (queue.GetRowCount() == 0) return false;
+      runs.emplace_back(&step, std::exchange(queue, {}));
+      return true;
     };
-    for (StepEvents& entry : events) {
-      if (!is_deferred(entry) || entry.step->is_skipped_if_deferred) continue;
-      RETURN_IF_ERROR(pending_checks_->AddRows(*entry.step->deferrable_check, entry.rows,
-                                               state_.memory_budget_bytes));
-    }
-    std::erase_if(events, is_deferred);
-    return {};
-  }
-
-  Task<Status> OrderEvents(RowEvents& events) {
-    std::map<const DeferredStep*, RowBuffer> ordered_rows;
-    for (const StepEvents& entry : events) {
-      if (NeedsOrdering(entry, events)) ordered_rows.try_emplace(entry.step);
-    }
-    if (ordered_rows.empty()) co_return {};
-    // An ordering node also reads the events that other steps have from this modification.
-    for (const DeferredStep& step : plan_->deferred_steps)
-      state_.GetBuffer(step.input_buffer).rows = {};
-    for (StepEvents& entry : events)
-      std::swap(state_.GetBuffer(entry.step->input_buffer).rows, entry.rows);
-    for (auto& [step, rows] : ordered_rows) {
+    for (;; runs.pop_front()) {
+      for (const DeferredStep& step : plan_->deferred_steps) {
+        if (step.is_ordered) take_queue(step);
+      }
+      if (runs.empty() && std::ranges::none_of(plan_->deferred_steps, take_queue)) co_return {};
+      auto& [step, rows] = runs.front();
+      const std::optional<DeferrableCheck>& check = step->deferrable_check;
+      if (check && pending_checks_ != nullptr && pending_checks_->IsDeferred(*check)) {
+        CO_RETURN_IF_ERROR(pending_checks_->AddRows(*check, rows, state_.memory_budget_bytes));
+        continue;
+      }
       CO_RETURN_IF_ERROR(co_await StartStepCommand(*step));
-      CO_RETURN_IF_ERROR(co_await CollectRows(*step->ordering_node, rows));
+      state_.GetBuffer(step->input_buffer).rows = std::move(rows);
+      const ScopedValue is_last_statement(coordinator_.is_last_statement,
+                                          coordinator_.is_last_statement && runs.size() == 1);
+      CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
+      CO_RETURN_IF_ERROR(co_await RunInsertionSteps(/*is_root_finished=*/true));
     }
-    for (StepEvents& entry : events) {
-      std::swap(state_.GetBuffer(entry.step->input_buffer).rows, entry.rows);
-      if (ordered_rows.contains(entry.step))
-        CO_RETURN_IF_ERROR(SetOrderedRows(entry, std::move(ordered_rows[entry.step])));
-    }
-    co_return {};
   }
 
   Task<Status> StartStepCommand(const DeferredStep& step) {
@@ -374,7 +286,6 @@ class StatementExecution final : public Execution {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
-  std::list<RowEvents> event_queue_;  // In the order of the modifications.
   PendingChecks* pending_checks_ = nullptr;
   uint64_t selected_row_count_ = UINT64_MAX;
   uint64_t produced_row_count_ = 0;

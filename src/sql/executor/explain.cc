@@ -255,7 +255,6 @@ class NodeDescriber : NodeFormatter {
   }
   std::string operator()(const RecursiveUnion&) const { return "Recursive Union"; }
   std::string operator()(const SplitBatches&) const { return "Split Batches at Duplicate Keys"; }
-  std::string operator()(const CheckKeyCycles&) const { return "Check Key Cycles"; }
   std::string operator()(const CollectedScan&) const { return "Collected Rows"; }
   std::string operator()(const physical::SourceScan&) const { return "Copy Input"; }
   std::string operator()(const physical::VirtualTableScan& scan) const {
@@ -402,6 +401,8 @@ std::vector<std::string> ExplainPlan(const ExecutionState& state) {
                                       : "CTE " + plan.buffers[step.buffer].name,
                        step.node);
   }
+  for (const InsertionStep& step : plan.insertion_steps)
+    printer.AddSection("Insert " + plan.buffers[step.buffer].name, step.node);
   for (const DeferredStep& step : plan.deferred_steps) {
     printer.AddSection("Constraint " + plan.buffers[step.queue_buffer].name, step.node);
   }

@@ -115,7 +115,7 @@ class NodeValidator {
   }
 
   bool operator()(const physical::WriteRow& write) const {
-    return AddsColumns(write.adds_rewrite_flag ? 1 : 0) && HasValidValues(write);
+    return AddsColumns(0) && HasValidValues(write);
   }
 
   bool operator()(const physical::WriteEntry& write) const {

@@ -239,10 +239,7 @@ struct Apply {
   std::vector<ParameterBinding> bindings;
   std::optional<ExpressionPtr> guard;
   std::vector<uint32_t> reset_buffers;  // Emptied before each run, on a coordinator only.
-  // On a coordinator only, for a right child that writes or locks rows in its first run. The
-  // earlier left rows are yielded before that run. Until then, `avoids_read_ahead` requests one at
-  // a time. A RemoteApply with it requests no more left rows than its caller needs.
-  bool splits_batch_at_first_run = false;
+  // A RemoteApply with it requests no more left rows than its caller needs.
   bool avoids_read_ahead = false;
   SNAPSHARD_FIELDS(kind, bindings, guard)
 };
@@ -295,15 +292,11 @@ struct LockKey {
   std::string table_name;
   bool yields_missing_rows = false;  // Yields only the rows that are missing instead.
   bool is_conflict_target = false;   // Fails with 21000 if the current command wrote the row.
-  // The conflict action reads a WITH query that writes. That failure is then 0A000, because
-  // PostgreSQL would run the query later and skip the row.
-  bool reads_modifying_query = false;
   LockAction action = LockAction::kLock;
   // Also yields a row that the current command has deleted, without its `columns`.
   bool yields_deleted_rows = false;
-  bool drops_updated_rows = false;  // Those that the current command has updated.
   SNAPSHARD_FIELDS(key, mode, policy, columns, table_name, yields_missing_rows, is_conflict_target,
-                   reads_modifying_query, action, yields_deleted_rows, drops_updated_rows)
+                   action, yields_deleted_rows)
 };
 
 // Locks the key that a new row has in a unique index. Adds the row key and the distribution value
@@ -319,19 +312,20 @@ struct FindConflict {
 enum class WriteKind : uint8_t { kInsert, kUpdate, kDelete };
 
 // Writes a row and its local index entries, and enforces NOT NULL, CHECK and local uniqueness. It
-// drops a row that the current command has already updated or deleted. An update that changes the
-// distribution value only deletes the row: the plan inserts it on its new group.
+// drops a row that the current command has already updated or deleted.
 struct WriteRow {
   WriteKind kind = WriteKind::kInsert;
   StoredTable table;
   std::optional<Position> key;  // Absent for an insertion into a table with a clustered index.
   std::vector<ColumnSource> values;
-  bool is_counted = false;         // It adds to the statement's affected row count.
-  bool adds_rewrite_flag = false;  // Whether the transaction had already written the old row.
-  SNAPSHARD_FIELDS(kind, table, key, values, is_counted, adds_rewrite_flag)
+  bool is_counted = false;  // It adds to the statement's affected row count.
+  // An update that changes one of these columns only deletes the row: the plan inserts it later.
+  std::vector<ColumnPosition> moving_positions;
+  std::vector<ObjectId> skipped_index_ids;  // The local indexes that WriteEntry nodes maintain.
+  SNAPSHARD_FIELDS(kind, table, key, values, is_counted, moving_positions, skipped_index_ids)
 };
 
-// Writes one entry of a global index, or of an index that is being built.
+// Writes one entry of an index that is global, is being built, or that WriteRow skips.
 struct WriteEntry {
   EntryAction action = EntryAction::kInsert;
   StoredTable table;
@@ -413,22 +407,7 @@ struct RecursiveUnion : CoordinatorOnly {
 // before they read the next, so the row then sees the effects of the earlier one.
 struct SplitBatches : CoordinatorOnly {
   std::vector<std::vector<Position>> keys;
-  // If not empty, these columns of a row are compared with the `keys` of the earlier rows.
-  std::vector<std::vector<Position>> probed_keys;
-  SNAPSHARD_FIELDS(keys, probed_keys)
-};
-
-// Fails with 23505 at the end of its input if each of some updated rows takes a unique key that
-// another of them releases. Then every order of single-row updates meets a duplicate.
-struct CheckKeyCycles : CoordinatorOnly {
-  StoredTable table;
-  std::vector<ObjectId> index_ids;
-  Position old_key;  // NULL for a row that an upsert has inserted.
-  std::vector<ColumnSource> old_values;
-  std::vector<ColumnSource> new_values;
-  // The rows arrive in PostgreSQL's order, so none may take a key that a later one releases.
-  bool is_ordered = false;
-  SNAPSHARD_FIELDS(old_key, old_values, new_values, is_ordered)
+  SNAPSHARD_FIELDS(keys)
 };
 
 // Yields the rows that ApplyKind::kCollect has put into an array.
@@ -464,8 +443,7 @@ struct PhysicalNode {
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan, physical::CheckKeyCycles,
-                   physical::ContinueAfterLimit>;
+                   physical::SourceScan, physical::VirtualTableScan, physical::ContinueAfterLimit>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

@@ -150,7 +150,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     batch.Reset(GetColumnCount());
-    if (operation_.apply.kind == ApplyKind::kEffect) return ProduceEffects(batch, row_count_hint);
+    if (operation_.apply.kind == ApplyKind::kEffect) return ProduceEffects(batch);
     return ProduceJoinedRows(batch, row_count_hint);
   }
 
@@ -168,13 +168,10 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   };
 
   // The outcomes are read later, so that the next rounds and the operators above overlap them.
-  Task<Status> ProduceEffects(RowBatch& batch, size_t row_count_hint) {
+  Task<Status> ProduceEffects(RowBatch& batch) {
     CoordinatorState& coordinator = *state_.coordinator;
     const size_t group_count = coordinator.transaction.GetGroupCount();
-    const size_t row_count =
-        coordinator.plan->has_interleaved_rows
-            ? row_count_hint
-            : std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
+    const size_t row_count = std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));
     while (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count ||
            coordinator.pending_write_size_bytes > kPendingWriteSizeBytesPerGroup * group_count) {

@@ -68,6 +68,7 @@ bool WaitsForAllLocks(const PhysicalNode& node) {
 bool TestAllRoots(const ExecutablePlan& plan, bool (*predicate)(const PhysicalNode&)) {
   return predicate(plan.root) &&
          std::ranges::all_of(plan.initial_steps, predicate, &InitialStep::node) &&
+         std::ranges::all_of(plan.insertion_steps, predicate, &InsertionStep::node) &&
          std::ranges::all_of(plan.deferred_steps, predicate, &DeferredStep::node) &&
          std::ranges::all_of(plan.buffers, [&](const BufferPlan& buffer) {
            return !buffer.producer || predicate(*buffer.producer);

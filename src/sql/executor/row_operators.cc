@@ -358,10 +358,8 @@ class SplitBatchesOperator final : public ReadingOperator<physical::SplitBatches
       bool is_independent = !operation_.keys.empty();
       for (size_t index = 0; index < operation_.keys.size(); ++index) {
         const Positions key = operation_.keys[index];
-        const Positions probe =
-            operation_.probed_keys.empty() ? key : operation_.probed_keys[index];
         const RowView row = input_.GetRow();
-        is_independent &= !hashes.contains(HashKeys(row, probe) + index);
+        is_independent &= !hashes.contains(HashKeys(row, key) + index);
         if (!HasNullKey(row, key)) hashes.insert(HashKeys(row, key) + index);
       }
       if (!is_independent && !batch.IsEmpty()) break;

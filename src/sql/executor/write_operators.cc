@@ -183,11 +183,6 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
     if (operation_.action == physical::LockAction::kTryLock) co_return locked->is_skipped;
     if (locked->is_skipped) co_return false;
     if (operation_.is_conflict_target && locked->is_written_by_current_command) {
-      if (operation_.reads_modifying_query) {
-        co_return MakeError(sql_state::kFeatureNotSupported,
-                            "ON CONFLICT DO UPDATE of a row that the statement has already written "
-                            "is not supported when the update reads a data-modifying WITH query");
-      }
       Error error = MakeError(sql_state::kCardinalityViolation,
                               "ON CONFLICT DO UPDATE command cannot affect row a second time");
       error.hint =
@@ -199,7 +194,6 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
       co_return operation_.yields_missing_rows ||
           (operation_.yields_deleted_rows && locked->is_written_by_current_command);
     }
-    if (operation_.drops_updated_rows && locked->is_written_by_current_command) co_return false;
     CO_RETURN_IF_ERROR(
         operation_.columns.Decode(*locked->value, row.subspan(GetInputColumnCount())));
     co_return !operation_.yields_missing_rows;
@@ -286,11 +280,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (has_new_row || has_entries) CO_RETURN_IF_ERROR(table.DecodeRow(*locked.value, row_));
       if (has_entries) old_row_ = row_;
-      if (operation_.adds_rewrite_flag)
-        row.back() = Value::FromBool(locked.is_written_by_transaction);
     }
     if (has_new_row) {
-      has_new_row = !has_old_row || !ChangesDistributionValue(row);
+      has_new_row = !has_old_row || !MovesRow(row);
       CO_RETURN_IF_ERROR(PrepareNewRow(row, old_key));
     }
 
@@ -363,10 +355,10 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
   }
 
   // Requires: `row_` is the old row.
-  bool ChangesDistributionValue(RowView input) const {
-    const auto column = operation_.table.GetDefinition().distribution_column;
+  bool MovesRow(RowView input) const {
     return std::ranges::any_of(operation_.values, [&](const ColumnSource& value) {
-      return value.table_column == column && CompareValues(input[value.source], row_[*column]) != 0;
+      return std::ranges::count(operation_.moving_positions, value.table_column) > 0 &&
+             CompareValues(input[value.source], row_[value.table_column]) != 0;
     });
   }
 
@@ -412,7 +404,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
   Task<Status> UpdateEntries(bool has_old_row, std::string_view old_key, bool has_new_row) {
     const StoredTable& table = operation_.table;
     for (const IndexDefinition& index : table.GetDefinition().indexes) {
-      if (index.is_clustered || index.is_global) continue;
+      if (index.is_clustered || index.is_global ||
+          std::ranges::count(operation_.skipped_index_ids, index.id) > 0)
+        continue;
       std::optional<IndexEntry> old_entry;
       std::optional<IndexEntry> new_entry;
       if (has_old_row) {

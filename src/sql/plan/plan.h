@@ -57,9 +57,6 @@ struct TableReference {
 
 struct TableScan {
   TableReference source;
-  // Set by the planner if a modifying WITH query can run between two of its rows. They then reach
-  // the coordinator in key order, before they are locked or changed.
-  bool is_interleaved = false;
 };
 
 // The rows of VirtualTableSource::ReadVirtualTable(name).
@@ -87,8 +84,6 @@ struct CommonTableScan {
   std::vector<ColumnId> columns;
   // Set by the planner if the rows can differ between two outer rows with equal values.
   bool is_volatile = false;
-  // Set by the planner if a modification must run only as far as this scan reads it.
-  bool is_partly_read = false;
 };
 
 // Nodes with one child.
@@ -220,14 +215,8 @@ struct LockRows {
     TableReference table;  // A copy from a TableScan below.
     LockMode mode = LockMode::kUpdate;
     LockWaitPolicy policy = LockWaitPolicy::kWait;
-    // Set by the planner if the statement reads it before a WITH query that modifies the table.
-    bool precedes_modification = false;
-    // Set by the planner if the statement updates the table before it reads this target.
-    bool follows_update = false;
   };
   std::vector<Target> targets;
-  // Not evaluated here. The modifying WITH queries that it reads precede the locks.
-  std::vector<ExpressionPtr> select_list;
   bool is_partly_read = false;  // Set by the planner if its consumer may stop before the last row.
 
   bool SkipsLockedRows() const {
@@ -336,20 +325,15 @@ struct Subquery {
   ExpressionPtr value;
   // Set by the planner if the subquery must not run unless a row needs its result.
   bool is_lazy = false;
-  // Set by the planner if the root or the modifying WITH query that has it needs it at its start.
-  bool is_read_at_start = false;
 };
 
-// A WITH query. One that modifies a table runs even if nothing reads it.
+// A WITH query. One that modifies a table runs whole before the root, even if nothing reads it.
 struct CommonTable {
   std::string name;
   PlanNode plan;  // If it is recursive, a SetOperation whose right child is the recursive term.
   std::vector<ColumnId> columns;
   bool is_recursive = false;
   bool is_materialized = false;  // AS MATERIALIZED.
-  // Set by the planner for a modification that runs at its first read, or else after the root: the
-  // indexes of the other such modifications that must precede it.
-  std::optional<std::vector<uint32_t>> on_demand_prerequisites;
 };
 
 struct PlanColumn {
@@ -379,12 +363,6 @@ struct BoundStatement {
   // Those of all nesting levels, in any order.
   std::vector<Subquery> subqueries;
   std::vector<CommonTable> common_tables;
-  // Set by the planner: the indexes of the modifying `common_tables` that run before and after
-  // `root`, in execution order.
-  std::vector<uint32_t> preceding_modifications;
-  std::vector<uint32_t> following_modifications;
-  // Set by the planner if a WITH query can write or lock rows between two rows of another node.
-  bool has_interleaved_rows = false;
 };
 
 }  // namespace snapshard::sql

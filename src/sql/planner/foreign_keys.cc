@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/planning_work.h"
 #include "common/scoped_value.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_functions.h"
@@ -65,6 +66,20 @@ bool RemovesAllReferences(ReferentialAction action) {
   return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
 }
 
+// Returns the keys whose ON DELETE actions precede the check of `key`, and can remove its
+// references.
+std::vector<const ForeignKeyDefinition*> ListOlderRemovals(const TableDefinition& parent,
+                                                           const ForeignKeyDefinition& key) {
+  std::vector<const ForeignKeyDefinition*> older_keys;
+  for (const ForeignKeyDefinition& other : parent.incoming_foreign_keys) {
+    if (other.id < key.id && other.table_id == key.table_id && ChangesReferences(other.on_delete) &&
+        (other.on_delete == ReferentialAction::kCascade ||
+         std::ranges::find_first_of(key.columns, other.columns) != key.columns.end()))
+      older_keys.push_back(&other);
+  }
+  return older_keys;
+}
+
 }  // namespace
 
 Error MakeUnfinishedBuildError(const std::string& name) {
@@ -80,23 +95,13 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
     if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
   }
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
-    if (change.new_row && (AffectsColumns(change, key.columns) || change.rewrite_flag))
-      AddOutgoingKey(plan, change, key);
+    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
   }
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_deferrable || !change.new_row) continue;
     const ForeignKeyDefinition key = *FindCheckedKey(*change.table, index.id);
     if (AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
   }
-}
-
-bool ForeignKeyPlanner::IsPartOfCascade(const RowChange& change) const {
-  return current_action_ != nullptr ||
-         std::ranges::any_of(change.table->incoming_foreign_keys,
-                             [&](const ForeignKeyDefinition& key) {
-                               return ChangesReferences(key.on_update) &&
-                                      AffectsColumns(change, key.referenced_columns);
-                             });
 }
 
 std::shared_ptr<const TableDefinition> ForeignKeyPlanner::GetTable(ObjectId id,
@@ -118,13 +123,6 @@ ForeignKeyPlanner::StepKind ForeignKeyPlanner::GetNewKeyStepKind(const ForeignKe
   return IsUniqueKey(key) ? StepKind::kUniqueKeyLock : StepKind::kReferenceCheck;
 }
 
-bool ForeignKeyPlanner::CanRunActions(const TableDefinition& child) const {
-  const auto& common_tables = builder_.GetAnalysis().GetStatement().common_tables;
-  return std::ranges::count(steps_, StepKind::kAction, &Step::kind) > 0 ||
-         (std::ranges::any_of(child.foreign_keys, HasAction) &&
-          std::ranges::any_of(common_tables, ModifiesTable, &CommonTable::plan));
-}
-
 void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                        const ForeignKeyDefinition& key) {
   Step step{.key = key, .child = change.table, .parent = GetTable(key.referenced_table_id, change)};
@@ -135,8 +133,7 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   const ExpressionPtr is_changed =
       is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
   const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
-  const bool is_assigned = AffectsColumns(change, key.columns);
-  if (is_assigned && key.is_match_full && values.size() > 1) {
+  if (key.is_match_full && values.size() > 1) {
     step.kind = StepKind::kNullCheck;
     Enqueue(plan, step, values,
             {is_changed, MakeOr(not_null_tests), MakeOr(MakeNullTests(values, true))});
@@ -145,28 +142,13 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
     values.push_back(change.new_row->columns[*step.child->distribution_column]);
   }
   step.kind = GetNewKeyStepKind(key);
-  Conjuncts conditions = {is_changed, MakeAnd(not_null_tests)};
-  if (is_assigned) Enqueue(plan, step, values, conditions);
-
-  if (IsUniqueKey(key) || !CanRunActions(*step.child)) return;
-  if (is_cascaded && std::ranges::none_of(step.parent->foreign_keys, HasAction)) return;
-  const bool can_lose_parent =
-      std::ranges::any_of(step.parent->foreign_keys, HasAction) ||
-      std::ranges::any_of(steps_, [&](const Step& other) { return other.key.id == key.id; });
-  if (!is_assigned && !can_lose_parent) return;
-  // PostgreSQL also checks the unchanged references of a row that its transaction has written.
-  if (change.rewrite_flag)
-    conditions[0] =
-        MakeOr({is_changed, builder_.GetAnalysis().MakeReference(*change.rewrite_flag)});
-  std::ranges::copy(SelectColumns(*change.new_row, ListReferencingPositions(*change.table)),
-                    std::back_inserter(values));
-  // An insertion fires no action, so the order of its rows does not matter.
-  values.push_back(change.old_row ? change.GetOrderKey()
-                                  : builder_.ComputeColumns(
-                                        plan, std::array{MakeConstant({}, TypeId::kBytea)})[0]);
-  step.kind = StepKind::kIntermediateCheck;
-  step.is_update = is_cascaded;
-  Enqueue(plan, std::move(step), values, conditions);
+  // An update of a table that references itself may rely on its own cascade.
+  if (HasAction(key) && !is_building_steps_ && (!change.old_row || step.parent != step.child)) {
+    VisitTrees(builder_.GetAnalysis().GetStatement(), [&](const PlanNode& tree) {
+      if (CanRemoveKeys(tree, *step.parent)) step.kind = StepKind::kEarlyReferenceCheck;
+    });
+  }
+  Enqueue(plan, std::move(step), values, {is_changed, MakeAnd(not_null_tests)});
 }
 
 void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
@@ -180,29 +162,33 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   // Without a conflict, the old values of ON CONFLICT DO UPDATE are NULL.
   Conjuncts conditions = MakeNullTests(values, false);
   conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
-  values.push_back(change.GetOrderKey());
   Enqueue(plan, step, values, conditions);
+  const bool is_immediate_check = key.on_delete == ReferentialAction::kRestrict ||
+                                  (!ChangesReferences(key.on_delete) && !key.is_deferrable);
+  if (!step.is_update && is_immediate_check) {
+    for (const ForeignKeyDefinition* older_key : ListOlderRemovals(*step.parent, key)) {
+      std::ranges::copy(SelectColumns(*change.old_row, older_key->referenced_columns),
+                        std::back_inserter(values));
+    }
+    step.kind = StepKind::kEarlyRemovalCheck;
+    if (values.size() > key.columns.size()) Enqueue(plan, step, values, conditions);
+  }
   // A key whose build may yet fail must not delete or change rows.
   if (!ChangesReferences(step.GetAction()) || key.builder_id != kInvalidTransactionId) return;
   if (step.is_update) {
     std::ranges::copy(SelectColumns(*change.new_row, key.referenced_columns),
-                      std::inserter(values, values.end() - 1));
+                      std::back_inserter(values));
   }
   if (step.is_update && key.on_update == ReferentialAction::kCascade) {
     conditions.back() = MakeOr(
         {conditions.back(), MakeTextChangeCondition(builder_, change, key.referenced_columns)});
   }
   step.kind = StepKind::kAction;
-  Step& action = Enqueue(plan, std::move(step), values, std::move(conditions));
-  for (const ColumnPosition position : change.assigned_positions) {
-    if (std::ranges::count(key.referenced_columns, position) > 0)
-      action.assigned_key_positions.insert(position);
-  }
+  Enqueue(plan, std::move(step), values, std::move(conditions));
 }
 
-ForeignKeyPlanner::Step& ForeignKeyPlanner::Enqueue(Subplan& plan, Step step,
-                                                    const std::vector<ColumnId>& values,
-                                                    Conjuncts conditions) {
+void ForeignKeyPlanner::Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
+                                Conjuncts conditions) {
   auto existing = std::ranges::find_if(steps_, [&](const Step& other) {
     return other.kind == step.kind && other.HasSameTrigger(step);
   });
@@ -215,13 +201,11 @@ ForeignKeyPlanner::Step& ForeignKeyPlanner::Enqueue(Subplan& plan, Step step,
     step.result.input_buffer = builder_.AddBuffer(step.key.name);
     existing = steps_.insert(steps_.end(), std::move(step));
   }
-  if (current_action_ != nullptr) existing->sources.push_back(current_action_);
   physical::Enqueue enqueue;
   enqueue.buffer = existing->result.queue_buffer;
   enqueue.condition = MakeAnd(std::move(conditions));
   enqueue.values = MakePositions(values);
   builder_.AddNode(plan, std::move(enqueue));
-  return *existing;
 }
 
 PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal) {
@@ -237,7 +221,6 @@ PhysicalNode ForeignKeyPlanner::BuildPendingCheckRoot(ForeignKeyDefinition key, 
   if (!is_removal && step.parent->IsReplicated() && !step.child->IsReplicated()) {
     values.push_back(MakeTableReference(step.child).columns[*step.child->distribution_column]);
   }
-  if (is_removal) values.push_back(builder_.AddColumn("row_key", TypeId::kBytea));
   Subplan plan =
       builder_.Build(MakeNode(SourceScan{values}), {.columns = {values.begin(), values.end()}});
   Enqueue(plan, step, values, {});
@@ -253,25 +236,23 @@ void ForeignKeyPlanner::BuildSteps() {
     if (step.kind != StepKind::kAction) continue;
     const ScopedValue current_action(current_action_, &step);
     step.result.node = BuildAction(step);
-    if (step.is_update && step.GetAction() == ReferentialAction::kCascade)
-      step.result.cascaded_column_count = step.key.columns.size();
   }
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];
     builder_.RecordTableAccess(*step.parent, TableAccess::kLock);
     builder_.RecordTableAccess(*step.child, TableAccess::kLock);
-    const bool is_action = step.kind == StepKind::kAction;
-    const bool is_intermediate = step.kind == StepKind::kIntermediateCheck;
     const bool is_removal = step.kind == StepKind::kRemovalCheck;
-    step.result.is_skipped_if_deferred = is_intermediate;
-    step.result.is_ordered =
-        is_action ||
-        (is_intermediate && (!step.is_update || CanLoseCascadedKey(*step.sources[0]))) ||
-        (is_removal && !RemovesAllReferences(step.GetAction()));
-    step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
+    step.result.is_ordered = IsOrdered(step);
+    const auto has_same_parent = [&](const Step& other) {
+      return other.kind == StepKind::kRemovalCheck && other.parent->id == step.parent->id;
+    };
+    step.parent_index = std::ranges::find_if(steps_, has_same_parent) - steps_.begin();
+    step.result.uses_latest_snapshot =
+        step.kind >= StepKind::kMissingKeyCheck || step.kind == StepKind::kEarlyRemovalCheck;
     step.result.reads_rows =
         step.kind < StepKind::kReferenceCheck || step.result.uses_latest_snapshot;
-    const bool is_new_key = is_intermediate || step.kind == GetNewKeyStepKind(step.key);
+    const bool is_new_key =
+        step.kind == StepKind::kEarlyReferenceCheck || step.kind == GetNewKeyStepKind(step.key);
     if (step.key.is_deferrable &&
         (is_new_key || (is_removal && step.GetAction() == ReferentialAction::kNoAction))) {
       step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
@@ -279,6 +260,8 @@ void ForeignKeyPlanner::BuildSteps() {
     }
     switch (step.kind) {
       case StepKind::kAction:
+        if (step.is_update && step.GetAction() == ReferentialAction::kCascade)
+          AddDoubleMoveCheck(step);
         break;
       case StepKind::kNullCheck:
         step.result.node = BuildNullCheck(step);
@@ -286,36 +269,89 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kDuplicateCheck:
         step.result.node = BuildDuplicateCheck(step);
         break;
-      case StepKind::kIntermediateCheck:
+      case StepKind::kEarlyReferenceCheck:
       case StepKind::kReferenceCheck:
       case StepKind::kUniqueKeyLock:
         step.result.node = BuildKeyLock(step);
         break;
+      case StepKind::kEarlyRemovalCheck:
       case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
         break;
     }
   }
-  FindConflicts();
-  for (Step& step : steps_) {
-    if (!step.result.conflicting_queues.empty()) step.result.ordering_node = BuildOrdering(step);
-  }
-  // If no action can affect it, kReferenceCheck has the same outcome.
-  std::erase_if(steps_, [](const Step& step) {
-    return step.kind == StepKind::kIntermediateCheck && step.result.conflicting_queues.empty();
-  });
-  // PostgreSQL fires the triggers of a row's incoming keys, then those of its outgoing keys, each
-  // in the order in which the keys were created.
+  // The references to a deleted key must be gone before a cascade gives that key to other ones.
   std::ranges::sort(steps_, {}, [](const Step& step) {
-    const DeferredStep& result = step.result;
-    return std::tuple(!result.is_ordered, step.kind == StepKind::kIntermediateCheck,
-                      result.is_ordered ? step.key.id : 0, step.kind, result.queue_buffer);
+    std::optional<std::tuple<size_t, bool, ObjectId>> trigger;
+    if (step.result.is_ordered && step.kind != StepKind::kEarlyReferenceCheck) {
+      trigger = {step.parent_index, step.is_update,
+                 step.kind == StepKind::kEarlyRemovalCheck ? 0 : step.key.id};
+    }
+    return std::tuple(!step.result.is_ordered, trigger, step.kind, step.result.queue_buffer);
   });
   for (Step& step : steps_) builder_.GetPlan().deferred_steps.push_back(std::move(step.result));
 }
 
+ColumnSet ForeignKeyPlanner::FindReassignedPositions(const Step& step) const {
+  AddPlanningWork(steps_.size());
+  ColumnSet positions;
+  for (const Step& other : steps_) {
+    if (other.kind != StepKind::kAction || other.child->id != step.child->id ||
+        other.HasSameTrigger(step) || other.DeletesRows() ||
+        other.GetAction() == ReferentialAction::kSetNull)
+      continue;
+    for (const ColumnPosition position : other.key.columns) {
+      if (std::ranges::count(step.key.columns, position) > 0) positions.insert(position);
+    }
+  }
+  return positions;
+}
+
+bool ForeignKeyPlanner::IsOrdered(const Step& step) const {
+  if (step.kind != StepKind::kRemovalCheck) return step.kind <= StepKind::kAction;
+  // The search for references that an action has missed must not find those of a later action.
+  return !RemovesAllReferences(step.GetAction()) || !FindReassignedPositions(step).empty();
+}
+
+// If another action has already given a reference its new key, and that is the old key of another
+// row, `cascade` cannot tell it from the references to that row.
+void ForeignKeyPlanner::AddDoubleMoveCheck(Step& cascade) {
+  const ColumnSet shared_positions = FindReassignedPositions(cascade);
+  if (shared_positions.empty()) return;
+  const BoundStatement& statement = builder_.GetAnalysis().GetStatement();
+  const std::vector<ExpressionPtr> values = statement.MakeReferences(cascade.columns);
+  Step other{.result = {.input_buffer = cascade.result.input_buffer}};
+  for (const ExpressionPtr& value : values)
+    other.columns.push_back(builder_.AddColumn("other_key", value->type));
+  const size_t key_size = cascade.key.columns.size();
+  Conjuncts conjuncts;
+  std::vector<ExpressionPtr> differences;
+  for (size_t index = 0; index < key_size; ++index) {
+    const ExpressionPtr& new_value = values[key_size + index];
+    conjuncts.push_back(MakeComparison(Comparison::kEqual, new_value,
+                                       statement.MakeReference(other.columns[index])));
+    if (shared_positions.contains(cascade.key.columns[index]))
+      differences.push_back(MakeComparison(Comparison::kNotEqual, new_value, values[index]));
+  }
+  Subplan plan =
+      builder_.Build(MakeNode(Join{JoinKind::kSemi, MakeAnd(std::move(conjuncts))},
+                              MakeFilter({MakeOr(std::move(differences))}, MakeQueueScan(cascade)),
+                              MakeQueueScan(other)),
+                     {});
+  Error error = MakeError(
+      sql_state::kFeatureNotSupported,
+      R"(giving a row the former key of another row is not supported when foreign key "{}" )"
+      "cascades into a column that another referential action sets",
+      cascade.key.name);
+  error.hint = "Move the rows to unused keys first.";
+  builder_.AddNode(plan, physical::RaiseError{.error = std::move(error)});
+  cascade.result.node = {.operation = physical::Append{},
+                         .children = {std::move(plan.node), std::move(cascade.result.node)}};
+}
+
 bool ForeignKeyPlanner::CanChangeQueuedRows(const Step& step) const {
+  if (step.kind == StepKind::kEarlyReferenceCheck) return false;
   return checks_pending_references_ || std::ranges::any_of(steps_, [&](const Step& other) {
            return other.kind == StepKind::kAction && other.child->id == step.child->id;
          });
@@ -370,26 +406,6 @@ PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
   return std::move(plan.node);
 }
 
-PlanNode ForeignKeyPlanner::MakeUnchangedRowSearch(const Step& step) {
-  const StatementAnalysis& analysis = builder_.GetAnalysis();
-  const TableReference child = MakeTableReference(step.child);
-  PlanNode search =
-      MakeKeyJoin(step, JoinKind::kSemi, MakeQueueScan(step), child, step.key.columns);
-  ExpressionPtr& condition = std::get<Join>(search.operation).condition;
-  Conjuncts conjuncts = SplitConjuncts(condition);
-  const std::vector<ColumnPosition> positions = ListReferencingPositions(*step.child);
-  size_t value_index = step.columns.size() - 1 - positions.size();
-  for (const ColumnPosition position : positions) {
-    conjuncts.push_back(MakeNot(
-        MakeExpression({.kind = ExpressionKind::kIsDistinct,
-                        .type = TypeId::kBool,
-                        .arguments = {analysis.MakeReference(child.columns[position]),
-                                      analysis.MakeReference(step.columns[value_index++])}})));
-  }
-  condition = MakeAnd(std::move(conjuncts));
-  return search;
-}
-
 std::pair<physical::ComputeKey, Route> ForeignKeyPlanner::LocateReferencedKey(
     const Step& step, const TableReference* child) {
   const TableDefinition& parent = *step.parent;
@@ -422,13 +438,11 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   if (is_unique_key)
     route = {RouteKind::kKey, builder_.GetAnalysis().MakeReference(step.columns[0])};
 
-  const bool is_intermediate = step.kind == StepKind::kIntermediateCheck;
   Subplan plan =
-      builder_.Build(is_intermediate ? MakeUnchangedRowSearch(step) : MakeQueueScan(step),
-                     {.columns = {step.columns.begin(), step.columns.end()}});
+      builder_.Build(MakeQueueScan(step), {.columns = {step.columns.begin(), step.columns.end()}});
   builder_.AddNode(plan, physical::Distinct{MakePositions(step.columns)});
   if (!is_unique_key && !index.is_clustered) AddReferencedRowLock(plan, step, key, route);
-  const bool has_next_step = !is_intermediate && (CanChangeQueuedRows(step) || is_unique_key);
+  const bool has_next_step = CanChangeQueuedRows(step) || is_unique_key;
   const auto kind = has_next_step ? physical::ApplyKind::kSemi : physical::ApplyKind::kEffect;
   RunOnGroups(builder_, plan, route, nullptr, kind, [&](Subplan& row) {
     const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
@@ -576,6 +590,23 @@ void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
   builder_.AddNode(plan, std::move(raise));
 }
 
+Conjuncts ForeignKeyPlanner::MakeOlderRemovalTests(const Step& step,
+                                                   const TableReference& child) const {
+  const StatementAnalysis& analysis = builder_.GetAnalysis();
+  Conjuncts tests;
+  size_t value_index = step.key.columns.size();
+  for (const ForeignKeyDefinition* older_key : ListOlderRemovals(*step.parent, step.key)) {
+    Conjuncts equalities;
+    for (const ColumnPosition position : older_key->columns) {
+      equalities.push_back(MakeComparison(Comparison::kEqual,
+                                          analysis.MakeReference(child.columns[position]),
+                                          analysis.MakeReference(step.columns[value_index++])));
+    }
+    tests.push_back(MakeNot(MakeBooleanTest(MakeAnd(std::move(equalities)), true)));
+  }
+  return tests;
+}
+
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
@@ -585,8 +616,10 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
                        step.key.referenced_columns);
   }
   const TableReference child = MakeTableReference(step.child);
-  const PlanNode references =
+  PlanNode references =
       MakeKeyJoin(step, JoinKind::kInner, std::move(keys), child, step.key.columns);
+  if (step.kind == StepKind::kEarlyRemovalCheck)
+    references = MakeFilter(MakeOlderRemovalTests(step, child), std::move(references));
   ColumnSet columns(step.columns.begin(), step.columns.end());
   if (step.parent->IsReplicated() && !step.child->IsReplicated())
     columns.insert(child.columns[*step.child->distribution_column]);

@@ -15,8 +15,8 @@ namespace snapshard::sql {
 // released its lock by then, so it has committed and is visible, or has aborted. A new unique key
 // is locked, and then searched for, in the same way.
 //
-// Actions, and the checks that they can affect, are ordered steps. One modification changes a
-// row at most once, so no key in the input of an action results from another one in that input.
+// Actions and the checks of removed keys are ordered steps. One command changes a row at most once,
+// so no key in the input of an action results from another one in that input.
 class ForeignKeyPlanner {
  public:
   ForeignKeyPlanner(PlanBuilder& builder, const Catalog& catalog)
@@ -24,8 +24,6 @@ class ForeignKeyPlanner {
 
   // Queues the keys that `change` affects.
   void AddEnqueueNodes(Subplan& plan, const RowChange& change);
-  // Whether the update `change` is a referential action, or can fire one.
-  bool IsPartOfCascade(const RowChange& change) const;
   // Returns a root that queues the rows of a RowSource for a check of `key` that was deferred.
   PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.
@@ -35,9 +33,10 @@ class ForeignKeyPlanner {
  private:
   // The steps that are not ordered run in this order.
   enum class StepKind : uint8_t {
+    kEarlyReferenceCheck,  // It precedes an action that would remove the new reference.
+    kEarlyRemovalCheck,    // It precedes the actions that other deleted rows fire.
     kAction,
     kNullCheck,
-    kIntermediateCheck,  // Of a changed reference, unless an action has changed its row again.
     kReferenceCheck,
     kUniqueKeyLock,
     kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
@@ -47,17 +46,14 @@ class ForeignKeyPlanner {
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
   // a reference to a replicated table by the distribution value of the referencing row. For
-  // kIntermediateCheck, the values at ListReferencingPositions() follow. That kind, kAction and
-  // kRemovalCheck end with the order key.
+  // kEarlyRemovalCheck, the referenced values of ListOlderRemovals() follow.
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
     ForeignKeyDefinition key;
     std::shared_ptr<const TableDefinition> child;
     std::shared_ptr<const TableDefinition> parent;
-    std::vector<Step*> sources;  // The actions that fill its queue.
-    ColumnSet
-        assigned_key_positions;  // For an action: the referenced columns that an update assigns.
+    size_t parent_index = 0;  // Of the first kRemovalCheck with the same parent, in `steps_`.
     std::vector<ColumnId> columns;
     DeferredStep result;
 
@@ -71,28 +67,22 @@ class ForeignKeyPlanner {
   };
 
   static StepKind GetNewKeyStepKind(const ForeignKeyDefinition& key);
-  // Whether the plan has an action, or a modification that is planned later can add one for
-  // `child`.
-  bool CanRunActions(const TableDefinition& child) const;
   void AddOutgoingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
   void AddIncomingKey(Subplan& plan, const RowChange& change, const ForeignKeyDefinition& key);
-  Step& Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values,
-                Conjuncts conditions);
+  void Enqueue(Subplan& plan, Step step, const std::vector<ColumnId>& values, Conjuncts conditions);
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id, const RowChange& change) const;
   std::vector<ExpressionPtr> MakeNullTests(std::span<const ColumnId> columns, bool is_null) const;
 
-  // Whether the outcome of an event of `other` can depend on an earlier event of `action`.
-  static bool CanAffectStep(const Step& action, const Step& other);
-  // Whether an action can remove a new key that `cascade`, an ON UPDATE CASCADE, has copied.
-  bool CanLoseCascadedKey(const Step& cascade) const;
-  // Sets DeferredStep::conflicting_queues.
-  void FindConflicts();
+  // Returns the referencing columns of `step` that the action of another trigger can set to a
+  // value.
+  ColumnSet FindReassignedPositions(const Step& step) const;
+  bool IsOrdered(const Step& step) const;
   // Whether the referencing rows can change between the queuing of a check and its run.
   bool CanChangeQueuedRows(const Step& step) const;
 
   static physical::RaiseError MakeMissingKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
-  // For kIntermediateCheck, kReferenceCheck and kUniqueKeyLock.
+  // For kEarlyReferenceCheck, kReferenceCheck and kUniqueKeyLock.
   PhysicalNode BuildKeyLock(const Step& step);
   // Locks the row to which the entry `key` of a secondary index belongs, if there is one.
   void AddReferencedRowLock(Subplan& plan, const Step& step, const physical::ComputeKey& key,
@@ -105,15 +95,13 @@ class ForeignKeyPlanner {
   void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference& child);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
-  // For kRemovalCheck and kMissingKeyCheck.
+  // For kEarlyRemovalCheck: holds for a row of `child` unless the action of an older key removes
+  // its reference for the same deleted row.
+  Conjuncts MakeOlderRemovalTests(const Step& step, const TableReference& child) const;
+  // For kEarlyRemovalCheck, kRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
-  PhysicalNode BuildOrdering(const Step& step);
-  // Omits from `references`, a join of the events of `check` with `child`, the rows that an earlier
-  // event of the same modification deletes.
-  PlanNode ExcludeDeletedReferences(const Step& check, PlanNode references,
-                                    const TableReference& child);
-  // Returns the events of a kIntermediateCheck whose values a referencing row still has.
-  PlanNode MakeUnchangedRowSearch(const Step& step);
+  // Makes `cascade`, an ON UPDATE CASCADE, fail if it could move a reference a second time.
+  void AddDoubleMoveCheck(Step& cascade);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);
   PlanNode MakeQueueScan(const Step& step);
   TableReference MakeTableReference(const std::shared_ptr<const TableDefinition>& table);

@@ -97,13 +97,14 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
 // Plans ON CONFLICT for one proposed row, whose values are outer columns.
 class ConflictHandler {
  public:
-  ConflictHandler(PlanBuilder& builder, const Insert& insert, RowImage proposed_row)
+  ConflictHandler(PlanBuilder& builder, const Insert& insert, RowChange insertion)
       : builder_(builder),
         analysis_(builder.GetAnalysis()),
         table_(*insert.target.table),
         conflict_(*insert.on_conflict),
-        proposed_row_(std::move(proposed_row)),
-        change_{.table = insert.target.table, .new_row = proposed_row_} {
+        proposed_row_(*insertion.new_row),
+        change_(std::move(insertion)) {
+    change_.arbiter_indexes = conflict_.arbiter_indexes;
     if (conflict_.assignments.empty()) return;
     const ColumnId key = builder.AddColumn("conflict_key", TypeId::kBytea);
     change_.old_row = RowImage{conflict_.existing_columns, key};
@@ -139,7 +140,7 @@ class ConflictHandler {
         split.keys.clear();
         break;
       }
-      split.keys.push_back(ComputeIndexKey(builder_, plan, index, proposed_row_, nullptr));
+      split.keys.push_back(ComputeIndexKey(builder_, plan, index, proposed_row_));
     }
     builder_.AddNode(plan, std::move(split));
   }
@@ -164,7 +165,7 @@ class ConflictHandler {
     const ExpressionPtr is_insertion = change_.is_update ? MakeNot(change_.is_update) : nullptr;
     if (change_.is_update)
       AddUpdate(plan, MakeCoalesce(std::move(keys)), MakeCoalesce(std::move(distribution_values)));
-    AddInsertion(builder_, plan, table_, proposed_row_, is_insertion, builder_.IsCountingRows());
+    AddInsertion(builder_, plan, change_, proposed_row_, is_insertion, builder_.IsCountingRows());
   }
 
  private:
@@ -280,8 +281,7 @@ class ConflictHandler {
                            .mode = LockMode::kNoKeyUpdate,
                            .columns = ColumnReader::ForTable(table_, ListAllPositions(table_)),
                            .table_name = table_.name,
-                           .is_conflict_target = true,
-                           .reads_modifying_query = ReadsModifyingQuery()};
+                           .is_conflict_target = true};
     RunOnGroups(
         builder_, plan, route, change_.is_update, ApplyKind::kLeft,
         [&](Subplan& row) { builder_.AddNode(row, std::move(lock), old_row.columns); },
@@ -295,24 +295,6 @@ class ConflictHandler {
     }
     builder_.AddProjection(plan, MakeNewValues(), nullptr);
     AddOldRowWrite(builder_, plan, change_, ApplyKind::kSemi);
-  }
-
-  bool ReadsModifyingQuery() const {
-    bool is_found = false;
-    const auto visit_node = [&](const PlanNode& node) {
-      const auto* scan = std::get_if<CommonTableScan>(&node.operation);
-      is_found |= scan != nullptr &&
-                  ModifiesTable(analysis_.GetStatement().common_tables[scan->index].plan);
-    };
-    const auto visit_part = [&](const Expression& part) {
-      if (part.kind != ExpressionKind::kColumn) return;
-      if (const Subquery* subquery = analysis_.FindSubquery(part.index))
-        VisitNodes(subquery->plan, visit_node);
-    };
-    VisitFields<ExpressionPtr>(conflict_, [&](const ExpressionPtr& expression) {
-      if (expression) VisitExpression(*expression, visit_part);
-    });
-    return is_found;
   }
 
   std::vector<ComputedColumn> MakeNewValues() const {
@@ -344,28 +326,13 @@ class ConflictHandler {
   RowChange change_;
 };
 
-bool ReadsStoredRows(const PlanNode& node) {
-  return std::holds_alternative<TableScan>(node.operation) ||
-         std::holds_alternative<CommonTableScan>(node.operation) ||
-         std::ranges::any_of(node.children, ReadsStoredRows);
-}
-
-bool ReadsInterleavedScan(const PlanNode& node) {
-  if (const auto* scan = std::get_if<TableScan>(&node.operation)) return scan->is_interleaved;
-  return node.children.size() == 1 && ReadsInterleavedScan(node.children[0]);
-}
-
 // Returns the stored row.
 RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subplan& plan,
-                   const RowImage& proposed_row) {
+                   const RowChange& insertion) {
   const auto& [builder, node, request] = arguments;
-  ConflictHandler handler(builder, insert, proposed_row);
-  RowChange change = handler.GetChange();
+  ConflictHandler handler(builder, insert, insertion);
+  const RowChange& change = handler.GetChange();
   builder.Gather(plan);
-  if (AssignsUniqueKey(change) && (plan.is_order_required || !ReadsStoredRows(node.children[0]))) {
-    change.sequence_key = builder.AddColumn("sequence_key", TypeId::kBytea);
-    builder.AddNode(plan, physical::ComputeKey{}, {*change.sequence_key});
-  }
   if (handler.HasGlobalArbiter()) {
     handler.AddBatchSplit(plan);
     handler.AddWrites(plan);
@@ -384,7 +351,7 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   std::ranges::copy_if(needed_columns, std::back_inserter(added_columns),
                        [&](ColumnId id) { return !plan.HasColumn(id); });
   RunOnGroups(
-      builder, plan, GetRowRoute(builder, *insert.target.table, proposed_row), nullptr,
+      builder, plan, GetRowRoute(builder, *insert.target.table, *insertion.new_row), nullptr,
       request.discards_rows && !follow_up_columns ? ApplyKind::kEffect : ApplyKind::kInner,
       [&](Subplan& row) { handler.AddWrites(row); }, added_columns);
   AddFollowUps(builder, plan, change);
@@ -449,11 +416,13 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
   builder.AddProjection(plan, values, &no_columns);
   if (table.FindClusteredIndex() == nullptr) AddRowKey(builder, plan, table, row);
 
+  const RowChange change{.table = operation.target.table,
+                         .new_row = row,
+                         .insertion_time = ChooseInsertionTime(builder, node, table)};
   if (operation.on_conflict) {
-    row = AddUpsert(operation, arguments, plan, row);
+    row = AddUpsert(operation, arguments, plan, change);
   } else {
-    AddInsertion(builder, plan, table, row, nullptr, builder.IsCountingRows());
-    AddFollowUps(builder, plan, {.table = operation.target.table, .new_row = row});
+    AddFollowUps(builder, plan, change);
   }
   YieldColumns(builder, plan, operation.target.columns, row.columns, request);
   return plan;
@@ -465,7 +434,7 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
   const RowImage old_row{operation.target.columns, builder.GetRowKeyColumn(operation.target)};
   RowChange change{.table = operation.target.table, .old_row = old_row, .new_row = old_row};
   if (table.FindClusteredIndex() != nullptr) change.new_row->key.reset();
-  change.is_in_key_order = ReadsInterleavedScan(node);
+  change.insertion_time = ChooseInsertionTime(builder, node, table);
   std::vector<ComputedColumn> new_values;
   for (const Assignment& assignment : operation.assignments) {
     const ColumnDefinition& column = table.columns[assignment.position];
@@ -473,8 +442,6 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
     change.new_row->columns[assignment.position] = new_values.back().column;
     change.assigned_positions.push_back(assignment.position);
   }
-  if (!table.foreign_keys.empty() && builder.GetForeignKeyPlanner().IsPartOfCascade(change))
-    change.rewrite_flag = builder.AddColumn("is_rewritten", TypeId::kBool);
   ColumnSet columns = request.columns;
   for (size_t position = 0; position < operation.new_columns.size(); ++position) {
     if (request.columns.contains(operation.new_columns[position]))
@@ -526,8 +493,7 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
                                  .mode = target.mode,
                                  .policy = target.policy,
                                  .table_name = table.name,
-                                 .yields_deleted_rows = target.precedes_modification,
-                                 .drops_updated_rows = target.follows_update};
+                                 .yields_deleted_rows = true};
     if (table.IsReplicated() && target.policy == LockWaitPolicy::kSkip) {
       AddSkippingReplicaLocks(builder, plan, lock);
       continue;

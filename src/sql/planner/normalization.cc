@@ -4,7 +4,6 @@
 #include "sql/expression/resolver.h"
 #include "sql/planner/analysis.h"
 #include "sql/planner/late_evaluation.h"
-#include "sql/planner/modification_order.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
@@ -333,7 +332,6 @@ Status NormalizeStatement(BoundStatement& statement) {
   VisitAllNodes(statement, [&](PlanNode& node) { SimplifyNode(node, statement); });
   RETURN_IF_ERROR(CheckPlanDepth(statement));
   if (!HasDependentCalls(statement)) ExtractSessionValues(statement);
-  OrderModifications(statement);
   DelayEvaluation(statement);
   RenamingRemover().Run(statement);
   IsolateVolatileSubqueries(statement);

@@ -1,7 +1,8 @@
 #include "sql/planner/plan_builder.h"
 
+#include <ranges>
+
 #include "common/planning_work.h"
-#include "common/scoped_value.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
@@ -23,6 +24,29 @@ ColumnId GetReferenceId(const TableReference& reference) {
 bool IsStored(const PlanNode& node) {
   return std::holds_alternative<Values>(node.operation) ||
          std::holds_alternative<CommonTableScan>(node.operation);
+}
+
+bool CanSendRequests(const PhysicalNode& node, const ExecutablePlan& plan) {
+  const auto* scan = std::get_if<physical::BufferScan>(&node.operation);
+  return (scan != nullptr && plan.buffers[scan->buffer].producer) ||
+         std::holds_alternative<physical::Remote>(node.operation) ||
+         std::holds_alternative<physical::RemoteApply>(node.operation) ||
+         std::holds_alternative<physical::VirtualTableScan>(node.operation) ||
+         std::ranges::any_of(node.children, [&](const PhysicalNode& child) {
+           return CanSendRequests(child, plan);
+         });
+}
+
+// Returns a tree after which `plan` sends no request.
+PhysicalNode& FindLastTree(ExecutablePlan& plan) {
+  if (!plan.deferred_steps.empty()) return plan.deferred_steps.back().node;
+  for (InsertionStep& step : std::views::reverse(plan.insertion_steps)) {
+    if (step.follows_root) return step.node;
+  }
+  const bool ends_before_root = !plan.initial_steps.empty() &&
+                                !plan.initial_steps.back().parameter &&
+                                plan.insertion_steps.empty() && !CanSendRequests(plan.root, plan);
+  return ends_before_root ? plan.initial_steps.back().node : plan.root;
 }
 
 }  // namespace
@@ -58,8 +82,13 @@ PlanBuilder::~PlanBuilder() = default;
 Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   BoundStatement& statement = GetAnalysis().GetStatement();
   ExecutablePlan& plan = GetPlan();
-  for (const uint32_t index : statement.preceding_modifications)
-    PlanSharedTable(index, /*is_initial=*/true);
+  unfinished_trees_ = {&statement.root};
+  for (const CommonTable& table : statement.common_tables) {
+    if (ModifiesTable(table.plan)) unfinished_trees_.push_back(&table.plan);
+  }
+  for (uint32_t index = 0; index < statement.common_tables.size(); ++index) {
+    if (ModifiesTable(statement.common_tables[index].plan)) PlanSharedTable(index);
+  }
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
@@ -75,24 +104,11 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
     plan.root = BuildEffects(statement.root);
   }
   is_counting_rows_ = false;
-  const size_t preceding_step_count = plan.initial_steps.size();
-  for (const uint32_t index : statement.following_modifications) {
-    const uint32_t buffer = PlanSharedTable(index, /*is_initial=*/true);
-    if (!plan.buffers[buffer].is_modification) continue;
-    physical::BufferScan scan;
-    scan.buffer = buffer;
-    plan.initial_steps.push_back({.node = {.operation = scan}, .buffer = buffer});
-  }
-  const auto following_steps = std::span(plan.initial_steps).subspan(preceding_step_count);
-  for (InitialStep& step : following_steps) step.follows_root = !step.owner_buffer;
+  unfinished_trees_.clear();
   if (foreign_key_planner_) foreign_key_planner_->BuildSteps();
   RETURN_IF_ERROR(GetStatus());
 
-  if (!plan.deferred_steps.empty()) {
-    MarkLastRequests(plan.deferred_steps.back().node);
-  } else {
-    MarkLastRequests(following_steps.empty() ? plan.root : plan.initial_steps.back().node);
-  }
+  MarkLastRequests(FindLastTree(plan));
   plan.columns = std::move(statement.columns);
   return std::move(plan);
 }
@@ -254,8 +270,7 @@ uint32_t PlanBuilder::PlanInitialSubquery(const Subquery& subquery) {
   Subplan plan = BuildAtTopLevel([&] { return BuildSubquery(subquery); });
   const uint32_t parameter =
       AddParameter(fmt::format("subquery_{}", subquery_parameters_.size() + 1));
-  InitialStep step{
-      .node = std::move(plan.node), .parameter = parameter, .owner_buffer = on_demand_buffer_};
+  InitialStep step{.node = std::move(plan.node), .parameter = parameter};
   if (!HasSideEffects(subquery.plan)) {
     step.error_parameter =
         AddParameter(fmt::format("subquery_{}_error", subquery_parameters_.size() + 1));
@@ -272,7 +287,6 @@ uint32_t PlanBuilder::RegisterBuffer(uint32_t buffer) {
 
 Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
   physical::BufferScan buffer_scan;
-  buffer_scan.is_partly_read = scan.is_partly_read;
   if (working_buffers_.contains(scan.index)) {
     buffer_scan.buffer = working_buffers_[scan.index];
   } else if (GetAnalysis().GetCommonTableOuterColumns(scan.index).empty()) {
@@ -290,7 +304,7 @@ Subplan PlanBuilder::BuildCommonTableScan(const CommonTableScan& scan) {
   return MakeLeaf(buffer_scan, scan.columns, Site::kCoordinator);
 }
 
-uint32_t PlanBuilder::PlanSharedTable(uint32_t index, bool is_initial) {
+uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
   if (table_buffers_.contains(index)) return table_buffers_[index];
   const CommonTable& table = GetAnalysis().GetStatement().common_tables[index];
   const uint32_t buffer = table_buffers_[index] = AddBuffer(table.name);
@@ -301,19 +315,12 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index, bool is_initial) {
                    "a recursive reference within a materialized WITH query is not supported"));
   });
   const bool is_modification = ModifiesTable(table.plan);
-  const ScopedValue owner(on_demand_buffer_,
-                          table.on_demand_prerequisites ? std::optional(buffer) : std::nullopt);
   Subplan plan = BuildAtTopLevel([&] {
     if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
     return BuildCommonTable(index);
   });
-  if (table.on_demand_prerequisites) {
-    BufferPlan result{
-        .name = table.name, .producer = std::move(plan.node), .is_modification = true};
-    for (const uint32_t prerequisite : *table.on_demand_prerequisites)
-      result.prerequisites.push_back(PlanSharedTable(prerequisite));
-    GetPlan().buffers[buffer] = std::move(result);
-  } else if (is_modification || is_initial) {
+  if (is_modification) {
+    std::erase(unfinished_trees_, &table.plan);
     GetPlan().initial_steps.push_back({.node = std::move(plan.node), .buffer = buffer});
   } else {
     GetPlan().buffers[buffer].producer = std::move(plan.node);

@@ -43,6 +43,8 @@ class PlanBuilder final : public PlanAssembler {
   }
   // Only the modification at the root counts toward the command tag.
   bool IsCountingRows() const { return is_counting_rows_; }
+  // The modifying WITH queries, and the root, that do not finish before what is being built.
+  std::span<const PlanNode* const> GetUnfinishedTrees() const { return unfinished_trees_; }
 
   // Whether what is being built is expected to run many times.
   bool IsInLoop() const { return !scopes_.empty() && scopes_.back().is_loop; }
@@ -87,8 +89,8 @@ class PlanBuilder final : public PlanAssembler {
   bool HasPendingApply(const Subplan& plan, const Expression& expression);
   Subplan BuildSubquery(const Subquery& subquery);
 
-  // A table that `is_initial`, or is a modification, becomes an initial step.
-  uint32_t PlanSharedTable(uint32_t index, bool is_initial = false);
+  // A modification becomes an initial step, which follows the steps of the queries that it reads.
+  uint32_t PlanSharedTable(uint32_t index);
   // Returns a buffer that is reset by the innermost Apply that supplies an outer column of the
   // table.
   uint32_t PlanVolatileTable(uint32_t index);
@@ -109,8 +111,7 @@ class PlanBuilder final : public PlanAssembler {
   std::map<ColumnId, size_t> subquery_use_counts_;
   std::vector<std::pair<ExpressionPtr, uint32_t>> conditional_parameters_;
   bool has_lazy_subquery_ = false;
-  std::optional<uint32_t>
-      on_demand_buffer_;  // Of the modification that is being built, if it runs on demand.
+  std::vector<const PlanNode*> unfinished_trees_;
   // By the index in a CommonTableScan.
   std::map<uint32_t, uint32_t> table_buffers_;
   std::map<uint32_t, uint32_t> working_buffers_;

@@ -133,7 +133,6 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
     builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
   ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
-  plan.has_interleaved_rows = statement.has_interleaved_rows;
   plan.can_lock_on_demand = !rechecks_rows && CanLockOnDemand(statement);
   return plan;
 }

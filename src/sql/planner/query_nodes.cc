@@ -115,97 +115,6 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   return plan;
 }
 
-bool IsInRowKeyOrder(const PhysicalNode& node) {
-  if (std::holds_alternative<physical::Filter>(node.operation))
-    return IsInRowKeyOrder(node.children[0]);
-  const auto* scan = std::get_if<physical::Scan>(&node.operation);
-  return scan != nullptr && !scan->is_reverse && !scan->fetches_rows;
-}
-
-// Builds a scan with TableScan::is_interleaved.
-Subplan BuildInterleavedAccess(PlanBuilder& builder, const TableReference& source,
-                               Conjuncts conjuncts, Request request) {
-  StatementAnalysis& analysis = builder.GetAnalysis();
-  const AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, analysis);
-  if (builder.IsInLoop() || (path.scan.is_point && !path.scan.array_index))
-    return BuildTableAccess(builder, source, conjuncts, request);
-  Conjuncts late_conjuncts;
-  for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
-    if (builder.IsSelfContained(conjunct)) continue;
-    std::erase(conjuncts, conjunct);
-    late_conjuncts.push_back(conjunct);
-    analysis.AddReferences(conjunct, request.columns);
-  }
-  const ColumnId key = builder.GetRowKeyColumn(source);
-  // MakeRowScan() takes a request of the key for a sign that the rows will be locked.
-  if (request.columns.insert(key).second)
-    builder.RecordTableAccess(*source.table, TableAccess::kPlainRead);
-  Subplan plan = BuildTableAccess(builder, source, conjuncts, request);
-  if (IsInRowKeyOrder(plan.node)) plan.order = {{key}};
-  AddSort(builder, plan, {{key}});
-  builder.Gather(plan);
-  builder.AddFilter(plan, late_conjuncts);
-  return plan;
-}
-
-// A WITH query that runs on demand must not advance if one of `conjuncts` rejects every row.
-Subplan BuildFilterInput(PlanBuilder& builder, const PlanNode& input, Conjuncts conjuncts,
-                         const Request& request) {
-  StatementAnalysis& analysis = builder.GetAnalysis();
-  if (!analysis.GetStatement().has_interleaved_rows ||
-      !std::holds_alternative<CommonTableScan>(input.operation))
-    return builder.Build(input, request);
-  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
-    return conjunct->Has(Expression::kVolatile) || !analysis.GetReferences(conjunct).empty();
-  });
-  if (conjuncts.empty()) return builder.Build(input, request);
-  Subplan plan = builder.MakeSingleRow();
-  builder.AddFilter(plan, conjuncts);
-  builder.AddApply(plan, physical::ApplyKind::kInner, nullptr,
-                   [&] { return builder.Build(input, request); });
-  plan.row_count = EstimatePlan(input, {}, analysis).row_count;
-  return plan;
-}
-
-// If a conjunct of the filter `node` uses no input column and can start a WITH query on demand,
-// tests all conjuncts without input columns before the input, which may be empty.
-std::optional<Subplan> BuildWithStartupFilter(PlanBuilder& builder, const PlanNode& node,
-                                              const Request& request) {
-  StatementAnalysis& analysis = builder.GetAnalysis();
-  const auto runs_on_demand = [](const CommonTable& table) {
-    return table.on_demand_prerequisites.has_value();
-  };
-  const ExpressionPtr& condition = std::get<Filter>(node.operation).condition;
-  if (!analysis.NeedsApply(condition) ||
-      std::ranges::none_of(analysis.GetStatement().common_tables, runs_on_demand))
-    return std::nullopt;
-  const ColumnSet input_columns = GetDefinedColumns(node);
-  Conjuncts startup_conjuncts;
-  Conjuncts row_conjuncts;
-  for (const ExpressionPtr& conjunct : SplitConjuncts(condition)) {
-    const bool is_per_row = conjunct->Has(Expression::kVolatile) ||
-                            Intersects(analysis.GetReferences(conjunct), input_columns);
-    (is_per_row ? row_conjuncts : startup_conjuncts).push_back(conjunct);
-  }
-  const auto has_lazy_subquery = [&](const ExpressionPtr& conjunct) {
-    return analysis.NeedsApply(conjunct) && !analysis.HasCorrelatedSubquery(conjunct);
-  };
-  if (std::ranges::none_of(startup_conjuncts, has_lazy_subquery)) return std::nullopt;
-
-  Subplan plan = builder.MakeSingleRow();
-  builder.AddFilter(plan, startup_conjuncts);
-  builder.KeepColumns(plan, {});
-  Subplan result;
-  builder.AddApply(plan, physical::ApplyKind::kInner, nullptr, [&] {
-    Subplan rows = builder.Build(MakeFilter(row_conjuncts, node.children[0]), request);
-    builder.Gather(rows);
-    result = MakePlaceholder(rows);
-    return rows;
-  });
-  result.node = std::move(plan.node);
-  return result;
-}
-
 // Requires: `plan` has `keys` and `kept_columns`, as far as it defines them.
 void AddDistinct(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnId>& keys,
                  ColumnSet kept_columns) {
@@ -255,8 +164,7 @@ std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& no
   if (scan == nullptr) return std::nullopt;
   AccessPath path =
       ChooseAccessPath(scan->source, SplitConjuncts(filter->condition), {}, builder.GetAnalysis());
-  if (path.scan.index == nullptr || !path.scan.index->is_global || !path.scan.is_point ||
-      (scan->is_interleaved && path.scan.array_index))
+  if (path.scan.index == nullptr || !path.scan.index->is_global || !path.scan.is_point)
     return std::nullopt;
   ColumnSet read_columns = columns;
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts)
@@ -313,8 +221,6 @@ Subplan BuildNode(const Values& operation, const BuildArguments& arguments) {
 }
 
 Subplan BuildNode(const TableScan& operation, const BuildArguments& arguments) {
-  if (operation.is_interleaved)
-    return BuildInterleavedAccess(arguments.builder, operation.source, {}, arguments.request);
   return BuildTableAccess(arguments.builder, operation.source, {}, arguments.request);
 }
 
@@ -353,8 +259,6 @@ Subplan BuildNode(const FunctionScan& operation, const BuildArguments& arguments
 Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const PlanNode& child = node.children[0];
-  if (std::optional<Subplan> plan = BuildWithStartupFilter(builder, node, request))
-    return *std::move(plan);
   if (std::optional<Subplan> plan = builder.BuildWithConditionalKeys(node, request))
     return *std::move(plan);
   const Conjuncts conjuncts = SplitConjuncts(operation.condition);
@@ -385,10 +289,8 @@ Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
       return plan;
     }
   }
-  if (scan != nullptr && scan->is_interleaved)
-    return BuildInterleavedAccess(builder, scan->source, conjuncts, request);
   if (scan != nullptr) return BuildTableAccess(builder, scan->source, conjuncts, request);
-  Subplan plan = BuildFilterInput(builder, child, conjuncts, child_request);
+  Subplan plan = builder.Build(child, child_request);
   builder.AddFilter(plan, conjuncts);
   plan.row_count = ApplySelectivity(plan.row_count, conjuncts);
   return plan;

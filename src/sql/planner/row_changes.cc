@@ -10,15 +10,48 @@ namespace {
 
 using physical::ApplyKind;
 
-bool CanMoveRow(const RowChange& change) {
-  const std::optional<ColumnPosition> column = change.table->distribution_column;
-  return column && std::ranges::count(change.assigned_positions, *column) > 0;
+bool IsPlainInsertion(const RowChange& change) {
+  return !change.old_row && !change.arbiter_indexes;
 }
 
-bool ChangesUniqueKey(const RowChange& change, const IndexDefinition& index) {
-  const std::vector<ColumnPosition>& assigned = change.assigned_positions;
-  return index.is_unique &&
-         std::ranges::find_first_of(assigned, ListKeyPositions(index)) != assigned.end();
+// These tell whether an InsertionStep inserts the new rows, or their entries in `index`.
+bool DelaysRows(const RowChange& change) {
+  return change.insertion_time != InsertionTime::kWithRow && !change.arbiter_indexes;
+}
+
+bool DelaysEntries(const RowChange& change, const IndexDefinition& index) {
+  return change.insertion_time != InsertionTime::kWithRow &&
+         (!change.arbiter_indexes || std::ranges::count(*change.arbiter_indexes, index.id) == 0);
+}
+
+// Whether WriteEntry nodes maintain `index`, instead of the WriteRow node.
+bool NeedsEntryWrites(const RowChange& change, const IndexDefinition& index) {
+  if (index.is_global) return AffectsColumns(change, ListEntryPositions(*change.table, index));
+  return index.is_unique && !index.is_clustered && DelaysEntries(change, index) &&
+         AffectsColumns(change, ListKeyPositions(index));
+}
+
+// Returns the assigned columns whose change divides an update into a deletion and an insertion.
+std::vector<ColumnPosition> ListMovingPositions(const RowChange& change) {
+  ColumnSet positions;
+  if (change.table->distribution_column) positions.insert(*change.table->distribution_column);
+  const IndexDefinition* index = change.table->FindClusteredIndex();
+  if (index != nullptr && DelaysRows(change)) AddColumns(ListKeyPositions(*index), positions);
+  std::vector<ColumnPosition> assigned_positions = change.assigned_positions;
+  std::erase_if(assigned_positions,
+                [&](ColumnPosition position) { return !positions.contains(position); });
+  return assigned_positions;
+}
+
+physical::WriteRow MakeRowWrite(const RowChange& change, physical::WriteKind kind,
+                                bool is_counted) {
+  physical::WriteRow write{
+      .kind = kind, .table = StoredTable(*change.table), .is_counted = is_counted};
+  for (const IndexDefinition& index : change.table->indexes) {
+    if (!index.is_global && NeedsEntryWrites(change, index))
+      write.skipped_index_ids.push_back(index.id);
+  }
+  return write;
 }
 
 ExpressionPtr MakeDifference(const PlanBuilder& builder, const RowChange& change,
@@ -61,46 +94,45 @@ void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
   });
 }
 
-// A batch deletes all its old entries before it inserts the new ones. So it must end before a row
-// that releases a unique key which an earlier row has taken, for that row to find the duplicate.
-void AddKeyReleaseSplit(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
-  physical::SplitBatches split;
-  for (const IndexDefinition& index : change.table->indexes) {
-    if (!index.is_global || !ChangesUniqueKey(change, index) || index.NeedsRebuild()) continue;
-    split.keys.push_back(ComputeIndexKey(builder, plan, index, *change.new_row, nullptr));
-    split.probed_keys.push_back(
-        ComputeIndexKey(builder, plan, index, *change.old_row, change.is_update));
+// Inserts the new rows and entries that are delayed, or else those that are not.
+void AddNewKeys(PlanBuilder& builder, Subplan& plan, RowChange change, bool is_delayed) {
+  const TableDefinition& table = *change.table;
+  if (DelaysRows(change) == is_delayed) {
+    std::vector<ExpressionPtr> differences;
+    for (const ColumnPosition position : ListMovingPositions(change))
+      differences.push_back(MakeDifference(builder, change, position));
+    if (IsPlainInsertion(change)) {
+      AddInsertion(builder, plan, change, *change.new_row, nullptr, builder.IsCountingRows());
+    } else if (!differences.empty()) {
+      AddInsertion(builder, plan, change, *change.new_row,
+                   MakeGuard({change.is_update, MakeOr(std::move(differences))}), false);
+    }
   }
-  if (!split.keys.empty()) builder.AddNode(plan, std::move(split));
+  for (const IndexDefinition& index : table.indexes) {
+    if (!NeedsEntryWrites(change, index) || DelaysEntries(change, index) != is_delayed) continue;
+    if (!change.new_row->key) AddRowKey(builder, plan, table, *change.new_row);
+    AddEntryWrite(builder, plan, change, index, EntryAction::kInsert);
+  }
 }
 
-// Moved rows and global entries are deleted for a whole batch before any is inserted. A cycle
-// through one of those keys can also pass through a local index.
-std::vector<const IndexDefinition*> ListKeyCycleIndexes(const RowChange& change) {
-  std::vector<const IndexDefinition*> indexes;
-  for (const IndexDefinition& index : change.table->indexes) {
-    if (ChangesUniqueKey(change, index) && !index.NeedsRebuild() &&
-        index.state == BuildState::kValid)
-      indexes.push_back(&index);
-  }
-  if (!CanMoveRow(change) && std::ranges::none_of(indexes, &IndexDefinition::is_global)) return {};
-  return indexes;
-}
-
-void AddKeyCycleCheck(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
-  physical::CheckKeyCycles check;
-  std::vector<ColumnPosition> all_positions;
-  for (const IndexDefinition* index : ListKeyCycleIndexes(change)) {
-    check.index_ids.push_back(index->id);
-    std::ranges::copy(ListKeyPositions(*index), std::back_inserter(all_positions));
-  }
-  if (check.index_ids.empty()) return;
-  check.table = StoredTable(*change.table);
-  check.is_ordered = change.is_in_key_order;
-  check.old_key = *change.old_row->key;
-  check.old_values = MakeColumnSources(*change.old_row, all_positions);
-  check.new_values = MakeColumnSources(*change.new_row, all_positions);
-  builder.AddNode(plan, std::move(check));
+// Queues the rows of `plan` for an InsertionStep.
+void AddInsertionStep(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  const std::optional<ColumnSet> column_set = GetFollowUpColumns(change);
+  if (!column_set) return;
+  const std::vector<ColumnId> columns(column_set->begin(), column_set->end());
+  physical::BufferScan scan;
+  physical::Enqueue enqueue;
+  scan.buffer = enqueue.buffer = builder.AddBuffer("new keys of " + change.table->name);
+  enqueue.condition = MakeBoolConstant(true);
+  enqueue.values = MakePositions(columns);
+  builder.AddNode(plan, std::move(enqueue));
+  Subplan rows = builder.MakeLeaf(scan, columns, Site::kCoordinator);
+  AddNewKeys(builder, rows, change, /*is_delayed=*/true);
+  builder.GetPlan().insertion_steps.push_back(
+      {.node = std::move(rows.node),
+       .buffer = scan.buffer,
+       .follows_root =
+           change.insertion_time == InsertionTime::kAfterRoot || builder.IsCountingRows()});
 }
 
 }  // namespace
@@ -161,12 +193,6 @@ std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table) {
   return positions;
 }
 
-std::vector<ColumnPosition> ListReferencingPositions(const TableDefinition& table) {
-  ColumnSet positions;
-  for (const ForeignKeyDefinition& key : table.foreign_keys) AddColumns(key.columns, positions);
-  return {positions.begin(), positions.end()};
-}
-
 std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index) {
   std::vector<ColumnPosition> positions;
   const auto add = [&](const Expression& part) {
@@ -200,10 +226,9 @@ void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table
 }
 
 std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
-                                      const IndexDefinition& index, const RowImage& row,
-                                      const ExpressionPtr& guard) {
+                                      const IndexDefinition& index, const RowImage& row) {
   const ExpressionPtr has_entry =
-      MakeGuard({guard, index.predicate ? BindToColumns(index.predicate, row.columns) : nullptr});
+      index.predicate ? BindToColumns(index.predicate, row.columns) : nullptr;
   std::vector<ExpressionPtr> key;
   for (const IndexKey& part : index.keys) {
     const ExpressionPtr value = BindToColumns(part.expression, row.columns);
@@ -213,42 +238,30 @@ std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
   return MakePositions(builder.ComputeColumns(plan, key));
 }
 
-void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
-                  const RowImage& row, const ExpressionPtr& guard, bool is_counted) {
-  physical::WriteRow write{.table = StoredTable(table),
-                           .values = MakeColumnSources(row, ListAllPositions(table)),
-                           .is_counted = is_counted};
+void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, const RowImage& row,
+                  const ExpressionPtr& guard, bool is_counted) {
+  const TableDefinition& table = *change.table;
+  physical::WriteRow write = MakeRowWrite(change, physical::WriteKind::kInsert, is_counted);
+  write.values = MakeColumnSources(row, ListAllPositions(table));
   if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
   RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
               [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
 }
 
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change, ApplyKind kind) {
-  physical::WriteRow write{
-      .kind = change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
-      .table = StoredTable(*change.table),
-      .key = *change.old_row->key,
-      .is_counted = builder.IsCountingRows(),
-      .adds_rewrite_flag = change.rewrite_flag.has_value()};
-  std::vector<ColumnId> added_columns;
-  if (change.rewrite_flag) added_columns.push_back(*change.rewrite_flag);
+  physical::WriteRow write = MakeRowWrite(
+      change, change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
+      builder.IsCountingRows());
+  write.key = *change.old_row->key;
+  write.moving_positions = ListMovingPositions(change);
   if (change.new_row) write.values = MakeColumnSources(*change.new_row, change.assigned_positions);
-  RunOnGroups(
-      builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
-      change.rewrite_flag ? ApplyKind::kInner : kind,
-      [&](Subplan& rows) { builder.AddNode(rows, std::move(write), added_columns); },
-      added_columns);
+  RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
+              kind, [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
 }
 
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions) {
   return !change.old_row || !change.new_row || change.is_update ||
          std::ranges::find_first_of(positions, change.assigned_positions) != positions.end();
-}
-
-bool AssignsUniqueKey(const RowChange& change) {
-  return std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
-    return ChangesUniqueKey(change, index);
-  });
 }
 
 ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
@@ -284,24 +297,23 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const TableDefinition& table = *change.table;
   std::vector<ColumnPosition> positions;
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
-    if (change.rewrite_flag || AffectsColumns(change, used))
-      positions.insert(positions.end(), used.begin(), used.end());
+    if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (CanMoveRow(change)) positions = ListAllPositions(table);
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty())
+    positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
-    if (index.is_global) add_if_affected(ListEntryPositions(table, index));
+    if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
     if (index.is_deferrable && change.new_row) add_if_affected(ListKeyPositions(index));
   }
-  for (const IndexDefinition* index : ListKeyCycleIndexes(change))
-    add_if_affected(ListKeyPositions(*index));
-  if (change.new_row) add_if_affected(ListReferencingPositions(table));
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    if (change.new_row) add_if_affected(key.columns);
+  }
   for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
     if (change.old_row) add_if_affected(key.referenced_columns);
   }
   if (positions.empty()) return std::nullopt;
   if (table.distribution_column) positions.push_back(*table.distribution_column);
   ColumnSet columns;
-  if (change.rewrite_flag) columns.insert(*change.rewrite_flag);
   for (const std::optional<RowImage>* row : {&change.old_row, &change.new_row}) {
     if (!*row) continue;
     for (const ColumnPosition position : positions) columns.insert((*row)->columns[position]);
@@ -310,23 +322,14 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   return columns;
 }
 
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   const TableDefinition& table = *change.table;
-  if (!change.assigned_positions.empty() && !builder.GetForeignKeyPlanner().IsBuildingSteps())
-    AddKeyCycleCheck(builder, plan, change);
-  if (change.sequence_key) AddKeyReleaseSplit(builder, plan, change);
-  if (CanMoveRow(change)) {
-    const ExpressionPtr is_moved = MakeDifference(builder, change, *table.distribution_column);
-    AddInsertion(builder, plan, table, *change.new_row, MakeGuard({change.is_update, is_moved}),
-                 false);
-  }
   for (const IndexDefinition& index : table.indexes) {
-    if (!index.is_global || !AffectsColumns(change, ListEntryPositions(table, index))) continue;
-    if (change.old_row) AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);
-    if (!change.new_row) continue;
-    if (!change.new_row->key) AddRowKey(builder, plan, table, *change.new_row);
-    AddEntryWrite(builder, plan, change, index, EntryAction::kInsert);
+    if (change.old_row && NeedsEntryWrites(change, index))
+      AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);
   }
+  if (change.new_row) AddNewKeys(builder, plan, change, /*is_delayed=*/false);
+  if (change.insertion_time != InsertionTime::kWithRow) AddInsertionStep(builder, plan, change);
   if (!table.foreign_keys.empty() || !table.incoming_foreign_keys.empty() ||
       std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);

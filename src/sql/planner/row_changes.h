@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/unique_keys.h"
 
 namespace snapshard::sql {
 
@@ -23,14 +24,10 @@ struct RowChange {
   std::vector<ColumnPosition> assigned_positions;  // Of an update.
   // For ON CONFLICT DO UPDATE: whether the old row exists. Otherwise null.
   ExpressionPtr is_update;
-  // Set if the statement specifies the order of the rows: a key that ascends in that order.
-  std::optional<ColumnId> sequence_key;
-  bool is_in_key_order = false;  // The old rows come from a scan with TableScan::is_interleaved.
-  // If it is set, an update adds it: whether the transaction had already written the old row.
-  std::optional<ColumnId> rewrite_flag;
-
-  // The column that orders the events of foreign keys. Requires: `old_row`.
-  ColumnId GetOrderKey() const { return sequence_key.value_or(*old_row->key); }
+  // Set for ON CONFLICT. Later rows must find the entries of these indexes and their rows, so
+  // `insertion_time` applies to neither.
+  std::optional<std::vector<ObjectId>> arbiter_indexes;
+  InsertionTime insertion_time = InsertionTime::kWithRow;
 };
 
 // Adds the operators of `add_operators` so that they run, for each row of `plan` that satisfies
@@ -47,8 +44,6 @@ Route GetRowRoute(const PlanBuilder& builder, const TableDefinition& table, cons
 std::vector<ColumnSource> MakeColumnSources(const RowImage& row,
                                             std::span<const ColumnPosition> positions);
 std::vector<ColumnPosition> ListAllPositions(const TableDefinition& table);
-// The columns of the foreign keys of `table`, which referential actions can change.
-std::vector<ColumnPosition> ListReferencingPositions(const TableDefinition& table);
 // The columns that the keys and the predicate of `index` reference.
 std::vector<ColumnPosition> ListKeyPositions(const IndexDefinition& index);
 // The columns on which an entry of `index` depends, including through the row key.
@@ -58,26 +53,25 @@ std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
 // Adds the key of `row`: that of its clustered index, or else a new row ID.
 void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row);
 
-// Adds the key values of `row` in `index`. They are NULL if the row has no entry or fails `guard`.
+// Adds the key values of `row` in `index`. They are NULL if the row has no entry.
 std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
-                                      const IndexDefinition& index, const RowImage& row,
-                                      const ExpressionPtr& guard);
+                                      const IndexDefinition& index, const RowImage& row);
 
-void AddInsertion(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
-                  const RowImage& row, const ExpressionPtr& guard, bool is_counted);
+// Inserts `row`, without the index entries that AddFollowUps() writes for `change`.
+void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, const RowImage& row,
+                  const ExpressionPtr& guard, bool is_counted);
 // Updates or deletes the old row of `change`. `kind` is kSemi, or kEffect if no row is needed.
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
                     physical::ApplyKind kind);
 
 // Returns the columns that AddFollowUps() needs, or nothing if it has nothing to do.
 std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change);
-// Inserts the rows that moved to another group, maintains global indexes, and queues the work of
-// foreign keys.
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change);
+// Inserts the rows of a plain INSERT and those that an update moves, maintains global indexes and
+// delayed unique keys, and queues the work of foreign keys.
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change);
 
 // Whether the update of `change` can alter one of `positions`. True for an insertion or deletion.
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions);
-bool AssignsUniqueKey(const RowChange& change);
 // Returns the condition under which a row's values at `positions` appear, disappear or change.
 ExpressionPtr MakeChangeCondition(const PlanBuilder& builder, const RowChange& change,
                                   std::span<const ColumnPosition> positions);

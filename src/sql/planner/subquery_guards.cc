@@ -32,13 +32,6 @@ ExpressionPtr MakeContinuationTest(ExpressionKind kind, const ExpressionPtr& ope
   return operand->type.Is(TypeId::kRecord) ? MakeBoolConstant(true) : MakeIsNull(operand);
 }
 
-bool CanAcquireLocks(const PhysicalNode& node) {
-  bool is_found = std::holds_alternative<physical::BufferScan>(node.operation);
-  VisitFields<physical::RemoteCall>(
-      node.operation, [&](const physical::RemoteCall& call) { is_found |= call.acquires_locks; });
-  return is_found || std::ranges::any_of(node.children, CanAcquireLocks);
-}
-
 }  // namespace
 
 void PlanBuilder::AddSubqueries(Subplan& plan, ExpressionPtr& expression) {
@@ -116,11 +109,6 @@ ColumnId PlanBuilder::AddSubquery(Subplan& plan, const Subquery& subquery,
     return subquery.result;
   AddCorrelatedSubquery(*this, plan, subquery, guard, [&](Subplan& left) {
     AddApply(left, physical::ApplyKind::kLeft, guard, [&] { return BuildSubquery(subquery); });
-    auto* apply = std::get_if<physical::Apply>(&left.node.operation);
-    if (apply == nullptr || !subquery.is_lazy || !GetAnalysis().GetStatement().has_interleaved_rows)
-      return;
-    apply->splits_batch_at_first_run = true;
-    apply->avoids_read_ahead = CanAcquireLocks(left.node.children[0]);
   });
   if (!guard) return subquery.result;
   // The result is NULL in the rows that fail `guard`, so no other use of the subquery may find it.

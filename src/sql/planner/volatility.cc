@@ -70,9 +70,8 @@ class SubqueryIsolator {
     PlanNode& plan = statement_.common_tables[index].plan;
     Effects effects = MarkTree(plan);
     effects.is_volatile &= !analysis_.GetCommonTableOuterColumns(index).empty();
-    // The time of any other modification does not depend on its reads.
-    if (ModifiesTable(plan))
-      effects.is_stateful = statement_.common_tables[index].on_demand_prerequisites.has_value();
+    // The time of a modification does not depend on its reads.
+    effects.is_stateful &= !ModifiesTable(plan);
     return table_effects_[index] = effects;
   }
 
@@ -86,8 +85,8 @@ class SubqueryIsolator {
       if (effects.is_volatile || !is_correlated) MoveIntoTable(subquery, effects.is_volatile);
     }
     if (subquery.value) effects.Add(MarkExpression(subquery.value));
-    subquery.is_lazy = effects.is_stateful && !subquery.is_read_at_start &&
-                       statement_.subqueries.size() <= kMaxAppliedSubqueryCount;
+    subquery.is_lazy =
+        effects.is_stateful && statement_.subqueries.size() <= kMaxAppliedSubqueryCount;
     return subquery_effects_[subquery.result] = effects;
   }
 

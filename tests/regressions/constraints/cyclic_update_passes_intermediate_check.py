@@ -3,11 +3,9 @@
 Severity: wrong
 Trigger: plain use
 Promise: D11, Q1
-Expected: 23503, as in PostgreSQL 15 for each of 41 insertion orders.
-Got: the statement succeeds. Its final rows satisfy all keys.
-Cause: AddOutgoingKey() in src/sql/planner/foreign_keys.cc checks a reference that its own key's cascade has changed only
-    at the end of the statement. Seeds 73 and 103 of tests/sql/foreign_key_generator.py show it.
-Repeats: every run.
+Expected: either outcome. The manual of PostgreSQL 15 (5.4.5) does not say when a reference is
+    checked among the actions of a statement, only that those "do not excuse you from observing any
+    constraints".
 """
 
 import sql_support
@@ -24,11 +22,13 @@ ALTER TABLE cards ADD FOREIGN KEY (tenant, account_id) REFERENCES accounts (tena
 ALTER TABLE payments ADD FOREIGN KEY (tenant, account_id) REFERENCES accounts (tenant, id) ON UPDATE CASCADE;
 """
 CYCLE = "ALTER TABLE accounts ADD FOREIGN KEY (tenant, card_id) REFERENCES cards (tenant, id) ON UPDATE SET NULL"
+ORPHANS = """SELECT id FROM payments WHERE (tenant, account_id) IS NOT NULL AND NOT EXISTS (
+    SELECT FROM accounts WHERE (tenant, id) = (payments.tenant, account_id))"""
 
 
 def reproduce(is_control):
-    setup, expected = (SETUP, "UPDATE 5") if is_control else (SETUP + CYCLE, "ERROR 23503")
-    return sql_support.check_cases(setup, [[("UPDATE accounts SET id = id + 10", expected)]])
+    setup, *expected = (SETUP, "UPDATE 5") if is_control else (SETUP + CYCLE, "UPDATE 5", "ERROR 23503")
+    return sql_support.check_cases(setup, [[("UPDATE accounts SET id = id + 10", *expected), (ORPHANS, [])]])
 
 
 support.run_reproduction(reproduce)

@@ -1,6 +1,5 @@
 """Beside an on-demand WITH query, an UPDATE that shifts a unique column fails if the primary key has another order.
 
-Open: see the known issues in README.md.
 
 Severity: needless failure, minor
 Trigger: plain use

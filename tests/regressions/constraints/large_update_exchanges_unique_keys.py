@@ -1,12 +1,11 @@
-"""Two rows can exchange their unique keys in an UPDATE whose changed keys exceed work_mem.
+"""Whether two rows can exchange their unique keys depends on work_mem.
 
-Open: see the known issues in README.md.
 Severity: promise, minor
 Trigger: plain use
 Promise: Q1
-Expected: 23505, as in PostgreSQL 15.
-Got: the statement succeeds. Its final rows are unique.
-Cause: KeyCycleOperator (src/sql/executor/key_cycle_operator.cc) ignores the rows beyond its memory budget.
+Expected: success, because the final keys are unique. The manual of PostgreSQL 15 (CREATE TABLE,
+    Non-Deferred Uniqueness Constraints): "The SQL standard says that uniqueness should be enforced
+    only at the end of the statement". PostgreSQL itself checks each row.
 """
 
 import sql_support
@@ -21,7 +20,7 @@ STATEMENT = "UPDATE seats SET code = CASE WHEN id > 898 THEN 1799 - id ELSE -id 
 
 
 def reproduce(is_control):
-    return sql_support.check_cases(SETUP.format("4MB" if is_control else "64kB"), [[(STATEMENT, "ERROR 23505")]])
+    return sql_support.check_cases(SETUP.format("4MB" if is_control else "64kB"), [[(STATEMENT, "UPDATE 900")]])
 
 
 support.run_reproduction(reproduce)

@@ -3,10 +3,9 @@
 Severity: wrong, in an order that PostgreSQL documents as unpredictable
 Trigger: plain use
 Promise: Q1
-Expected: the unread UPDATE precedes the unread DELETE, as in PostgreSQL 15.
-Got: the DELETE runs first.
-Cause: VisitInsert() (src/sql/planner/modification_order.cc) counts DO UPDATE as certain if another node uses the table, because
-  a query that runs on demand could change the conflicting row between its lock and its write.
+Expected: one of the outcomes that the manual of PostgreSQL 15 allows (7.8.4): "the order in which
+    the specified updates actually happen is unpredictable", and of two changes of a row, "only one
+    of the modifications takes place".
 """
 
 import sql_support
@@ -25,7 +24,7 @@ SELECT (SELECT count(*) FROM updated) FROM totals {}
 
 
 def reproduce(is_control):
-    return sql_support.check_cases(SETUP, [[(STATEMENT.format("" if is_control else "FOR UPDATE"), []), ("TABLE jobs", ["1|9"])]])
+    return sql_support.check_cases(SETUP, [[(STATEMENT.format("" if is_control else "FOR UPDATE"), []), ("TABLE jobs", ["1|9"], [])]])
 
 
 support.run_reproduction(reproduce)

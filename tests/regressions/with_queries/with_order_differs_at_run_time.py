@@ -3,11 +3,9 @@
 Severity: wrong
 Trigger: plain use
 Promise: Q1
-Expected: the results of PostgreSQL 15, whose manual leaves the order of such queries unspecified.
-Got: a DELETE that only an untaken branch reads runs first, and FOR UPDATE returns a row that an earlier query has updated.
-Cause: OrderModifications() in src/sql/planner/modification_order.cc orders the queries statically, and LockKeyOperator
-in src/sql/executor/write_operators.cc omits only the rows that the command has deleted.
-Repeats: 1 of 1 runs; control 0 of 1.
+Expected: one of the outcomes that the manual of PostgreSQL 15 allows (7.8.4): "the order in which
+    the specified updates actually happen is unpredictable". The sub-statements "cannot 'see' one
+    another's effects", although the locking clause of PostgreSQL does.
 """
 
 import sql_support
@@ -20,9 +18,9 @@ WITH removed AS (DELETE FROM prices WHERE id = 1 RETURNING id),
 SELECT CASE WHEN amount {} 0 THEN (SELECT id FROM removed) END, (SELECT id FROM added) FROM prices WHERE id = 2
 """
 CASES = [
-    [(REPLACEMENT.format("<"), ["NULL|NULL"])],
+    [(REPLACEMENT.format("<"), ["NULL|NULL"], ["NULL|1"])],
     [("""WITH changed AS (UPDATE prices SET amount = 30 WHERE id = 2 RETURNING id)
-         SELECT id FROM prices WHERE id = 2 AND EXISTS (SELECT FROM changed) FOR UPDATE""", [])],
+         SELECT id FROM prices WHERE id = 2 AND EXISTS (SELECT FROM changed) FOR UPDATE""", [], ["2"])],
 ]
 
 

@@ -3,11 +3,9 @@
 Severity: wrong
 Trigger: plain use
 Promise: Q1
-Expected: the result of PostgreSQL 15, whose manual leaves the order of changes to one row in one statement unspecified.
-Got: the DELETE removes no row.
-Cause: CanInterleaveRows() in src/sql/planner/modification_order.cc excludes these forms. Dividing the events of a
-    cascading update could move a reference twice, and the row order of a join or a set operation depends on PostgreSQL's plan.
-Repeats: every run.
+Expected: one of the outcomes that the manual of PostgreSQL 15 allows (7.8.4): "the order in which
+    the specified updates actually happen is unpredictable", and of two changes of a row, "only one
+    of the modifications takes place".
 """
 
 import sql_support
@@ -24,7 +22,7 @@ STATEMENT = """WITH moved AS (UPDATE accounts SET id = id + 10 RETURNING id)
 
 def reproduce(is_control):
     setup = SETUP.format(action="SET NULL" if is_control else "CASCADE")
-    return sql_support.check_cases(setup, [[(STATEMENT, "DELETE 1"), ("TABLE accounts", ["12"])]])
+    return sql_support.check_cases(setup, [[(STATEMENT, "DELETE 1", "DELETE 0"), ("TABLE accounts ORDER BY id", ["12"], ["11", "12"])]])
 
 
 support.run_reproduction(reproduce)

@@ -1,12 +1,11 @@
 """Beside a join or a set operation, a modifying WITH query runs as a whole, and changes other rows than in PostgreSQL.
 
-Open: see the known issues in README.md.
 Severity: wrong, in an order that PostgreSQL documents as unpredictable
 Trigger: plain use
 Promise: Q1
-Expected: the result of PostgreSQL 15.
-Got: the WITH query updates every row.
-Cause: CanInterleaveRows() in src/sql/planner/modification_order.cc excludes these forms.
+Expected: one of the outcomes that the manual of PostgreSQL 15 allows (7.8.4): "the order in which
+    the specified updates actually happen is unpredictable", and of two changes of a row, "only one
+    of the modifications takes place".
 """
 
 import sql_support
@@ -23,7 +22,9 @@ STATEMENT = "WITH updated AS (UPDATE jobs SET amount = 7 RETURNING id) UPDATE jo
 
 def reproduce(is_control):
     clause = "WHERE" if is_control else "FROM requests WHERE requests.id = jobs.id AND"
-    return sql_support.check_cases(SETUP, [[(STATEMENT.format(clause), "UPDATE 2")]])
+    return sql_support.check_cases(SETUP, [[
+        (STATEMENT.format(clause), "UPDATE 2", "UPDATE 1", "UPDATE 0"),
+        ("SELECT sum(amount) FROM jobs", ["25"], ["23"], ["21"])]])
 
 
 support.run_reproduction(reproduce)

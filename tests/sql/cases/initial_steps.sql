@@ -16,13 +16,13 @@ select nextval('numbers');
 -- let test: between 1 and 5 ; not between symmetric 5 and 1 ; in (select id from prices) ; not in (select amount from prices)
 select id from prices p where case when id = 1 then 0 else (select amount / (p.id - 1) from prices where id = p.id) end ${test};
 
-with added as (insert into prices values (1, 0) on conflict do nothing returning id), removed as (delete from prices where id = 1 returning id)
+with removed as (delete from prices where id = 1 returning id), added as (insert into prices values (1, 0) on conflict do nothing returning id)
 select added.id from added join prices using (id) where exists (select from removed);
-with added as (insert into prices values (2, 0) on conflict do nothing returning id), removed as (delete from prices where id = 2 returning id)
+with removed as (delete from prices where id = 2 returning id), added as (insert into prices values (2, 0) on conflict do nothing returning id)
 select case when exists (select from removed) then (select id from added) end;
 with locked as (select * from prices where id = 3 for update), changed as (update prices set amount = 0 where id = 3 returning *)
 select locked.amount, changed.amount from locked join changed using (id);
-with locked as (select * from prices where id = 4 for update), removed as (delete from prices where id = 4 returning *)
+with locked as (select * from prices where id = 4 /*snapshard: for update*/), removed as (delete from prices where id = 4 returning *)
 select (select count(*) from removed), (select count(*) from locked);
 table prices;
 

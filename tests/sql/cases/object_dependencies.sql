@@ -19,7 +19,9 @@ CREATE VIEW holders AS SELECT holder FROM grouped_cards;
 CREATE VIEW card_counts AS SELECT id, count(*) FROM cards GROUP BY id;
 ALTER TABLE cards DROP CONSTRAINT cards_pkey;
 TABLE holders;
+-- expect: 21000
 WITH changed AS (UPDATE cards SET level = 2 RETURNING level) INSERT INTO cards VALUES (1) ON CONFLICT (id) DO UPDATE SET code = (TABLE changed);
+UPDATE cards SET level = 2;
 TABLE cards;
 ALTER TABLE cards DROP CONSTRAINT cards_pkey CASCADE;
 TABLE holders;

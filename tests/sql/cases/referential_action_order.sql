@@ -14,8 +14,8 @@ delete from customers where id = ${id};
 select * from entries;
 
 -- The modifications of a statement act in the order in which they ran.
-with unread as (delete from accounts where id = 1) delete from customers where id = 1;
-with unread as (delete from customers where id = 1) delete from accounts where id = 1;
+with a as (delete from customers where id = 1 returning id) delete from accounts where id = 1 /*postgresql: and exists (table a)*/;
+with a as (delete from accounts where id = 1 returning id) delete from customers where id = 1 /*postgresql: and exists (table a)*/;
 with moved as (update accounts set id = 500 where id = 5 returning id),
      removed as (delete from accounts using moved where accounts.id = 2 returning accounts.id)
 update accounts set id = removed.id from removed where accounts.id = 3;

@@ -72,3 +72,14 @@ UPDATE scaled_rates SET rate = 1.000, term = '1 month' WHERE rate = 1;
 UPDATE scaled_rates SET rate = rate, term = term;
 TABLE scaled_rates;
 TABLE scaled_loans;
+
+-- SET DEFAULT restores a reference that a cascade has already moved. That is no concurrent update.
+create table depots (id int primary key);
+create table vans (id int primary key, depot int default 1 references depots on delete set default on update cascade initially deferred);
+insert into depots values (1), (2); insert into vans values (1, 1), (2, 2);
+with moved as (update depots set id = 3 where id = 1 returning id) delete from depots where id = 2;
+table vans;
+alter table vans drop constraint vans_depot_fkey, add foreign key (depot) references depots on delete cascade on update set default initially deferred;
+insert into depots values (1);
+with removed as (delete from depots where id = 1 returning id) update depots set id = 4 where id = 3 and exists (table removed);
+table vans;

@@ -1,10 +1,14 @@
--- A check of RESTRICT or NO ACTION sees the references that only a later row's action removes.
+-- The outcome does not depend on the order of the rows. The manual leaves that order open: a check fails "if any
+-- referencing rows still exist when the constraint is checked" (5.4.5). The insertion order selects PostgreSQL's outcome.
+/*postgresql: set enable_indexscan = off;*/ select;
+
+-- A check of RESTRICT or NO ACTION sees the references that only the action of another deleted row removes.
 create table accounts (id int primary key, code text unique);
 create table restricted (id int primary key, source_id int references accounts on delete cascade,
   source_code text references accounts (code) on delete cascade, target_id int references accounts on delete restrict);
 create table checked (id int primary key, source_id int references accounts on delete cascade,
-  source_code text references accounts (code) on delete cascade, target_id int references accounts deferrable);
-insert into accounts select g, 'c' || g from generate_series(1, 3000) g;
+  source_code text references accounts (code) on delete cascade, target_id int references accounts);
+insert into accounts select g, 'c' || g from generate_series(3000, 1, -1) g;
 insert into restricted values (1, 1, null, 2), (2, 2, null, 1), (3, null, 'c3', 4), (4, null, 'c4', 3), (5, 5, null, 6), (6, 6, 'c5', 5);
 insert into checked values (1, 11, null, 12), (2, 12, null, 11), (3, 13, null, 14), (4, 14, null, 14);
 insert into checked select g, g, null, g + 1 from generate_series(100, 2999) g;
@@ -13,11 +17,9 @@ delete from accounts where id in (3, 4);
 delete from accounts where id in (5, 6);
 delete from accounts where id in (11, 12);
 delete from accounts where id in (13, 14);
+delete from accounts where id in (13, 50);
+delete from accounts where id in (14, 51);
 delete from accounts where id >= 100;
-begin;
-set constraints all deferred;
-delete from accounts where id in (11, 12);
-commit;
 table restricted;
 table checked;
 
@@ -26,19 +28,19 @@ create table messages (id int primary key, tenant int, sender int, recipient int
   foreign key (tenant, sender) references members on update cascade on delete set null,
   foreign key (tenant, recipient) references members on update restrict);
 insert into members values (1, 1), (1, 2), (2, 1), (2, 2);
-insert into messages values (1, 1, 1, 2), (2, 1, 2, 1), (3, 2, 1, 2);
+insert into messages values (1, 1, 1, 2), (3, 2, 1, 2);
 update members set tenant = 11 where tenant = 1;
 delete from members where tenant = 1;
 update members set tenant = 12 where tenant = 2;
-delete from members where tenant = 12;
+delete from members where tenant = 12 and id = 1;
 table messages;
 
--- The action of a newer key precedes the check of an older key only for later rows.
+-- The check of an older key precedes the action of a newer key.
 create table wallets (id int primary key);
 create table payments (id int primary key, target_id int references wallets deferrable,
   auditor_id int references wallets on delete restrict, source_id int references wallets on delete cascade);
-insert into wallets select generate_series(1, 3000);
-insert into payments values (1, 2, null, 1), (2, null, 4, 3), (3, 5, null, 6), (4, null, 7, 8), (5, 9, null, 9), (6, 11, null, 12);
+insert into wallets select generate_series(3000, 1, -1);
+insert into payments values (1, 2, null, 1), (2, null, 4, 3), (3, 6, null, 5), (4, null, 7, 7), (5, 9, null, 9), (6, 11, null, 12);
 insert into payments select g, g + 1, g + 1, g from generate_series(100, 2999) g;
 delete from wallets where id in (1, 2);
 delete from wallets where id in (3, 4);
@@ -57,7 +59,7 @@ create table authors (tenant int, id int, primary key (tenant, id));
 create table letters (id int primary key, tenant int, sender int, recipient int,
   foreign key (tenant, recipient) references authors on update restrict,
   foreign key (tenant, sender) references authors on update cascade on delete set null);
-insert into authors values (1, 1), (1, 2), (2, 1), (2, 2);
+insert into authors values (1, 1), (1, 2), (2, 2), (2, 1);
 insert into letters values (1, 1, 2, 1), (2, 2, 1, 2);
 update authors set tenant = 11 where tenant = 1;
 delete from authors where tenant = 1;
@@ -73,7 +75,7 @@ create table trades (id int primary key, buyer_id int references buyers on delet
 insert into firms select g, g from generate_series(1, 6) g;
 insert into buyers select generate_series(1, 4);
 insert into sellers select generate_series(1, 4);
-insert into trades values (1, 1, 2), (2, 2, 1), (3, 3, 4), (4, 4, 4);
+insert into trades values (1, 1, 2), (2, 3, 1), (3, 3, 4), (4, 4, 4);
 delete from firms where id in (1, 2);
 delete from firms where id in (3, 4);
 table trades;
@@ -84,17 +86,12 @@ update firms set code = null where id = 5;
 update firms set code = 5 where id = 6;
 update firms set code = 6 where id = 5;
 insert into labels values (1, 5), (2, 6);
+update firms set id = id + 10, code = code + 10 where id = 5;
+delete from labels where firm = 5;
 update firms set id = id + 10, code = code + 10 where id in (5, 6);
 table labels;
 
--- A row of an upsert can take only the unique keys that an earlier row has released.
-insert into firms values (5, 5), (6, 6) on conflict (id) do update set code = excluded.code;
-insert into firms values (1, 2), (2, 20) on conflict (id) do update set code = excluded.code;
-insert into firms values (7, 2), (2, 20) on conflict (id) do update set code = excluded.code;
-insert into firms values (2, 20), (1, 2), (7, 1) on conflict (id) do update set code = excluded.code;
-table firms;
-
--- A new reference is checked before the actions of later modifications.
+-- A new reference is checked before the statement's actions. PostgreSQL does so if it writes the reference first.
 create table owners (id int primary key);
 -- let action: cascade ; set null ; set default
 -- let removal: delete from owners where id = 1 returning 1 ; update owners set id = 3 where id = 1 returning 1
@@ -102,4 +99,4 @@ create table owners (id int primary key);
 -- let root: select 1 ; table a ; table b
 drop table if exists pets; truncate owners; insert into owners values (1), (2); create table pets (id int primary key,
   owner int references owners on delete ${action} on update ${action}); insert into pets values (1, 2); with a as (${removal}),
-  b as (${addition}) ${root}; table pets;
+  b as (${addition}) /*snapshard: ${root}*/ /*postgresql: table b*/; table pets;

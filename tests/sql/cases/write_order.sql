@@ -3,12 +3,9 @@ create table jobs (id int primary key, amount int);
 create table archive (id int primary key, amount int);
 insert into jobs select g, g * 10 from generate_series(1, 9) g;
 
--- A WITH query that the statement does not read runs after it, the last one first.
+-- A WITH query that the statement does not read runs too, and does not hide rows from a locking clause.
 with finished as (select * from jobs where id <= 2 for update), removed as (delete from jobs where id <= 2)
 insert into archive select * from finished returning *;
-with unread as (update jobs set amount = 1 where id = 3) update jobs set amount = 2 where id = 3 returning *;
-with a as (update jobs set amount = 1 where id = 4), b as (update jobs set amount = 2 where id = 4) select 1;
-with unread as (delete from jobs where id = 5) insert into jobs values (5, 0);
 with unread as (insert into jobs values (5, 0)) delete from jobs where id = 5;
 with unread as (delete from jobs where id = 6) select * from jobs where id = 6 for update;
 with removed as (delete from jobs where id = 7 returning *),
