@@ -17,6 +17,7 @@ struct ClusterOptions {
   Path directory;
   std::string node_name;
   std::string host;
+  std::optional<std::string> database_name;
   std::optional<int> group_count;
   std::optional<int> coordinator_count;
   std::optional<int> event_loop_count;
@@ -27,6 +28,7 @@ struct ClusterOptions {
   std::string data_directory;
   bool is_new_cluster = false;
   bool needs_all_members = false;
+  bool uses_password_file = false;
   bool is_json = false;
   int timeout_s = 120;
 };

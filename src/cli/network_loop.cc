@@ -6,8 +6,11 @@ namespace {
 // An unknown coordinator gets a stream that fails.
 PeerStream ConnectToNode(SystemEventLoop& loop, const NodeLinkPolicy& policy, NodeId peer) {
   const Address address = policy.GetLinkAddress(peer);
-  if (policy.IsOnSameHost(peer)) return {.stream = loop.ConnectLocally(address)};
-  return {.stream = loop.Connect(address), .is_encrypted = policy.RequiresEncryption(peer)};
+  if (policy.IsOnSameHost(peer))
+    return {.stream = loop.ConnectLocally(address), .address = address};
+  return {.stream = loop.Connect(address),
+          .is_encrypted = policy.RequiresEncryption(peer),
+          .address = address};
 }
 
 }  // namespace
@@ -22,6 +25,12 @@ NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& polic
                           .get_topology = [&config] { return config.GetTopology(); }},
       network(routing_environment, credentials) {
   direct_network.SetRoutedNetwork(&network);
+}
+
+void NetworkLoop::AddSocket(AcceptedSocket socket) {
+  loop->Post([this, socket = std::move(socket)]() mutable {
+    direct_network.AddStream(loop->Adopt(std::move(socket)));
+  });
 }
 
 }  // namespace snapshard::cli

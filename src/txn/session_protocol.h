@@ -112,10 +112,11 @@ struct Batch {
   std::optional<Retention> retention;          // Replaces the session's last report.
   std::vector<LockOperation> lock_operations;  // They take effect after the commits.
   std::vector<SequenceOperation> sequence_operations;
+  TransactionId min_xmax = kInvalidTransactionId;  // After the begins, all lower IDs are skipped.
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations)
+  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax)
 };
 
 struct Route {
@@ -196,9 +197,9 @@ inline constexpr std::string_view kRejectedSequenceDetail =
 
 struct SessionOpened {
   SessionId session_id = 0;
-  HistoryId history_id = 0;
+  HistoryTransition history;  // From the position of the link's CheckHistory.
 
-  SNAPSHARD_FIELDS(session_id, history_id)
+  SNAPSHARD_FIELDS(session_id, history)
 };
 
 // This copy of the batch had no effect, but an earlier copy may have been applied.
@@ -213,9 +214,9 @@ struct StateUpdate {
   std::vector<Route> routes;
   std::shared_ptr<const CatalogDelta> catalog;
   std::vector<TableUse> table_uses;
-  HistoryId history_id = 0;  // 0 if the link has carried it in an earlier update.
+  std::optional<HistoryTransition> history;  // As in SessionOpened, in the first update of a link.
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history_id)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history)
 };
 
 struct BatchApplied {
@@ -224,8 +225,9 @@ struct BatchApplied {
   std::vector<std::optional<TransactionOutcome>> outcomes;
   StateUpdate update;
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
+  TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
 
-  SNAPSHARD_FIELDS(result, outcomes, update, locks)
+  SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id)
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.

@@ -245,6 +245,13 @@ Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_
   co_return co_await watch.WaitForOutcome(kPredecessorTimeout);
 }
 
+Task<Status> ManagerProxy::SkipIds(TransactionId end_id) {
+  BatchAwaiter batch(loop_, AddItem(kItemSize));
+  batch->request.batch.min_xmax = std::max(batch->request.batch.min_xmax, end_id);
+  RequestBatch();
+  co_return co_await batch.Wait();
+}
+
 Task<Result<uint64_t>> ManagerProxy::AdvanceCounter(ObjectId counter_id, uint64_t amount) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   const size_t index = batch->request.batch.counter_operations.size();
@@ -367,7 +374,7 @@ void ManagerProxy::HandleMessage(std::string_view message) {
   std::visit(Overloaded{
                  [&](const session_protocol::SessionOpened& opened) {
                    session_id_ = opened.session_id;
-                   history_id_ = opened.history_id;
+                   RecordTransition(opened.history);
                    sequence_ = 1;
                    SendOutstandingRequests();
                    send_next_batches_.Schedule();
@@ -387,6 +394,10 @@ void ManagerProxy::HandleMessage(std::string_view message) {
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
+}
+
+void ManagerProxy::RecordTransition(const HistoryTransition& transition) {
+  if (transition.history_id != history_.history_id) history_ = transition;
 }
 
 // Catalogs, plans, IDs and sequence blocks throughout the process derive from the other history.
@@ -429,6 +440,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.is_answered = true;
   batch.result = std::move(reply.result);
   batch.outcomes = std::move(reply.outcomes);
+  skipped_end_id_ = reply.skipped_end_id;
   outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
   if (outcome_watches_.HasUndecided()) RequestBatch();
   batch.answered.NotifyAll();
@@ -439,7 +451,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 }
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
-  if (update.history_id != 0) history_id_ = update.history_id;
+  if (update.history) RecordTransition(*update.history);
   snapshots_.Update(update.snapshot, update.catalog.get());
   table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);

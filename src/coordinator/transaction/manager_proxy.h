@@ -58,8 +58,9 @@ class ManagerProxy final : private PrimaryLinkHandler {
   const TableUses& GetTableUses() const { return table_uses_; }
   // The latest state that the manager has sent, in which all IDs of this loop have been issued.
   HistoryPosition GetHistoryPosition() const {
-    return {history_id_, snapshots_.GetLatest().GetVersion()};
+    return {history_.history_id, snapshots_.GetLatest().GetVersion()};
   }
+  const HistoryTransition& GetHistoryTransition() const { return history_; }
 
   // The caller passes the ID to exactly one of Commit(), CommitReadOnly() and Abort().
   Task<Result<TransactionStart>> Begin();
@@ -78,6 +79,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
   // Returns kInProgress if the outcome is not known within a second.
   Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
+  Task<Status> SkipIds(TransactionId end_id);
+  TransactionId GetSkippedEndId() const { return skipped_end_id_; }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation);
   // Its effect arrives as a LockView. It is dropped if the session expires first.
@@ -101,6 +104,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void HandleReplyTimeout() override;
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
+  void RecordTransition(const HistoryTransition& transition);
   void HandleHistoryMismatch();
   void HandleSessionExpired();
   void HandleBatchApplied(session_protocol::BatchApplied& reply);
@@ -116,13 +120,14 @@ class ManagerProxy final : private PrimaryLinkHandler {
   TableUses table_uses_{loop_};
   OutcomeWatches outcome_watches_{loop_};
   SnapshotReader reader_;
-  HistoryId history_id_ = 0;                    // Of the last manager primary that has answered.
+  HistoryTransition history_;                   // To the last manager primary that has answered.
   session_protocol::SessionId session_id_ = 0;  // 0 while a session is being opened.
   uint64_t sequence_ = 1;  // Of the first outstanding batch, or of the next one.
 
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   std::string partial_reply_;
+  TransactionId skipped_end_id_ = kInvalidTransactionId;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
   std::vector<session_protocol::Route> unreachable_routes_;

@@ -82,15 +82,16 @@ class Startup {
     CO_RETURN_IF_ERROR(CheckConnectionIsAllowed());
     CO_RETURN_IF_ERROR(admit_session());
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
-    co_await YieldToSessions();
+    co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
     if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
     if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
                           R"(role "{}" is not permitted to log in)", session_.identity.user);
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
-    CO_RETURN_IF_ERROR(InitializeVariables(account));
     SessionIdentity& identity = session_.identity;
+    CO_RETURN_IF_ERROR(sql::CheckDatabaseExists(identity.database, options_.database_name));
+    CO_RETURN_IF_ERROR(InitializeVariables(account));
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
     session_.roles.RecordLoginRole(identity.user, account.role_id);
@@ -102,9 +103,8 @@ class Startup {
 
  private:
   // Each step of a login takes tens of microseconds, and thousands can be due in one turn.
-  Task<> YieldToSessions() {
-    return session_.host.GetLoop().GetComputationScheduler().Yield(
-        ComputationScheduler::Class::kLogin);
+  Task<> YieldToSessions(ComputationScheduler::Class queue_class) {
+    return session_.host.GetLoop().GetComputationScheduler().Yield(queue_class);
   }
 
   // Returns the first packet that is not a request for encryption.
@@ -125,7 +125,7 @@ class Startup {
         co_return MakeError(sql_state::kProtocolViolation, "repeated request for encryption");
       }
       answered_requests.push_back(packet->kind);
-      co_await YieldToSessions();
+      co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
       CO_RETURN_IF_ERROR(
           AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && options_.tls_context));
     }
@@ -211,7 +211,7 @@ class Startup {
     connection_.Flush();
     CO_ASSIGN_OR_RETURN(const pgwire::Message message,
                         co_await session_.ReadMessage(pgwire::kMaxStartupMessageSize));
-    co_await YieldToSessions();
+    co_await YieldToSessions(ComputationScheduler::Class::kLogin);
     if (message.type == pgwire::frontend::kPassword) co_return message.body;
     co_return MakeError(sql_state::kProtocolViolation,
                         "expected SASL response, got message type {}",
@@ -251,6 +251,7 @@ class Startup {
 
   Status InitializeVariables(const Account& account) {
     auto values = std::make_shared<VariableValues>(*VariableValues::GetDefaults());
+    values->texts["cluster_id"] = fmt::format("{:016x}", options_.cluster_id);
     values->texts["is_superuser"] = account.is_superuser ? "on" : "off";
     values->texts["session_authorization"] = session_.identity.user;
     if (options_.slow_statement_threshold > Duration::zero()) {
