@@ -279,7 +279,8 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
       {"isreplication", "false"}, {"bypassrls", "false"},  {"connectionlimit", "-1"}};
   for (const DefElem* option : GetElements<DefElem>(options)) {
     const std::string_view name = option->defname;
-    const std::string value = option->arg == nullptr ? "" : ConvertScalar(option->arg);
+    const bool has_scalar = option->arg != nullptr && option->arg->type != T_List;
+    const std::string value = has_scalar ? ConvertScalar(option->arg) : "";
     if (name == "password") {
       role.password = value;
     } else if (name == "superuser") {

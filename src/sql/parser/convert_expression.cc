@@ -134,8 +134,8 @@ void TreeConverter::ConvertExpressionNode(const Node* node, ast::Expression& out
     }
     case T_TypeCast: {
       const auto& raw = Locate<TypeCast>(node, output);
-      // Only `type 'literal'` has no location. libpg_query also accepts `type $1`.
-      if (raw.location < 0) CastNode<A_Const>(raw.arg);
+      // Only `type 'literal'` has a written type but no location. libpg_query accepts `type $1`.
+      if (raw.location < 0 && raw.typeName->location >= 0) CastNode<A_Const>(raw.arg);
       auto& cast = output.node.emplace<ast::Cast>();
       cast.operand = ConvertExpression(raw.arg);
       cast.type = ConvertTypeName(*raw.typeName);

@@ -5,7 +5,7 @@
 -- parameters: ["30"]
 select ${typed};
 prepare typed_parameter as select ${typed};
--- let cast: $1::interval day ; cast($1 as interval day) ; upper($1) ; interval '30' day * $1
+-- let cast: $1::interval day ; cast($1 as interval day) ; upper($1) ; substring('text' for $1) ; interval '30' day * $1
 -- parameters: ["30"]
 select ${cast};
 -- parameters: ["day"]
@@ -22,7 +22,8 @@ create role grammar_role password $1;
 create role grammar_role;
 -- let password: password $1 ; encrypted password $1
 alter role grammar_role ${password};
-drop role grammar_role;
+create role grammar_member login password 'secret' in role grammar_role;
+drop role grammar_member, grammar_role;
 
 -- let test: in ('b') ; like 'b' ; ilike 'b' ; similar to 'b' ; between 'b' and 'c'
 select 'a' not /* é /* nested */ */ ${test}, '/* kept */' as "-- kept";
