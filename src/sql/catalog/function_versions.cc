@@ -70,8 +70,11 @@ bool HasChangedInVersion3(const Expression& node) {
       (name != "substring" || GetValueKind(arguments[1]->type) == ValueKind::kInteger))
     return false;
   const size_t flags_index = name == "regexp_replace" ? 3 : 2;
-  if (arguments.size() > flags_index && (name == "substring" || MayMatch(*arguments[flags_index], *kIgnoreCaseFlag))) return true;
-  return MayMatch(*arguments[1], *kChangedSyntax) || !TranslatePattern(arguments[1]->value.AsString(), {}).IsOk();
+  if (arguments.size() > flags_index &&
+      (name == "substring" || MayMatch(*arguments[flags_index], *kIgnoreCaseFlag)))
+    return true;
+  return MayMatch(*arguments[1], *kChangedSyntax) ||
+         !TranslatePattern(arguments[1]->value.AsString(), {}).IsOk();
 }
 
 }  // namespace
@@ -80,8 +83,9 @@ bool UsesChangedFunction(const IndexDefinition& index) {
   if (index.function_version >= kFunctionVersion) return false;
   bool is_found = false;
   const auto visit_node = [&](const Expression& node) {
-    is_found |=
-        (index.function_version < 1 && HasChangedInVersion1(node)) || (index.function_version < 2 && HasChangedInVersion2(node)) || HasChangedInVersion3(node);
+    is_found |= (index.function_version < 1 && HasChangedInVersion1(node)) ||
+                (index.function_version < 2 && HasChangedInVersion2(node)) ||
+                HasChangedInVersion3(node);
   };
   for (const IndexKey& key : index.keys) VisitExpression(*key.expression, visit_node);
   if (index.predicate != nullptr) VisitExpression(*index.predicate, visit_node);

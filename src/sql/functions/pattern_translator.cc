@@ -16,8 +16,8 @@ using std::string_view;
 
 constexpr size_t kMaxTranslatedSize = 4 << 20;
 constexpr char32_t kCodePointCount = 0x110000;
-// RE2 reduces [Ss] to a case-insensitive literal, to which an alternation then gives too many or too
-// few cases. A surrogate, which no text contains, prevents that.
+// RE2 reduces [Ss] to a case-insensitive literal, to which an alternation then gives too many or
+// too few cases. A surrogate, which no text contains, prevents that.
 constexpr string_view kOpeningBracket = "[\\x{dfff}";
 
 std::string FormatCharacter(char32_t character) {
@@ -93,10 +93,12 @@ Result<string_view> GetClassRanges(string_view name, bool is_complement) {
 
 class PatternTranslator {
  public:
-  PatternTranslator(string_view pattern, PatternOptions options) : rest_(pattern), options_(options) {}
+  PatternTranslator(string_view pattern, PatternOptions options)
+      : rest_(pattern), options_(options) {}
 
   Result<TranslatedPattern> Translate() {
-    if (rest_.starts_with("***=") || rest_.starts_with("***:")) return MakeUnsupportedPatternError("a *** prefix");
+    if (rest_.starts_with("***=") || rest_.starts_with("***:"))
+      return MakeUnsupportedPatternError("a *** prefix");
     options_.ignores_case |= ConsumePrefix("(?i)");
     if (options_.is_multiline) result_.text = "(?m)";
     while (!rest_.empty()) {
@@ -111,7 +113,9 @@ class PatternTranslator {
     }
     // PostgreSQL gives the whole match the preference of its first quantifier, while RE2 decides
     // each quantifier in turn. Both find the shortest match if only single characters repeat.
-    result_.has_ambiguous_extent = result_.has_lazy_quantifier && (has_greedy_operator_ || (has_repeated_group_ && repetition_count_ > 1));
+    result_.has_ambiguous_extent =
+        result_.has_lazy_quantifier &&
+        (has_greedy_operator_ || (has_repeated_group_ && repetition_count_ > 1));
     return std::move(result_);
   }
 
@@ -122,7 +126,9 @@ class PatternTranslator {
     return prefix;
   }
 
-  bool ConsumePrefix(string_view prefix) { return rest_.starts_with(prefix) && !Take(prefix.size()).empty(); }
+  bool ConsumePrefix(string_view prefix) {
+    return rest_.starts_with(prefix) && !Take(prefix.size()).empty();
+  }
 
   bool StartsWithEscape(string_view letters) const {
     return rest_.size() > 1 && rest_[0] == '\\' && letters.find(rest_[1]) != string_view::npos;
@@ -131,11 +137,14 @@ class PatternTranslator {
   // Whether the next token matches one character.
   bool StartsWithCharacter() const {
     const bool is_bound = rest_.size() > 1 && rest_[0] == '{' && IsDigit(rest_[1]);
-    return !is_bound && !StartsWithEscape("AyYZ") && string_view("()|*+?^$").find(rest_[0]) == string_view::npos;
+    return !is_bound && !StartsWithEscape("AyYZ") &&
+           string_view("()|*+?^$").find(rest_[0]) == string_view::npos;
   }
 
   bool StartsWithClassEscape() const { return StartsWithEscape("dDsSwW"); }
-  bool StartsWithRangeOperator() const { return rest_.starts_with('-') && !rest_.starts_with("-]"); }
+  bool StartsWithRangeOperator() const {
+    return rest_.starts_with('-') && !rest_.starts_with("-]");
+  }
 
   Status CheckSize() const {
     if (result_.text.size() <= kMaxTranslatedSize) return {};
@@ -144,8 +153,8 @@ class PatternTranslator {
 
   Status TranslateOperator() {
     static constexpr std::pair<string_view, string_view> kOperators[] = {
-        {"(?:", "(?:"}, {"(", "("}, {")", ")"}, {"|", "|"}, {"^", "^"}, {"$", "$"},
-        {"\\A", "\\A"}, {"\\Z", "\\z"}, {"\\y", "\\b"}, {"\\Y", "\\B"}};
+        {"(?:", "(?:"}, {"(", "("},     {")", ")"},     {"|", "|"},     {"^", "^"},
+        {"$", "$"},     {"\\A", "\\A"}, {"\\Z", "\\z"}, {"\\y", "\\b"}, {"\\Y", "\\B"}};
     if (rest_.starts_with("(?") && !rest_.starts_with("(?:"))
       return MakeUnsupportedPatternError("a lookaround constraint or an embedded option");
     result_.has_word_boundary |= StartsWithEscape("yY");
@@ -232,7 +241,8 @@ class PatternTranslator {
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), character, 16);
     if (error != std::errc() || (has_four_digits && end - digits.begin() != 4))
       return MakeInvalidPatternError("invalid escape \\ sequence");
-    if (character >= kCodePointCount) return MakeUnsupportedPatternError("a character above U+10FFFF");
+    if (character >= kCodePointCount)
+      return MakeUnsupportedPatternError("a character above U+10FFFF");
     return static_cast<char32_t>(character);
   }
 
@@ -249,7 +259,8 @@ class PatternTranslator {
     result_.text += FormatCharacter(first) + "-" + FormatCharacter(last);
     if (!options_.ignores_case) return;
     const std::vector<char32_t>& letters = GetCharactersWithCases();
-    for (const char32_t letter : std::span(std::ranges::lower_bound(letters, first), std::ranges::upper_bound(letters, last))) {
+    for (const char32_t letter : std::span(std::ranges::lower_bound(letters, first),
+                                           std::ranges::upper_bound(letters, last))) {
       AddWork(16);
       for (const char32_t other : GetCases(letter)) {
         if (other < first || other > last) result_.text += FormatCharacter(other);
@@ -279,7 +290,8 @@ class PatternTranslator {
 
   Result<char32_t> ParseBracketCharacter() {
     if (rest_.empty()) return MakeInvalidPatternError("brackets [] not balanced");
-    if (rest_.starts_with("[.") || rest_.starts_with("[=")) return MakeUnsupportedPatternError("a collating element");
+    if (rest_.starts_with("[.") || rest_.starts_with("[="))
+      return MakeUnsupportedPatternError("a collating element");
     if (rest_.starts_with("[:")) return MakeInvalidPatternError("invalid character range");
     return ParseCharacter();
   }

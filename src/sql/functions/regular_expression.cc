@@ -118,10 +118,13 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
     pattern_options.is_padded = true;
     ASSIGN_OR_RETURN(padded, TranslatePattern(pattern, pattern_options));
   }
-  auto compile = [translated = std::move(translated), padded = std::move(padded), options, is_large] {
-    auto result = std::make_shared<RegularExpression>(translated.text, options, translated.has_ambiguous_extent);
+  auto compile = [translated = std::move(translated), padded = std::move(padded), options,
+                  is_large] {
+    auto result = std::make_shared<RegularExpression>(translated.text, options,
+                                                      translated.has_ambiguous_extent);
     if (padded) result->padded_program_ = std::make_unique<RE2>(padded->text, options);
-    if (result->program_.ok() && !translated.has_lazy_quantifier && CaptureResolver::IsNeeded(translated.tokens))
+    if (result->program_.ok() && !translated.has_lazy_quantifier &&
+        CaptureResolver::IsNeeded(translated.tokens))
       result->capture_resolver_ = std::make_unique<CaptureResolver>(translated.tokens, options);
     // Otherwise the first match compiles the reverse program, on the loop.
     if (is_large) result->program_.ReverseProgramSize();
@@ -151,7 +154,8 @@ bool RegularExpression::Matches(string_view text) const {
 Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
     string_view text, size_t max_count) const {
   if (has_ambiguous_extent_) {
-    return MakeUnsupportedPatternError("extracting a non-greedy match that has a greedy part or a repeated group");
+    return MakeUnsupportedPatternError(
+        "extracting a non-greedy match that has a greedy part or a repeated group");
   }
   std::optional<PaddedText> padded_text;
   if (NeedsPadding(text)) padded_text.emplace(text);
