@@ -1,3 +1,5 @@
+#include <mutex>
+
 #include "cli/node_role.h"
 #include "cluster/machine_share.h"
 #include "cluster/process.h"
@@ -27,6 +29,23 @@ Task<std::vector<NodeDescription>> DescribeNodes(SystemEventLoop& loop,
   co_return nodes;
 }
 
+Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_id) {
+  ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
+  const Path key_file = config.ResolvePath(config.private_key_file);
+  ASSIGN_OR_RETURN(TlsContext tls_context,
+                   TlsContext::CreateServer(config.ResolvePath(config.certificate_file), key_file));
+  RETURN_IF_ERROR(CheckSecretFileAccess(config, key_file));
+  const auto node = config.nodes.find(node_id);  // A reloaded file may have removed it.
+  const bool is_on_loopback = node != config.nodes.end() && IsLoopbackHost(node->second.host);
+  // The salt is the same on all coordinators of a cluster, so a client can cache its derived keys.
+  const std::string salt = fmt::format("{:016x}", config.cluster_id);
+  return LoginPolicy{
+      .superuser_verifier = pgwire::ScramVerifier::Create(password, salt),
+      .tls_context = std::move(tls_context),
+      .requires_tls = config.require_client_tls,
+      .allows_loopback_plaintext = config.allow_loopback_plaintext.value_or(is_on_loopback)};
+}
+
 Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_config,
                                                  SystemEventLoop& loop) {
   const auto config = shared_config.Get();
@@ -43,15 +62,9 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   options.cluster_id = config->cluster_id;
   options.database_name = config->database_name;
   options.superuser_name = cluster::kSuperuserName;
-  ASSIGN_OR_RETURN(options.superuser_password, ReadPassword(*config));
   ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
   options.unknown_role_salt_key = ComputeHmac(cluster_key, "SCRAM salts of unknown roles");
-  ASSIGN_OR_RETURN(options.tls_context,
-                   TlsContext::CreateServer(config->ResolvePath(config->certificate_file),
-                                            config->ResolvePath(config->private_key_file)));
-  RETURN_IF_ERROR(cluster::CheckSecretFileMode(config->ResolvePath(config->private_key_file)));
   options.allows_busy_polling = true;
-  options.requires_tls = config->require_client_tls;
   return options;
 }
 
@@ -70,22 +83,25 @@ struct CoordinatorLoop {
 
 class CoordinatorRole final : public Role {
  public:
-  explicit CoordinatorRole(uint16_t loop_count) : session_group_(loop_count) {}
+  CoordinatorRole(NodeId node_id, uint16_t loop_count) : node_id_(node_id), session_group_(loop_count) {}
 
   Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
     cluster::ReserveDescriptorTable();
+    RETURN_IF_ERROR(ApplyConfig(*config.Get()));
     const uint64_t process_incarnation = GenerateSecureInteger();
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
+      options.get_login_policy = [this] {
+ const std::lock_guard lock(mutex_);
+ return login_policy_; };
       options.loop_index = loops_.size();
       options.max_session_count = ChooseMaxSessionCount(
           *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);
       loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
                                                          session_group_, std::move(options)));
     }
-    const NodeId node_id = loops.front()->environment.node_id;
     const Address address =
-        config.Get()->GetListenAddress(node_id, config.Get()->nodes.at(node_id).sql_port);
+        config.Get()->GetListenAddress(node_id_, config.Get()->nodes.at(node_id_).sql_port);
     ASSIGN_OR_RETURN(listener_, loops_.front()->loop.Listen(address, [this](AcceptedSocket socket) {
       AssignConnection(std::move(socket));
     }));
@@ -100,6 +116,13 @@ class CoordinatorRole final : public Role {
   }
 
   std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator"}; }
+
+  Status ApplyConfig(const cluster::Config& config) override {
+    ASSIGN_OR_RETURN(LoginPolicy policy, LoadLoginPolicy(config, node_id_));
+    const std::lock_guard lock(mutex_);
+    login_policy_ = std::make_shared<const LoginPolicy>(std::move(policy));
+    return {};
+  }
 
   void Drain(Function<void()> done) override {
     // The listener stays open for cancel requests. Logins get 57P03.
@@ -130,6 +153,9 @@ class CoordinatorRole final : public Role {
     });
   }
 
+  const NodeId node_id_;
+  std::mutex mutex_;  // Guards login_policy_.
+  std::shared_ptr<const LoginPolicy> login_policy_;
   SessionServerGroup session_group_;
   std::vector<std::unique_ptr<CoordinatorLoop>> loops_;
   std::unique_ptr<Listener> listener_;
@@ -142,7 +168,7 @@ class CoordinatorRole final : public Role {
 
 Result<std::unique_ptr<Role>> OpenCoordinator(const SharedConfig& config,
                                               const std::vector<std::unique_ptr<NodeLoop>>& loops) {
-  auto role = std::make_unique<CoordinatorRole>(loops.size());
+  auto role = std::make_unique<CoordinatorRole>(loops.front()->environment.node_id, loops.size());
   RETURN_IF_ERROR(role->Open(config, loops));
   return role;
 }

@@ -26,6 +26,8 @@ class Role {
 
   virtual cluster::NodeStatus GetStatus() const = 0;
   virtual std::vector<std::string_view> GetMetricSubsystems() const = 0;
+  // Rereads the files that `config` names, and changes nothing if it fails. Called on any thread.
+  virtual Status ApplyConfig(const cluster::Config& /*config*/) { return {}; }
   // Passes the node's work to other nodes, and calls `done` when an exit disturbs no client. Called
   // once; the caller bounds the wait.
   virtual void Drain(Function<void()> done) = 0;

@@ -1,7 +1,9 @@
 #include "cluster/secrets.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -13,29 +15,52 @@ namespace snapshard::cluster {
 namespace {
 
 constexpr size_t kMinClusterKeySize = 32;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 Status GenerateSecretFile(const Path& path, size_t entropy_size) {
   if (DoesFileExist(path)) return {};
   return ReplaceFile(path, absl::BytesToHexString(GenerateSecureBytes(entropy_size)) + "\n");
 }
 
-Result<std::string> ReadSecretFile(const Path& path, size_t min_size) {
+Result<std::string> ReadSecretFile(const Config& config, const std::string& name, size_t min_size) {
+  const Path path = config.ResolvePath(name);
   ASSIGN_OR_RETURN(std::string text, ReadFile(path));
-  RETURN_IF_ERROR(CheckSecretFileMode(path));
+  RETURN_IF_ERROR(CheckSecretFileAccess(config, path));
   text.resize(std::min(text.size(), text.find_first_of("\r\n")));
+  if (absl::StripAsciiWhitespace(text).size() != text.size() || text.starts_with(kByteOrderMark)) {
+    return MakeError(sql_state::kConfigFileError,
+                     "the first line of \"{}\" has a byte order mark, or starts or ends with white "
+                     "space: remove that from every copy of the secret",
+                     path.string());
+  }
   if (text.size() >= min_size) return text;
   return MakeError(sql_state::kConfigFileError,
                    "the first line of \"{}\" has {} characters; expected at least {}",
                    path.string(), text.size(), min_size);
 }
 
+Result<struct stat> ReadAttributes(const Path& path) {
+  struct stat attributes = {};
+  if (stat(path.c_str(), &attributes) != 0) return MakeFileError("stat", path);
+  return attributes;
+}
+
 }  // namespace
 
-Status CheckSecretFileMode(const Path& path) {
-  struct stat attributes = {};
-  if (stat(path.c_str(), &attributes) == 0 && (attributes.st_mode & S_IRWXO) == 0) return {};
+Status CheckSecretFileAccess(const Config& config, const Path& path) {
+  ASSIGN_OR_RETURN(const auto attributes, ReadAttributes(path));
+  const bool is_owned_by_root = attributes.st_uid == 0;
+  if ((attributes.st_mode & (S_IRWXG | S_IRWXO) & ~(is_owned_by_root ? S_IRGRP : 0)) != 0) {
+    return MakeError(sql_state::kConfigFileError,
+                     "other users can access \"{}\": restrict it with chmod 600", path.string());
+  }
+  if (is_owned_by_root || attributes.st_uid == geteuid()) return {};
+  // The owner of the configuration could name any other file.
+  ASSIGN_OR_RETURN(const auto config_attributes, ReadAttributes(config.file));
+  if (attributes.st_uid == config_attributes.st_uid) return {};
   return MakeError(sql_state::kConfigFileError,
-                   "every user can access \"{}\": restrict it with chmod 600", path.string());
+                   "\"{}\" belongs to user {}; expected root, this user or the owner of {}",
+                   path.string(), attributes.st_uid, config.file.filename().string());
 }
 
 Status GenerateSecrets(const Config& config) {
@@ -58,11 +83,11 @@ Status GenerateSecrets(const Config& config) {
 }
 
 Result<std::string> ReadClusterKey(const Config& config) {
-  return ReadSecretFile(config.ResolvePath(config.cluster_key_file), kMinClusterKeySize);
+  return ReadSecretFile(config, config.cluster_key_file, kMinClusterKeySize);
 }
 
 Result<std::string> ReadPassword(const Config& config) {
-  return ReadSecretFile(config.ResolvePath(config.password_file), 1);
+  return ReadSecretFile(config, config.password_file, 1);
 }
 
 }  // namespace snapshard::cluster

@@ -10,11 +10,12 @@ namespace snapshard::cluster {
 // with its private key. It keeps any of them whose file exists.
 Status GenerateSecrets(const Config& config);
 
-// Each is the first line of its file. They refuse a file that every user can read.
+// Each is the first line of its file. They refuse white space at its ends, and apply the check below.
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
 
-// Fails if every user can access the file.
-Status CheckSecretFileMode(const Path& path);
+// Fails unless only the file's owner can access it, and that is root, this user or the owner of the
+// configuration. The group may read a file of root.
+Status CheckSecretFileAccess(const Config& config, const Path& path);
 
 }  // namespace snapshard::cluster

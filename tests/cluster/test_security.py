@@ -263,17 +263,21 @@ def test_rows_between_hosts_are_encrypted(tmp_path, is_encrypted):
         assert any(b"card-number" in recording for recording in recordings) != is_encrypted
 
 
-def test_tls_is_required_from_any_address_but_loopback(tmp_path):
+def test_tls_is_required_from_every_address_on_separate_hosts(tmp_path):
     # A private network namespace has addresses other than loopback, and ends its processes.
     script = """
         ip link set lo up
         for host in 1 2 3; do ip address add 192.0.2.$host dev lo; done
         "$0" cluster init --dir . --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --coordinators 1 >&2
+        sed -i '1i listen_host = "::"' cluster.toml
+        awk '/port = / { $3 = 7000 + NR } 1' cluster.toml > distinct_ports.toml
+        mv distinct_ports.toml cluster.toml
         for host in 1 2 3; do "$0" cluster up --dir . --host 192.0.2.$host --create >&2; done
         "$0" cluster wait --dir .
         url=$("$0" cluster url --dir .)
         psql -XAt "$url" -c "SELECT 'encrypted'"
         ! psql -XAt "$url&sslmode=disable" -c "SELECT 'unencrypted'" 2>&1
+        ! psql -XAt "$url&sslmode=disable&hostaddr=127.0.0.1" -c "SELECT 'proxied'" 2>&1
         "$0" cluster stop --dir . coordinator-0
         sed -i 's/require_client_tls = true/require_client_tls = false/' cluster.toml
         "$0" cluster start --dir . coordinator-0
@@ -284,4 +288,4 @@ def test_tls_is_required_from_any_address_but_loopback(tmp_path):
          "bash", "-ec", script, BINARY], cwd=tmp_path, text=True, timeout=300)
     first_line, *refusal, last_line = output.splitlines()
     assert (first_line, last_line) == ("encrypted", "permitted")
-    assert "FATAL" in refusal[0] and "TLS" in refusal[0]
+    assert sum("FATAL:  TLS is required" in line for line in refusal) == 2

@@ -17,13 +17,6 @@ constexpr size_t kMaxAdmissionsPerTurn = 64;
 Counter authentication_failure_counter("coordinator_authentication_failures_total",
                                        "Logins with a wrong password or an unknown role.");
 
-// The salt is the same on all coordinators of a cluster, so a client can cache its derived keys.
-pgwire::ScramVerifier CreateSuperuserVerifier(const SessionServerOptions& options,
-                                              uint64_t cluster_id) {
-  return pgwire::ScramVerifier::Create(options.superuser_password,
-                                       fmt::format("{:016x}", cluster_id));
-}
-
 }  // namespace
 
 SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& transaction_service,
@@ -32,7 +25,6 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
     : environment_(environment),
       transaction_service_(transaction_service),
       options_(std::move(options)),
-      superuser_verifier_(CreateSuperuserVerifier(options_, environment.cluster_id)),
       admission_control_(
           environment.loop,
           std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),

@@ -14,7 +14,6 @@
 #include "coordinator/session/host/serial_client_detector.h"
 #include "coordinator/session/host/session_directory.h"
 #include "coordinator/session/variables/variables.h"
-#include "pgwire/scram.h"
 #include "txn/transaction.h"
 
 namespace snapshard {
@@ -29,7 +28,6 @@ class SessionHost {
   EventLoop& GetLoop() { return environment_.loop; }
   TransactionService& GetTransactionService() { return transaction_service_; }
   const SessionServerOptions& GetOptions() const { return options_; }
-  const pgwire::ScramVerifier& GetSuperuserVerifier() const { return superuser_verifier_; }
   StatementCache& GetStatementCache() { return statement_cache_; }
   LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
@@ -55,7 +53,6 @@ class SessionHost {
   NodeEnvironment& environment_;
   TransactionService& transaction_service_;
   const SessionServerOptions options_;
-  const pgwire::ScramVerifier superuser_verifier_;
   StatementCache statement_cache_;
   LiteralExtractor literal_extractor_;
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};

@@ -2,13 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "common/functional.h"
 #include "common/node_id.h"
-#include "crypto/tls_context.h"
+#include "coordinator/session/host/login_policy.h"
 #include "runtime/event_loop.h"
 
 namespace snapshard {
@@ -40,18 +40,15 @@ struct SessionServerOptions {
   size_t max_session_count = SIZE_MAX;
   // A login with any other name gets 3D000.
   std::string database_name = "snapshard";
-  // The role that exists in a new cluster, and its password. An empty password turns
-  // authentication off for every role.
+  // The role that exists in a new cluster.
   std::string superuser_name = "snapshard";
-  std::string superuser_password;
   // A random secret that all coordinators share, from which an unknown role's SCRAM salt derives.
   // Any client can read such a salt, so a key that derived from a password would allow offline
   // guesses.
   std::string unknown_role_salt_key;
-  // Without it, TLS is not offered.
-  std::optional<TlsContext> tls_context;
-  // Refuses unencrypted sessions from any address but loopback.
-  bool requires_tls = true;
+  Function<std::shared_ptr<const LoginPolicy>() const> get_login_policy = [] {
+    return std::make_shared<const LoginPolicy>();
+  };
   // See SerialClientDetector. Off for simulated loops, whose clock stands still while they poll.
   bool allows_busy_polling = false;
   // The initial log_min_duration_statement. Zero turns the log off.

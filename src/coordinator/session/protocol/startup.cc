@@ -83,7 +83,7 @@ class Startup {
     CO_RETURN_IF_ERROR(admit_session());
     CO_ASSIGN_OR_RETURN(const Account account, co_await LookUpAccount());
     co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
-    if (!options_.superuser_password.empty()) CO_RETURN_IF_ERROR(co_await Authenticate(account));
+    if (policy_->superuser_verifier) CO_RETURN_IF_ERROR(co_await Authenticate(account));
     if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
                           R"(role "{}" is not permitted to log in)", session_.identity.user);
@@ -127,7 +127,7 @@ class Startup {
       answered_requests.push_back(packet->kind);
       co_await YieldToSessions(ComputationScheduler::Class::kNewLogin);
       CO_RETURN_IF_ERROR(
-          AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && options_.tls_context));
+          AnswerEncryptionRequest(packet->kind == Kind::kTlsRequest && policy_->tls_context));
     }
   }
 
@@ -141,7 +141,7 @@ class Startup {
     connection_.GetOutput().push_back(is_accepted ? 'S' : 'N');
     connection_.Flush();
     if (is_accepted && connection_.IsOpen())
-      connection_.GetStream().StartTls(*options_.tls_context);
+      connection_.GetStream().StartTls(*policy_->tls_context);
     is_encrypted_ = is_accepted;
     return {};
   }
@@ -180,8 +180,8 @@ class Startup {
     if (session_.host.IsDraining()) {
       return MakeError(sql_state::kCannotConnectNow, "the database system is shutting down");
     }
-    if (is_encrypted_ || !options_.requires_tls ||
-        (connection_.IsOpen() && connection_.GetStream().IsPeerLoopback())) {
+    if (is_encrypted_ || !policy_->requires_tls ||
+        (policy_->allows_loopback_plaintext && connection_.IsOpen() && connection_.GetStream().IsPeerLoopback())) {
       return {};
     }
     return Error{.code = sql_state::kInvalidAuthorizationSpecification,
@@ -193,7 +193,7 @@ class Startup {
   Task<Result<Account>> LookUpAccount() {
     SessionHost& host = session_.host;
     if (session_.identity.user == options_.superuser_name) {
-      co_return Account{host.GetSuperuserVerifier(), /*can_login=*/true, /*is_superuser=*/true};
+      co_return Account{policy_->superuser_verifier, /*can_login=*/true, /*is_superuser=*/true};
     }
     // The cached catalog could still have a dropped role or an old password.
     CO_ASSIGN_OR_RETURN(const auto transaction, co_await host.GetTransactionService().Begin());
@@ -221,7 +221,7 @@ class Startup {
   Task<Status> Authenticate(const Account& account) {
     const std::string& user = session_.identity.user;
     const std::string channel_binding =
-        is_encrypted_ ? options_.tls_context->GetChannelBinding() : "";
+        is_encrypted_ ? policy_->tls_context->GetChannelBinding() : "";
     pgwire::ScramServer scram(account.verifier ? *account.verifier
                                                : pgwire::ScramVerifier::CreateUnmatchable(
                                                      user, options_.unknown_role_salt_key),
@@ -271,6 +271,7 @@ class Startup {
   SessionState& session_;
   ClientConnection& connection_;
   const SessionServerOptions& options_;
+  const std::shared_ptr<const LoginPolicy> policy_ = options_.get_login_policy();
   std::vector<std::pair<std::string, std::string>> parameters_;
   bool is_encrypted_ = false;
 };

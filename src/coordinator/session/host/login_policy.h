@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "crypto/tls_context.h"
+#include "pgwire/scram.h"
+
+namespace snapshard {
+
+// The settings of logins, which a reload replaces. One login uses one policy throughout.
+struct LoginPolicy {
+  // Without it, no role is authenticated.
+  std::optional<pgwire::ScramVerifier> superuser_verifier;
+  // Without it, TLS is not offered.
+  std::optional<TlsContext> tls_context;
+  bool requires_tls = true;
+  // Exempts clients with a loopback address from `requires_tls`.
+  bool allows_loopback_plaintext = true;
+};
+
+}  // namespace snapshard
