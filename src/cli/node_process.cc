@@ -68,10 +68,10 @@ class NodeProcess {
 
   Status Open(const cluster::DataDirectory& directory) {
     const auto config = config_.Get();
-    ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
+    ASSIGN_OR_RETURN(cluster_key_, ReadClusterKey(*config));
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
-    LinkCredentials credentials{config->cluster_id, node_id_, cluster_key, &link_policy_};
+    LinkCredentials credentials{config->cluster_id, node_id_, cluster_key_, &link_policy_};
     for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, link_policy_, credentials);
     credentials.is_relay = true;
     relay_.emplace(relay_loop_.emplace(config_, link_policy_, credentials).routing_environment);
@@ -194,6 +194,12 @@ class NodeProcess {
         config.GetGroupCount() != current->GetGroupCount()) {
       return MakeError(sql_state::kConfigFileError, "cluster_id and the groups cannot change");
     }
+    ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
+    if (cluster_key != cluster_key_) {
+      return MakeError(sql_state::kConfigFileError,
+                       "the cluster key has changed, which needs a stop of the whole cluster");
+    }
+    RETURN_IF_ERROR(role_->ApplyConfig(config));
     config_.Set(std::move(config));
     LogInfo("reloaded the configuration");
     StartResolvingHosts();
@@ -215,6 +221,7 @@ class NodeProcess {
 
   SharedConfig config_;
   NodeId node_id_;
+  std::string cluster_key_;
   NodeLinkPolicy link_policy_{config_, node_id_, StopAfterError};
   std::vector<std::unique_ptr<NodeLoop>> loops_;
   std::optional<NetworkLoop> relay_loop_;
