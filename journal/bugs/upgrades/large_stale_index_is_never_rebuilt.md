@@ -7,10 +7,11 @@ Found by the model-run tests of the area `administration`. 5a984fe has the bug a
 - Promise: D18, O24
 - Expected: the index is rebuilt, and an INSERT then succeeds.
 - Got: each rebuild logs "out of memory", and each INSERT gives 55000. CREATE INDEX gives 53200, so the index cannot be replaced either.
-- Cause: RebuildIndex() (src/sql/ddl/index_rebuild.cc) writes all entries in the one transaction of its first pass. That transaction gets
-  half of query_memory_mb. With 64, a build of 500,000 entries on a group succeeds, and one of 700,000 fails.
+- Cause: RunRowWork() (src/sql/ddl/ddl_steps.cc) let the sort of the entries hold 64 MiB, whatever work_mem and query_memory_mb were.
+  A transaction gets half of query_memory_mb, so with 64 the sort failed before it could continue on disk.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none yet.
+Fix: all row work of DDL spills at a sixth or less of the query memory that is free on its coordinator. The first diagnosis, that the entries
+exceeded the transaction, was wrong: they are spilled to the store, and a plain `CREATE INDEX` failed in the same way. The sort needs temporary files within `spill_limit_mb`.
 
 Test: `tests/regressions/upgrades/large_stale_index_is_never_rebuilt.py`.

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl_steps.h"
 
 #include "common/planning_work.h"
+#include "common/query_memory.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/planner/planner.h"
 
@@ -42,6 +43,13 @@ Task<Status> PlanOffLoop(RowWork& work, std::shared_ptr<const ExecutablePlan>& p
   };
   CO_ASSIGN_OR_RETURN(plan, RunOffLoop(OffLoopWork::kFunctionCall, std::move(job)));
   co_return Status();
+}
+
+// A sort or a hash table must continue on disk before it exceeds its share of query_memory_mb.
+size_t ChooseMemoryBudget() {
+  int64_t budget_bytes = int64_t{64} << 20;
+  while (ExceedsQueryMemoryShare(6 * budget_bytes)) budget_bytes /= 2;
+  return budget_bytes;
 }
 
 }  // namespace
@@ -151,6 +159,7 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
       Execution::Start(std::move(plan), {.transaction = transaction,
                                          .virtual_tables = context.virtual_tables,
                                          .context = context.evaluation,
+                                         .memory_budget_bytes = ChooseMemoryBudget(),
                                          .is_row_work = !work.is_user_query});
   RowBatch batch;
   while (!execution->IsFinished()) {

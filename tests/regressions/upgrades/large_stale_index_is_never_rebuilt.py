@@ -1,13 +1,12 @@
 """After an upgrade, a stale unique index that exceeds one transaction's memory is never rebuilt, and its table refuses every new row.
 
-Open: see the known issues in README.md.
 Severity: promise (insertions fail until the operator drops the index or raises query_memory_mb)
 Trigger: an upgrade, with a large unique index on a function that has changed, such as regexp_replace() with alternatives in a group
 Promise: D18, O24
 Expected: the index is rebuilt, and an INSERT then succeeds.
 Got: each rebuild logs "out of memory", and each INSERT gives 55000. CREATE INDEX gives 53200, so the index cannot be replaced either.
-Cause: RebuildIndex() (src/sql/ddl/index_rebuild.cc) writes all entries in the one transaction of its first pass. That transaction gets
-  half of query_memory_mb. With 64, a build of 500,000 entries on a group succeeds, and one of 700,000 fails.
+Cause: RunRowWork() (src/sql/ddl/ddl_steps.cc) let the sort of the entries hold 64 MiB, whatever work_mem and query_memory_mb were.
+  A transaction gets half of query_memory_mb, so with 64 the sort failed before it could continue on disk.
 Repeats: 3 of 3 runs; control 0 of 1.
 """
 
