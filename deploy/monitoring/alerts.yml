@@ -25,6 +25,28 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} holds a prepared transaction and its locks."}
+      - alert: SnapshardDamagedMember
+        expr: snapshard_replication_is_damaged == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has damaged files, and has not repaired them."}
+      - alert: SnapshardDamageDetected
+        expr: increase(snapshard_replication_damage_detections_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has found a damaged file: check its disk."}
+      - alert: SnapshardScrubOverdue
+        expr: snapshard_replication_scrub_age_seconds > 3 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has not verified its files for three days."}
+      - alert: SnapshardLowDiskSpace
+        expr: snapshard_store_disk_available_bytes < snapshard_store_table_file_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} has no room to repair its store."}
+      - alert: SnapshardStoreWritesStalled
+        expr: avg_over_time(snapshard_store_is_write_stalled[10m]) > 0.1
+        labels: {severity: warning}
+        annotations: {summary: "The compactions of {{ $labels.node }} do not keep up with its writes."}
       - alert: SnapshardNodeDown
         expr: up{job="snapshard"} == 0
         for: 1m

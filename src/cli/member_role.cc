@@ -79,7 +79,7 @@ class MemberRole final : public Role {
   }
 
   std::vector<std::string_view> GetMetricSubsystems() const override {
-    return {GetRoleName(), "replication"};
+    return {GetRoleName(), "replication", "store"};
   }
 
   void Drain(Function<void()> done) override {
@@ -152,6 +152,8 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
     options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
   }
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
+  options.scrub = {std::chrono::seconds(config.scrub_interval_s),
+                   uint64_t{config.scrub_mb_per_s} << 20};
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;

@@ -33,6 +33,8 @@ void VisitSettings(auto& config, auto visit) {
   visit("event_loop_count", config.event_loop_count, 0, kMaxEventLoopCount);
   visit("cache_size_mb", config.cache_size_mb, 0, 1 << 24);
   visit("store_flush_mb", config.store_flush_mb, 0, 4096);
+  visit("scrub_interval_s", config.scrub_interval_s, 1, 1 << 25);
+  visit("scrub_mb_per_s", config.scrub_mb_per_s, 1, 1 << 16);
   visit("query_memory_mb", config.query_memory_mb, 0, 1 << 24);
   visit("spill_limit_mb", config.spill_limit_mb, 0, 1 << 30);
   visit("second_standby_wait_ms", config.second_standby_wait_ms, 0, 1000);

@@ -86,6 +86,9 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
   LogIndex GetRequiredIndex() const override { return state_->GetRequiredIndex(); }
+  Status ScrubFiles(uint64_t max_bytes_per_second) override {
+    return state_->GetRowStore().ScrubFiles(max_bytes_per_second);
+  }
   void RequestFlush() override { state_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {
     state_->CreateCheckpoint(directory, std::move(done));

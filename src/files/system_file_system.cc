@@ -21,7 +21,7 @@ Status CheckError(const std::error_code& error, std::string_view action, const P
   return error ? MakeFileError(action, path, error.value()) : Status();
 }
 
-class SystemFile final : public File {
+class SystemFile : public File {
  public:
   SystemFile(Path path, FileDescriptor descriptor)
       : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
@@ -70,12 +70,19 @@ class SystemFile final : public File {
     return {};
   }
 
- private:
+ protected:
   static constexpr size_t kBlockSize = 4096;
   struct alignas(kBlockSize) Block {
     std::array<char, kBlockSize> bytes;
   };
 
+  // A file system without direct I/O refuses the flag, and takes the same calls without it.
+  void EnableDirectIo() { fcntl(descriptor_.Get(), F_SETFL, O_DIRECT); }
+
+  Path path_;
+  FileDescriptor descriptor_;
+
+ private:
   Status WriteAll(uint64_t offset, std::string_view bytes, int flags) {
     while (!bytes.empty()) {
       const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
@@ -89,18 +96,41 @@ class SystemFile final : public File {
 
   Status StartDirectWrites(uint64_t offset) {
     ASSIGN_OR_RETURN(last_block_, Read(offset - offset % kBlockSize, offset % kBlockSize));
-    // A file system without direct I/O refuses the flag, and takes the same writes without it.
-    fcntl(descriptor_.Get(), F_SETFL, O_DIRECT);
+    EnableDirectIo();
     return {};
   }
 
-  Path path_;
-  FileDescriptor descriptor_;
   bool is_appending_ = false;
   std::string last_block_;  // The bytes between the last block boundary and the next append.
 };
 
-class SystemFileSystem final : public FileSystem {
+class UncachedFile final : public SystemFile {
+ public:
+  UncachedFile(Path path, FileDescriptor descriptor)
+      : SystemFile(std::move(path), std::move(descriptor)) {
+    EnableDirectIo();
+  }
+
+  Result<std::string> Read(uint64_t offset, size_t size) override {
+    const size_t skipped_size = offset % kBlockSize;
+    std::vector<Block> blocks((skipped_size + size + kBlockSize - 1) / kBlockSize);
+    const size_t buffer_size = blocks.size() * kBlockSize;
+    char* const buffer = reinterpret_cast<char*>(blocks.data());
+    size_t read_size = 0;
+    // A partial block is the end of the file.
+    while (read_size < buffer_size && read_size % kBlockSize == 0) {
+      const ssize_t count = pread(descriptor_.Get(), buffer + read_size, buffer_size - read_size,
+                                  offset - skipped_size + read_size);
+      if (count < 0) return MakeFileError("read", path_);
+      if (count == 0) break;
+      read_size += count;
+    }
+    return std::string(std::string_view(buffer, read_size), std::min(skipped_size, read_size),
+                       size);
+  }
+};
+
+class SystemFileSystem : public FileSystem {
  public:
   Result<std::unique_ptr<File>> OpenFile(const Path& path, OpenMode mode) override {
     const int flags = O_RDWR | (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
@@ -140,7 +170,23 @@ class SystemFileSystem final : public FileSystem {
     ASSIGN_OR_RETURN(const FileDescriptor directory, OpenDescriptor(path, O_RDONLY | O_DIRECTORY));
     return CheckCall(fsync(directory.Get()), "flush directory", path);
   }
+
+  FileSystem& GetUncachedView() override;
 };
+
+class UncachedFileSystem final : public SystemFileSystem {
+ public:
+  Result<std::unique_ptr<File>> OpenFile(const Path& path, OpenMode mode) override {
+    CHECK(mode == OpenMode::kExisting);
+    ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, O_RDONLY));
+    return std::make_unique<UncachedFile>(path, std::move(descriptor));
+  }
+};
+
+FileSystem& SystemFileSystem::GetUncachedView() {
+  static UncachedFileSystem file_system;
+  return file_system;
+}
 
 }  // namespace
 

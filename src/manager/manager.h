@@ -39,6 +39,9 @@ class Manager final : private ReplicatedStateMachine {
   bool IsBacklogged() const override;
   bool IsStalled() const override { return store_->GetStallTime() >= kStandbyStallTime; }
   LogIndex GetDurableIndex() const override { return store_->GetDurableIndex(); }
+  Status ScrubFiles(uint64_t max_bytes_per_second) override {
+    return store_->ScrubFiles(max_bytes_per_second);
+  }
   void RequestFlush() override { store_->RequestFlush(); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;

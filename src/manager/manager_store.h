@@ -39,6 +39,9 @@ class ManagerStore {
 
   // Starts saving the state, unless a save is in progress.
   void RequestFlush();
+  Status ScrubFiles(uint64_t max_bytes_per_second) {
+    return store_->ScrubFiles(max_bytes_per_second);
+  }
   // As in ReplicatedStateMachine.
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done);

@@ -97,8 +97,8 @@ size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt) {
   return bytes.find(std::string_view(marker.data(), marker.size()), offset);
 }
 
-LogDirectory::LogDirectory(const NodeEnvironment& environment)
-    : file_system_(environment.file_system),
+LogDirectory::LogDirectory(const NodeEnvironment& environment, FileSystem& file_system)
+    : file_system_(file_system),
       path_(environment.data_directory / "log"),
       cluster_id_(environment.cluster_id),
       node_id_(environment.node_id) {}

@@ -52,7 +52,9 @@ size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt);
 // Blocking access to the files. Thread-safe. Each change is atomic and durable on return.
 class LogDirectory {
  public:
-  explicit LogDirectory(const NodeEnvironment& environment);
+  explicit LogDirectory(const NodeEnvironment& environment)
+      : LogDirectory(environment, environment.file_system) {}
+  LogDirectory(const NodeEnvironment& environment, FileSystem& file_system);
 
   Status Create() const;
   const Path& GetPath() const { return path_; }

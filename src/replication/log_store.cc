@@ -6,7 +6,11 @@
 #include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
-namespace {
+
+Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& extent) {
+  ASSIGN_OR_RETURN(const auto file, directory.OpenSegment(extent.segment.number));
+  return file->Read(extent.offset, extent.size);
+}
 
 Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_view bytes,
                                             LogIndex first_index) {
@@ -25,8 +29,6 @@ Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_vi
   }
   return entries;
 }
-
-}  // namespace
 
 LogStore::LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOptions& options,
                    LogTail tail, Function<void(const Status&)> handle_failure)
@@ -129,11 +131,7 @@ void LogStore::SaveState(const DurableState& state, Function<void()> done) {
 void LogStore::ReadEntries(LogIndex first_index, Function<void(std::vector<EntryView>)> done) {
   const Extent extent = tail_.index.FindExtent(first_index);
   RunBlockingCall(
-      *background_worker_,
-      [this, extent]() -> Result<std::string> {
-        ASSIGN_OR_RETURN(const auto file, directory_.OpenSegment(extent.segment.number));
-        return file->Read(extent.offset, extent.size);
-      },
+      *background_worker_, [this, extent] { return ReadExtent(directory_, extent); },
       [this, extent, first_index,
        done = std::move(done)](const Result<std::string>& bytes) mutable {
         if (!CheckStatus(bytes.GetStatus())) return;

@@ -9,6 +9,12 @@
 
 namespace snapshard::replication {
 
+Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& extent);
+// Returns the entries from `first_index` on, which point into `bytes`, or XX001 if a frame of the
+// extent is damaged.
+Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_view bytes,
+                                            LogIndex first_index);
+
 // Writes and reads the log on worker threads. Callbacks run on the event loop.
 class LogStore {
  public:

@@ -68,6 +68,12 @@ struct VoteReply {
   SNAPSHARD_FIELDS(is_pre_vote, is_granted, is_recovering)
 };
 
+enum class StoreHealth : uint8_t {
+  kIntact,  // No damage is known.
+  kDamaged,
+  kRepairing,  // From the request for a repair until the member has caught up, or has failed.
+};
+
 // Without entries, a heartbeat.
 struct AppendRequest {
   // Incremented whenever the primary rewinds, so that it can ignore rejections of older requests.
@@ -80,10 +86,11 @@ struct AppendRequest {
   int64_t send_time_us = 0;  // On the primary's clock. Only for the round trip time.
   // The primary no longer has the entries that the receiver lacks.
   bool needs_checkpoint = false;
+  bool may_repair = false;  // The receiver may fetch a checkpoint to replace its damaged store.
   std::vector<EntryView> entries;
 
   SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index, send_time_us,
-                   needs_checkpoint, entries)
+                   needs_checkpoint, may_repair, entries)
 };
 
 struct AppendReply {
@@ -94,8 +101,10 @@ struct AppendReply {
   // The send_time_us of the last request, plus the time since its arrival.
   int64_t send_time_us = 0;
   int64_t flush_time_us = 0;  // The duration of the flush that has just ended, or 0.
+  StoreHealth store_health = StoreHealth::kIntact;
 
-  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us, flush_time_us)
+  SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us, flush_time_us,
+                   store_health)
 };
 
 struct AppendRejection {

@@ -131,6 +131,11 @@ void Raft::HandleCheckpointInstalled(LogPosition position, LogIndex required_ind
   matched_index_ = std::max(matched_index_, position.index);
 }
 
+void Raft::RewriteDurableState() {
+  host_.SaveState(state_);
+  needs_frame_ = true;
+}
+
 void Raft::EvictThrough(LogIndex index, size_t max_cache_size) {
   log_.EvictThrough(std::min(index, replicated_index_), 0);
   log_.EvictThrough(index, max_cache_size);
@@ -240,6 +245,7 @@ void Raft::BecomeStandby() {
 // the same entries among more messages and flushes, for no gain (journal/replication-hot-path.md).
 bool Raft::CanStartFlush() const {
   if (is_flushing_) return false;
+  if (needs_frame_) return true;
   if (IsPrimary() && written_index_ >= first_index_of_term_) {
     return unwritten_size_ >= max_batch_size_ ||
            now_ >= GetNextBatchTime().value_or(Duration::max());
@@ -255,6 +261,7 @@ void Raft::StartFlush() {
   written_index_ = write.GetLastIndex();
   write.commit_index = std::min(commit_index_, written_index_);
   is_flushing_ = true;
+  needs_frame_ = false;
   flush_start_time_ = now_;
   flush_size_ = GetTotalSize(write.entries);
   unwritten_size_ -= std::min(unwritten_size_, flush_size_);

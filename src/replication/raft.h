@@ -101,6 +101,7 @@ class Raft {
   void SetTime(Duration now) { now_ = now; }
   // As in ReplicatedStateMachine::IsStalled().
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  void SetStoreHealth(StoreHealth health) { store_health_ = health; }
   // As in Network::GetLargeMessageSize().
   void SetLargeMessageSize(uint64_t size) { placement_.SetLargeMessageSize(size); }
   Duration GetDeadline() const;
@@ -129,9 +130,16 @@ class Raft {
   // Steps down and enters `term`, if that is higher than the current one.
   void AdoptTerm(Term term);
 
-  // Both require: `index` is at most GetApplicableIndex(), and has been applied.
+  // Saves the DurableState again, and writes a frame even if there is no new entry.
+  void RewriteDurableState();
+
+  // These require: `index` is at most GetApplicableIndex().
   void DiscardThrough(LogIndex index) { log_.DiscardThrough(index); }
   void EvictThrough(LogIndex index, size_t max_cache_size);
+  // Unlike EvictThrough(), keeps entries that all members have.
+  void LimitCache(size_t max_cache_size) {
+    log_.EvictThrough(GetApplicableIndex(), max_cache_size);
+  }
 
   bool IsPrimary() const { return role_ == Role::kPrimary; }
   bool IsRecovering() const { return is_recovering_; }
@@ -150,6 +158,12 @@ class Raft {
   int CountSynchronousStandbys() const;
   // As in ReplicatedLog.
   bool AreAllStandbysAvailable() const;
+  // On a primary, returns an available standby whose store is neither damaged nor stalled.
+  std::optional<MemberIndex> FindIntactStandby() const;
+  // On a standby, returns the primary if that lets it fetch a checkpoint for a repair.
+  std::optional<MemberIndex> FindRepairSource() const {
+    return may_repair_ && !IsPrimary() ? primary_index_ : std::nullopt;
+  }
 
  private:
   enum class Role : uint8_t { kStandby, kPreCandidate, kCandidate, kPrimary };
@@ -170,6 +184,8 @@ class Raft {
     bool is_reading = false;
     bool is_recovering = true;
     bool is_stalled = false;
+    StoreHealth store_health = StoreHealth::kIntact;
+    bool may_repair = false;
     Duration heartbeat_deadline{};
     Duration reply_time{};
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
@@ -229,6 +245,7 @@ class Raft {
   void SendAppend(Peer& peer, std::vector<EntryView> entries);
   void HandleAppendReply(Peer& peer, const AppendReply& reply);
   void HandleAppendRejection(Peer& peer, const AppendRejection& rejection);
+  void UpdateRepairPermission(Peer& peer);
   void AdvanceCommitIndex();
   Duration GetFlushLag() const;
   bool IsStandbyAvailable(const Peer& peer) const;
@@ -266,6 +283,8 @@ class Raft {
   const bool is_lost_position_exact_;
   bool has_seen_primary_ = false;  // Since the start of this incarnation.
   bool is_stalled_ = false;
+  StoreHealth store_health_ = StoreHealth::kIntact;
+  bool may_repair_ = false;  // As in the last AppendRequest.
   std::optional<MemberIndex> voted_for_;
   // This member has requested votes in its term. They count even during its next pre-vote, because
   // slow disks can delay them beyond any timeout.
@@ -284,6 +303,7 @@ class Raft {
   // The same once the outstanding write has completed.
   LogIndex written_index_;
   bool needs_reset_write_ = false;
+  bool needs_frame_ = false;
   bool is_flushing_ = false;
   Duration flush_start_time_{};
   size_t flush_size_ = 0;

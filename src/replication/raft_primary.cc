@@ -160,6 +160,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
                            .replicated_index = replicated_index_,
                            .send_time_us = now_ / 1us,
                            .needs_checkpoint = needs_checkpoint,
+                           .may_repair = progress.may_repair,
                            .entries = std::move(entries)});
 }
 
@@ -174,6 +175,8 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   progress.round_trip_time = UpdateRoundTripTime(progress.round_trip_time, round_trip_time);
   placement_.RecordAppendReply(&peer - peers_.data(), round_trip_time, reply.flush_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
+  progress.store_health = reply.store_health;
+  UpdateRepairPermission(peer);
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);
   auto& batches = progress.unacknowledged_batches;
@@ -200,6 +203,13 @@ void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   progress.heartbeat_deadline = now_;
 }
 
+void Raft::UpdateRepairPermission(Peer& peer) {
+  const Peer& other = peers_[&peer == peers_.data() ? 1 : 0];
+  const bool is_other_repairing = other.is_connected && other.progress.may_repair;
+  peer.progress.may_repair = peer.progress.store_health == StoreHealth::kRepairing &&
+                             store_health_ == StoreHealth::kIntact && !is_other_repairing;
+}
+
 void Raft::AdvanceCommitIndex() {
   const auto [slower_index, faster_index] =
       std::minmax(peers_[0].progress.flushed_index, peers_[1].progress.flushed_index);
@@ -221,6 +231,16 @@ bool Raft::IsStandbyAvailable(const Peer& peer) const {
 bool Raft::AreAllStandbysAvailable() const {
   return IsPrimary() &&
          std::ranges::all_of(peers_, [&](const Peer& peer) { return IsStandbyAvailable(peer); });
+}
+
+std::optional<MemberIndex> Raft::FindIntactStandby() const {
+  for (const Peer& peer : peers_) {
+    if (IsPrimary() && IsStandbyAvailable(peer) && !peer.progress.is_stalled &&
+        peer.progress.store_health == StoreHealth::kIntact) {
+      return peer.index;
+    }
+  }
+  return std::nullopt;
 }
 
 void Raft::AttemptTransfer() {

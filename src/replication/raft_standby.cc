@@ -36,6 +36,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   role_ = Role::kStandby;
   is_awaiting_votes_ = false;
   has_seen_primary_ = true;
+  may_repair_ = request.may_repair;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
   UpdateAppendDelay(request);
@@ -91,7 +92,7 @@ void Raft::AcknowledgeEntries(Duration flush_time) {
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),
-                   flush_time / std::chrono::microseconds(1)});
+                   flush_time / std::chrono::microseconds(1), store_health_});
 }
 
 }  // namespace snapshard::replication

@@ -9,7 +9,9 @@
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
+#include "replication/scrubber.h"
 #include "replication/seeding.h"
+#include "replication/store_repair.h"
 
 namespace snapshard::replication {
 namespace {
@@ -33,6 +35,7 @@ constexpr Duration kFlushRequestInterval = seconds(20);
 // of the retained log is multiplied by kCatchUpRetentionFactor.
 constexpr Duration kCatchUpTimeout = seconds(30);
 constexpr uint64_t kCatchUpRetentionFactor = 8;
+constexpr Duration kLogRepairFlushInterval = seconds(2);
 constexpr size_t kMaxHeldMessageCount = 256;
 
 Histogram flush_histogram("replication_flush_seconds", "Duration of a write and flush of the log.");
@@ -85,8 +88,10 @@ class GroupMember final : public ReplicatedLog,
   void HandleLinkClosed(MemberIndex peer_index) override;
   void HandlePeerMessage(MemberIndex peer_index, const Message& message) override;
 
-  void HandleInstallStarted() override;
+  void HandleInstallStarted() override { Demote(); }
   void HandleInstallFinished(LogPosition position) override;
+  void HandleStoreDamage(const Status& damage) override { scrubber_.RecordStoreDamage(damage); }
+  bool IsStoreDamaged() const override { return scrubber_.IsStoreDamaged(); }
   void Stop(const Status& reason) override;
 
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept);
@@ -98,8 +103,15 @@ class GroupMember final : public ReplicatedLog,
   void UpdateStateMachine();
   void Demote();
   void ApplyEntries();
+  void ApplyEntry(const EntryView& entry);
   bool HasApplicableEntries() const;
+  // Whether the state machine is being replaced, or lacks entries that have been evicted since.
+  bool IsRebuildingState() const;
+  void ReplayEvictedEntries();
+  void RepairStore();
+  void RepairLog();
   void ProduceBatch();
+  void RunMaintenance();
   void PollTransfers();
   void StartTimer();
   void TruncateLog();
@@ -111,12 +123,15 @@ class GroupMember final : public ReplicatedLog,
   Raft raft_;
   LogStore store_;
   Seeding seeding_;
+  Scrubber scrubber_;
+  StoreRepair store_repair_;
   std::array<std::optional<PeerLink>, kMemberCount> links_;
   DeferredCall batch_call_;
   std::unique_ptr<Timer> timer_;
   GaugeSampler sampler_{[this] { SampleGauges(); }};
   bool is_stopped_ = false;
   bool has_unreported_flush_ = false;
+  bool is_replay_read_pending_ = false;
 
   TimePoint clock_reading_;
   TimePoint flush_start_time_;
@@ -127,6 +142,7 @@ class GroupMember final : public ReplicatedLog,
   Duration flush_request_deadline_{};
   size_t size_since_flush_request_ = 0;
   Duration catch_up_deadline_{};
+  Duration log_repair_deadline_{};
 
   LogIndex applied_index_;
   // The bytes that may still be applied before yielding. Flushed bytes add to it, so that a standby
@@ -151,6 +167,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
       store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
              [this](const Status& status) { Stop(status); }),
       seeding_(environment, raft_, state_machine, options.max_batch_size, *this),
+      scrubber_(environment, options.scrub, raft_, store_.GetIndex(), state_machine),
       // In the last phase, so that a batch includes what the state machine proposes in kBatch.
       batch_call_(environment.loop, TurnPhase::kOutput, [this] { ProduceBatch(); }),
       timer_(environment.loop.CreateTimer([this] {
@@ -188,7 +205,7 @@ LogIndex GroupMember::Propose(std::string payload) {
 
 MemberState GroupMember::GetState() const {
   if (promoted_term_) return MemberState::kPrimary;
-  return raft_.IsRecovering() || raft_.IsCatchingUp() || seeding_.IsInstalling()
+  return raft_.IsRecovering() || raft_.IsCatchingUp() || IsRebuildingState()
              ? MemberState::kRecovering
              : MemberState::kStandby;
 }
@@ -273,13 +290,9 @@ void GroupMember::HandlePeerMessage(MemberIndex peer_index, const Message& messa
   Step([&] { raft_.HandleMessage(peer_index, message); });
 }
 
-void GroupMember::HandleInstallStarted() {
-  Demote();
-  applied_index_ = 0;  // Suspends eviction.
-}
-
 void GroupMember::HandleInstallFinished(LogPosition position) {
   applied_index_ = position.index;
+  scrubber_.RecordStoreReplacement();
   raft_.HandleCheckpointInstalled(position, state_machine_.GetRequiredIndex());
   // The state machine is calling, so it is updated in a later turn.
   batch_call_.Schedule();
@@ -289,7 +302,7 @@ template <typename Input>
 void GroupMember::Step(Input input) {
   if (is_stopped_) return;
   AdvanceClock();
-  raft_.SetStalled(state_machine_.IsStalled());
+  raft_.SetStalled(state_machine_.IsStalled() || IsRebuildingState());
   input();
   ReportFlush();
   UpdateStateMachine();
@@ -311,7 +324,11 @@ void GroupMember::AdvanceClock() {
 }
 
 void GroupMember::UpdateStateMachine() {
-  if (is_stopped_ || seeding_.IsInstalling()) return;
+  if (is_stopped_) return;
+  if (IsRebuildingState()) {
+    raft_.LimitCache(options_.max_cache_size);
+    return ReplayEvictedEntries();
+  }
   if (!raft_.IsPrimary() || promoted_term_ != raft_.GetTerm()) Demote();
   ApplyEntries();
   raft_.EvictThrough(std::min(applied_index_, raft_.GetApplicableIndex()), options_.max_cache_size);
@@ -327,21 +344,75 @@ void GroupMember::Demote() {
 void GroupMember::ApplyEntries() {
   apply_budget_ += options_.max_batch_size / 4;
   while (HasApplicableEntries() && apply_budget_ > 0) {
-    const EntryView entry = raft_.GetLog().GetEntry(++applied_index_);
+    const EntryView entry = raft_.GetLog().GetEntry(applied_index_ + 1);
     apply_budget_ -= std::min(apply_budget_, GetEntrySize(entry));
-    state_machine_.Apply(applied_index_, entry.payload);
-    if (!promoted_term_ && raft_.IsPrimary() && entry.term == raft_.GetTerm()) {
-      promoted_term_ = entry.term;
-      election_counter.Increment();
-      LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
-      state_machine_.HandlePromotion(entry.term);
-    }
+    ApplyEntry(entry);
   }
   apply_budget_ = std::min(apply_budget_, 2 * options_.max_batch_size);
 }
 
+void GroupMember::ApplyEntry(const EntryView& entry) {
+  state_machine_.Apply(++applied_index_, entry.payload);
+  if (promoted_term_ || !raft_.IsPrimary() || entry.term != raft_.GetTerm()) return;
+  promoted_term_ = entry.term;
+  election_counter.Increment();
+  LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
+  state_machine_.HandlePromotion(entry.term);
+}
+
 bool GroupMember::HasApplicableEntries() const {
-  return !seeding_.IsInstalling() && applied_index_ < raft_.GetApplicableIndex();
+  return !IsRebuildingState() && applied_index_ < raft_.GetApplicableIndex();
+}
+
+bool GroupMember::IsRebuildingState() const {
+  return seeding_.IsInstalling() || applied_index_ + 1 < raft_.GetLog().GetFirstCachedIndex();
+}
+
+void GroupMember::ReplayEvictedEntries() {
+  if (seeding_.IsInstalling() || is_replay_read_pending_ || state_machine_.IsBacklogged()) return;
+  is_replay_read_pending_ = true;
+  store_.ReadEntries(applied_index_ + 1,
+                     [this, previous_index = applied_index_,
+                      last_index = raft_.GetApplicableIndex()](std::vector<EntryView> entries) {
+                       is_replay_read_pending_ = false;
+                       Step([&] {
+                         if (seeding_.IsInstalling() || applied_index_ != previous_index) return;
+                         for (const EntryView& entry : entries) {
+                           if (applied_index_ < last_index) ApplyEntry(entry);
+                         }
+                       });
+                     });
+}
+
+void GroupMember::RepairStore() {
+  const std::optional<MemberIndex> source = raft_.FindRepairSource();
+  if (store_repair_.UpdateState(now_,
+                                {.is_damaged = IsStoreDamaged(),
+                                 .is_permitted = source.has_value(),
+                                 .is_in_progress = seeding_.IsFetching() || IsRebuildingState()})) {
+    seeding_.Fetch(*source);
+  }
+  raft_.SetStoreHealth(store_repair_.GetHealth());
+  if (IsRebuildingState()) {
+    raft_.TransferPrimary(std::nullopt);
+  } else if (const auto successor = raft_.FindIntactStandby(); successor && IsStoreDamaged()) {
+    ReportHandover("its store is damaged");
+    raft_.TransferPrimary(successor);
+  }
+}
+
+// A start skips damaged frames if the state machine has their entries and a valid frame follows.
+void GroupMember::RepairLog() {
+  if (scrubber_.TakeLogDamage()) raft_.RewriteDurableState();
+  const LogIndex damaged_index = scrubber_.GetDamagedIndex();
+  if (damaged_index <= raft_.GetLog().GetBase().index) return;
+  if (damaged_index <= std::min(state_machine_.GetDurableIndex(), raft_.GetApplicableIndex())) {
+    LogInfo("discarded the damaged log up to index {}", damaged_index);
+    raft_.DiscardThrough(damaged_index);
+  } else if (now_ >= log_repair_deadline_) {
+    log_repair_deadline_ = now_ + kLogRepairFlushInterval;
+    state_machine_.RequestFlush();
+  }
 }
 
 void GroupMember::ProduceBatch() {
@@ -355,12 +426,17 @@ void GroupMember::ProduceBatch() {
     synchronous_index_ = raft_.GetSynchronousIndex();
     state_machine_.HandleSynchronousIndex(synchronous_index_);
   }
-  if (now_ >= maintenance_deadline_ && !seeding_.IsInstalling()) {
-    maintenance_deadline_ = now_ + kMaintenanceInterval;
-    TruncateLog();
-    if (applied_index_ > 0) store_.RemoveFoundingMarker();
-  }
+  if (now_ >= maintenance_deadline_) RunMaintenance();
   StartTimer();
+}
+
+void GroupMember::RunMaintenance() {
+  maintenance_deadline_ = now_ + kMaintenanceInterval;
+  RepairStore();
+  if (seeding_.IsInstalling()) return;
+  RepairLog();
+  TruncateLog();
+  if (applied_index_ > 0) store_.RemoveFoundingMarker();
 }
 
 void GroupMember::PollTransfers() {
@@ -385,12 +461,14 @@ void GroupMember::StartTimer() {
 void GroupMember::TruncateLog() {
   const SegmentIndex& index = store_.GetIndex();
   const LogIndex durable_index = state_machine_.GetDurableIndex();
-  if (seeding_.IsServing()) catch_up_deadline_ = now_ + kCatchUpTimeout;
+  // A repair replays the log from the index of its checkpoint.
+  const LogIndex obsolete_index = seeding_.IsFetching() ? 0 : raft_.GetReplicatedIndex();
+  if (seeding_.IsServing() || seeding_.IsFetching()) catch_up_deadline_ = now_ + kCatchUpTimeout;
   const uint64_t max_size =
       options_.max_retained_size * (now_ < catch_up_deadline_ ? kCatchUpRetentionFactor : 1);
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
-    if (*end_index > raft_.GetReplicatedIndex() && index.GetSizeAfter(0) <= max_size) break;
+    if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

@@ -53,9 +53,11 @@ class ReplicatedStateMachine {
   // which is at least GetDurableIndex(). Apply() continues meanwhile.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
   // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
-  // directory. No other call is made until `done`, apart from GetDurableIndex() and
-  // IsStalled().
+  // directory. Its index may be below the applied one. No other call is made until `done`, apart
+  // from GetDurableIndex(), IsStalled() and ScrubFiles().
   virtual void InstallCheckpoint(const Path& directory, Function<void(Status)> done) = 0;
+  // As in KeyValueStore. Unlike all other calls, it is made on a worker.
+  virtual Status ScrubFiles(uint64_t /*max_bytes_per_second*/) { return {}; }
 
  protected:
   ~ReplicatedStateMachine() = default;
@@ -69,6 +71,11 @@ struct PlacementOptions {
   bool returns_to_first_member = false;
   // Returns the CPU time of the calling thread.
   Duration (*get_cpu_time)() = [] { return Duration::zero(); };
+};
+
+struct ScrubOptions {
+  Duration interval = std::chrono::hours(24);  // From the end of one pass to the start of the next.
+  uint64_t max_bytes_per_second = uint64_t{8} << 20;
 };
 
 struct ReplicationOptions {
@@ -88,6 +95,7 @@ struct ReplicationOptions {
   // would only delay commits, so it is off (journal/one-machine-tail.md).
   Duration max_batch_interval{};
   PlacementOptions placement;
+  ScrubOptions scrub;
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;

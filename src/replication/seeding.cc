@@ -30,7 +30,8 @@ Path Seeding::GetRootDirectory(const NodeEnvironment& environment) {
 
 void Seeding::Serve(std::unique_ptr<Link> link) {
   OutgoingTransfer& transfer = outgoing_[link->GetPeer().index];
-  if (!raft_.IsPrimary() || is_installing_ || transfer.is_creating) return;
+  if (!raft_.IsPrimary() || is_installing_ || transfer.is_creating || handler_.IsStoreDamaged())
+    return;
   if (transfer.sender != nullptr) EndTransfer(transfer);
   LogInfo("sending a checkpoint to {}", link->GetPeer().GetName());
   transfer.directory = AllocateDirectory();
@@ -48,9 +49,8 @@ void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<L
   transfer.is_creating = false;
   const Status& status = index.GetStatus();
   // Only a primary serves checkpoints, so an intact member must take over.
-  if (IsDiskFailure(status) || status.HasCode(sql_state::kDataCorrupted)) {
-    return handler_.Stop(status);
-  }
+  if (IsDiskFailure(status)) return handler_.Stop(status);
+  if (status.HasCode(sql_state::kDataCorrupted)) handler_.HandleStoreDamage(status);
   if (!status.IsOk()) LogWarning("cannot create a checkpoint: {}", status.ToString());
   // A primary's log holds every committed entry, so it tells the term of the checkpoint. That is
   // so even before the primary knows them to be committed, which may take this very transfer.
@@ -82,15 +82,19 @@ void Seeding::Fetch(MemberIndex source) {
 
 void Seeding::HandleDownload(const Status& status) {
   const IncomingTransfer transfer = *std::exchange(incoming_, std::nullopt);
-  // Each further attempt would cost the primary another checkpoint, and fail again.
-  if (IsDiskFailure(status)) return handler_.Stop(status);
+  // Each further attempt would cost the primary another checkpoint, and fail again. A member
+  // that only repairs its store is still a working standby.
+  if (IsDiskFailure(status) && raft_.IsCatchingUp()) return handler_.Stop(status);
   if (!status.IsOk()) LogWarning("cannot fetch a checkpoint: {}", status.ToString());
   const LogPosition position = transfer.receiver->GetPosition();
   // Another primary may have supplied the entries meanwhile.
   const bool is_needed =
       position.index > raft_.GetLog().GetBase().index && !raft_.GetLog().Contains(position);
+  const bool is_repair =
+      handler_.IsStoreDamaged() && !raft_.IsPrimary() && raft_.GetLog().Contains(position);
   const bool is_creating = std::ranges::any_of(outgoing_, &OutgoingTransfer::is_creating);
-  if (!status.IsOk() || !is_needed || is_creating) return RemoveDirectory(transfer.directory);
+  if (!status.IsOk() || !(is_needed || is_repair) || is_creating)
+    return RemoveDirectory(transfer.directory);
 
   LogInfo("installing a checkpoint at index {}", position.index);
   is_installing_ = true;

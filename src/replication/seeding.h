@@ -15,6 +15,9 @@ class SeedingHandler {
   // The state machine is about to be replaced, and must not be called until it is installed.
   virtual void HandleInstallStarted() = 0;
   virtual void HandleInstallFinished(LogPosition position) = 0;
+  // The creation of a checkpoint has found damage.
+  virtual void HandleStoreDamage(const Status& damage) = 0;
+  virtual bool IsStoreDamaged() const = 0;
   // This member's disk has failed.
   virtual void Stop(const Status& reason) = 0;
 
@@ -38,6 +41,7 @@ class Seeding {
   void Fetch(MemberIndex source);
 
   bool IsServing() const;
+  bool IsFetching() const { return incoming_.has_value(); }
   bool IsInstalling() const { return is_installing_; }
 
  private:

@@ -74,8 +74,11 @@ class KeyValueStore {
   // Requires: `fill` deletes no range, and the keys of each keyspace strictly increase.
   virtual Status WriteSorted(absl::FunctionRef<void(WriteBatch&)> fill);
   virtual Status Flush() = 0;
-  // Reads every flushed block, and returns XX001 if one is damaged. Thread-safe like any read.
-  virtual Status VerifyChecksums() { return {}; }
+  // Reads from the disk all that the next start or a checkpoint needs, and returns XX001 if a part
+  // is damaged or stays unreadable. The store remains usable. Thread-safe even during
+  // InstallCheckpoint().
+  virtual Status ScrubFiles(uint64_t max_bytes_per_second) = 0;
+  Status VerifyChecksums() { return ScrubFiles(UINT64_MAX); }
   // Flushes, and writes a copy of the store as files in the new directory `directory`.
   virtual Status CreateUnverifiedCheckpoint(const Path& directory) = 0;
   // The same after VerifyChecksums(), so it returns XX001 rather than copy damage.
@@ -86,7 +89,7 @@ class KeyValueStore {
 };
 
 // Opens or creates the store in a directory: RocksDB in the binary, a model in the simulator. A
-// store that is damaged, or that has returned XX001 before, is opened empty, so that replication
+// store whose start or an earlier read has met damage is opened empty, so that replication
 // restores it as after the loss of a disk.
 using KeyValueStoreFactory = Function<Result<std::unique_ptr<KeyValueStore>>(const Path&)>;
 

@@ -50,6 +50,7 @@ class PageTable {
   void Evict();
   // Whether a page can be installed without displacing another one soon.
   bool HasRoom() const { return GetCleanSize() < capacity_ - capacity_ / 8; }
+  size_t GetCleanSize() const;
   size_t GetDirtySize() const { return dirty_size_; }
 
  private:
@@ -85,7 +86,6 @@ class PageTable {
 
   using Index = absl::btree_set<Slot, SlotOrder>;
 
-  size_t GetCleanSize() const;
   // Requires: a lock on the index.
   Index::const_iterator FindSlot(std::string_view key) const;
   // Requires: a lock on the page.

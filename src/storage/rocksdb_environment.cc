@@ -10,6 +10,7 @@
 #include <memory>
 #include <system_error>
 
+#include "common/metrics.h"
 #include "files/file_descriptor.h"
 #include "files/system_file_system.h"
 #include "storage/io_progress.h"
@@ -19,6 +20,11 @@ namespace snapshard {
 namespace {
 
 using rocksdb::IOStatus;
+
+Counter read_counter("store_file_reads_total",
+                     "Reads of table files: block cache misses and the input of compactions.");
+Counter page_cache_miss_counter("store_page_cache_misses_total",
+                                "Those of an event loop that had to be repeated on a worker.");
 
 thread_local bool is_page_cache_only = false;
 
@@ -37,6 +43,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext*) const override {
     const FileReadScope read_scope;
+    read_counter.Increment();
     *result = {scratch, 0};
     // A readahead can extend past the end, where a non-blocking read would always fail.
     size = std::min<uint64_t>(size, file_size_ - std::min(offset, file_size_));
@@ -46,7 +53,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                                              static_cast<off_t>(offset + result->size_),
                                              is_page_cache_only ? RWF_NOWAIT : 0);
       // Any failure, and a result of 0 that RWF_NOWAIT can give, is left to the blocking read.
-      if (count <= 0 && is_page_cache_only) return IOStatus::Busy();
+      if (count <= 0 && is_page_cache_only) {
+        page_cache_miss_counter.Increment();
+        return IOStatus::Busy();
+      }
       if (count == 0) break;
       if (count < 0 && errno != EINTR) {
         IOStatus status = ConvertErrno(path_);

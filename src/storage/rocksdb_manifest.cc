@@ -75,6 +75,27 @@ Result<Path> ReadManifestPath(FileSystem& file_system, const Path& directory) {
   return directory / line.substr(0, line.find('\n'));
 }
 
+// Verifies the synced records, and returns their size if other bytes follow them.
+Result<std::optional<uint64_t>> FindUnsyncedOffset(FileSystem& file_system, const Path& directory,
+                                                   const Path& path) {
+  if (!IsManifestPath(path)) {
+    ASSIGN_OR_RETURN(const bool has_table_files, HasTableFiles(file_system, directory));
+    if (!has_table_files) return std::nullopt;
+    return MakeError(sql_state::kDataCorrupted, "{}/CURRENT is missing or names no MANIFEST",
+                     directory.string());
+  }
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> synced_size, ReadSizeFile(file_system, path));
+  if (!synced_size) return std::nullopt;
+  ASSIGN_OR_RETURN(const std::string manifest, ReadFileOrEmpty(file_system, path));
+  const size_t valid_size = FindValidSize(std::string_view(manifest).substr(0, *synced_size));
+  if (valid_size < *synced_size) {
+    return MakeError(sql_state::kDataCorrupted, "{} is damaged at offset {} of {} synced bytes",
+                     path.string(), valid_size, *synced_size);
+  }
+  if (manifest.size() == valid_size) return std::nullopt;
+  return valid_size;
+}
+
 }  // namespace
 
 bool IsManifestPath(const Path& path) {
@@ -101,23 +122,16 @@ Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_
 
 Status RecoverManifest(FileSystem& file_system, const Path& directory) {
   ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
-  if (!IsManifestPath(path)) {
-    ASSIGN_OR_RETURN(const bool has_table_files, HasTableFiles(file_system, directory));
-    if (!has_table_files) return {};
-    return MakeError(sql_state::kDataCorrupted, "{}/CURRENT is missing or names no MANIFEST",
-                     directory.string());
-  }
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> synced_size, ReadSizeFile(file_system, path));
-  if (!synced_size) return {};
-  ASSIGN_OR_RETURN(const std::string manifest, ReadFileOrEmpty(file_system, path));
-  const size_t valid_size = FindValidSize(std::string_view(manifest).substr(0, *synced_size));
-  if (valid_size < *synced_size) {
-    return MakeError(sql_state::kDataCorrupted, "{} is damaged at offset {} of {} synced bytes",
-                     path.string(), valid_size, *synced_size);
-  }
-  if (manifest.size() == valid_size) return {};
+  ASSIGN_OR_RETURN(const auto offset, FindUnsyncedOffset(file_system, directory, path));
+  if (!offset) return {};
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kExisting));
-  return file->Truncate(valid_size);
+  return file->Truncate(*offset);
+}
+
+Status VerifyManifest(FileSystem& file_system, const Path& directory) {
+  ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
+  RETURN_IF_ERROR(FindUnsyncedOffset(file_system, directory, path).GetStatus());
+  return file_system.OpenFile(path, OpenMode::kExisting).GetStatus();
 }
 
 Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory) {

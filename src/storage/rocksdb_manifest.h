@@ -20,6 +20,10 @@ Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_
 // A MANIFEST without a valid size file is left to RocksDB's own checks.
 Status RecoverManifest(FileSystem& file_system, const Path& directory);
 
+// Returns XX001 if RecoverManifest() would, and 58P01 if the MANIFEST is missing. The database may
+// be open, but the call can then fail while RocksDB replaces its MANIFEST.
+Status VerifyManifest(FileSystem& file_system, const Path& directory);
+
 // Both return false if `directory` does not exist.
 Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory);
 Result<bool> HasTableFiles(FileSystem& file_system, const Path& directory);

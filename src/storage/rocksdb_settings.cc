@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "common/logging.h"
+#include "storage/rocksdb_metrics.h"
 
 namespace snapshard {
 namespace {
@@ -66,7 +67,7 @@ rocksdb::DBOptions BuildSharedOptions() {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<ErrorLogger>();
-  options.listeners = {std::make_shared<FlushFailureListener>()};
+  options.listeners = {std::make_shared<FlushFailureListener>(), CreateMetricsListener()};
   // Spreads the write-out of a table file, which would otherwise delay the log's flushes.
   options.bytes_per_sync = size_t{1} << 20;
   // Each MiB waits for the previous one, so no single call has to wait for a whole file.

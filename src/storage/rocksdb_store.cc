@@ -10,9 +10,12 @@
 #include <vector>
 
 #include "common/logging.h"
+#include "common/metrics.h"
 #include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
 #include "storage/rocksdb_manifest.h"
+#include "storage/rocksdb_metrics.h"
+#include "storage/rocksdb_scrub.h"
 #include "storage/rocksdb_settings.h"
 #include "storage/space_reclaimer.h"
 
@@ -143,13 +146,13 @@ class RocksDbStore final : public KeyValueStore {
   ~RocksDbStore() override { Close(); }
 
   Status Open() {
+    sampler_.emplace([this] { shared_database_.VisitDatabase(SampleStoreGauges); });
     RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
     RETURN_IF_ERROR(FinishInstallation());
-    ASSIGN_OR_RETURN(const bool is_retry, RestoreUnreplacedStore());
-    if (is_retry || !HasMarker(kDamageMarkerName)) {
+    RETURN_IF_ERROR(RestoreUnreplacedStore());
+    if (!HasMarker(kDamageMarkerName)) {
       RETURN_IF_ERROR(RetainUnverifiedStore());
-      const Status status =
-          is_retry || HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
+      const Status status = HasMarker(kReadFailureMarkerName) ? OpenAndVerify() : OpenDatabase();
       if (!status.HasCode(sql_state::kDataCorrupted)) return status;
       LogError("{}", status.GetError().message);
     }
@@ -233,7 +236,9 @@ class RocksDbStore final : public KeyValueStore {
     return ConvertStatus(database_->Flush(options, families_));
   }
 
-  Status VerifyChecksums() override { return ConvertStatus(database_->VerifyChecksum()); }
+  Status ScrubFiles(uint64_t max_bytes_per_second) override {
+    return ScrubDatabase(file_system_, database_directory_, shared_database_, max_bytes_per_second);
+  }
 
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     rocksdb::Checkpoint* pointer = nullptr;
@@ -261,15 +266,15 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   // Moves the damaged store back if its replacement is still empty, because the failure may have
-  // been transient. Returns whether it did.
-  Result<bool> RestoreUnreplacedStore() {
+  // been transient, or no peer may have a better copy. Its intact blocks are then readable again.
+  Status RestoreUnreplacedStore() {
     ASSIGN_OR_RETURN(const bool is_replaced, HasTableFiles(file_system_, database_directory_));
-    if (is_replaced) return false;
+    if (is_replaced) return {};
     ASSIGN_OR_RETURN(const bool has_data, HasTableFiles(file_system_, directory_ / kDamagedName));
-    if (!has_data) return false;
+    if (!has_data) return {};
     RETURN_IF_ERROR(file_system_.Remove(database_directory_));
     RETURN_IF_ERROR(file_system_.Rename(directory_ / kDamagedName, database_directory_));
-    return true;
+    return RemoveMarkers();
   }
 
   // RocksDB can take damage to a MANIFEST for a torn append, and then deletes the table files of
@@ -306,6 +311,7 @@ class RocksDbStore final : public KeyValueStore {
     RETURN_IF_ERROR(ConvertStatus(
         status.IsPathNotFound() ? rocksdb::Status::Corruption(status.ToString()) : status));
     database_.reset(database);
+    shared_database_.SetDatabase(database);
     reclaimer_.emplace(*database_);
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
     return file_system_.SyncDirectory(directory_.parent_path());
@@ -314,11 +320,10 @@ class RocksDbStore final : public KeyValueStore {
   // One failed read may be transient, and may hit every member at once, so it discards no store.
   // A block that is unreadable again after the restart is damage.
   Status OpenAndVerify() {
-    RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kReadFailureMarkerName)));
-    RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kDamageMarkerName)));
+    RETURN_IF_ERROR(RemoveMarkers());
     LogInfo("verifying the store in {}", database_directory_.string());
     Status status = OpenDatabase();
-    if (status.IsOk()) status = VerifyChecksums();
+    if (status.IsOk()) status = ConvertStatus(database_->VerifyChecksum());
     if (status.IsOk()) return {};
     Close();
     if (!HasMarker(kReadFailureMarkerName)) return status;
@@ -353,6 +358,10 @@ class RocksDbStore final : public KeyValueStore {
   bool HasMarker(std::string_view name) {
     return file_system_.OpenFile(GetMarkerPath(name), OpenMode::kExisting).IsOk();
   }
+  Status RemoveMarkers() {
+    RETURN_IF_ERROR(file_system_.Remove(GetMarkerPath(kReadFailureMarkerName)));
+    return file_system_.Remove(GetMarkerPath(kDamageMarkerName));
+  }
   // If this fails, the next start repeats the discovery when it next reads the block.
   void CreateMarker(std::string_view name) {
     std::ignore = file_system_.OpenFile(GetMarkerPath(name), OpenMode::kCreate);
@@ -367,6 +376,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void Close() {
+    shared_database_.SetDatabase(nullptr);
     reclaimer_.reset();
     for (rocksdb::ColumnFamilyHandle* family : families_) {
       CHECK(database_->DestroyColumnFamilyHandle(family).ok());
@@ -388,6 +398,8 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<rocksdb::DB> database_;
   Families families_;  // Indexed by Keyspace.
   std::optional<SpaceReclaimer> reclaimer_;
+  SharedDatabase shared_database_;
+  std::optional<GaugeSampler> sampler_;  // Not for a checkpoint that is being verified.
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <vector>
 
+#include "common/metrics.h"
 #include "storage/page_table.h"
 
 namespace snapshard {
@@ -21,6 +22,10 @@ constexpr size_t kSequentialRowCount = 4096;
 // cache does it for one miss in kAdmissionPeriod.
 constexpr size_t kAdmittedRowCount = 1024;
 constexpr uint64_t kAdmissionPeriod = 2048;
+
+Counter read_counter("store_row_cache_reads_total", "Reads of a key or of a chunk of a scan.");
+Counter miss_counter("store_row_cache_misses_total", "Those of them that the row cache lacked.");
+Gauge size_gauge("store_row_cache_bytes", "Size of the row cache.");
 
 // The order in which a batch becomes visible.
 constexpr std::array kKeyspaces = {Keyspace::kHistory, Keyspace::kRows, Keyspace::kMetadata};
@@ -63,6 +68,8 @@ class RowCache final : public KeyValueStore {
                     std::string& value) override {
     PageTable& table = GetTable(keyspace);
     PageTable::Presence presence = table.Find(key, value);
+    read_counter.Increment();
+    if (presence == PageTable::Presence::kUnknown) miss_counter.Increment();
     if (presence == PageTable::Presence::kUnknown && ShouldAdmit(table, mode)) {
       if (mode == ReadMode::kNonBlocking) return GetWouldBlockStatus();
       RETURN_IF_ERROR(AdmitRows(keyspace, key));
@@ -97,7 +104,9 @@ class RowCache final : public KeyValueStore {
   Status ReadChunk(Keyspace keyspace, KeyRange& range, ReadMode mode, size_t row_count,
                    std::string& records) override {
     PageTable& table = GetTable(keyspace);
+    read_counter.Increment();
     if (table.CopyRecords(range, CountPages(row_count), records)) return {};
+    miss_counter.Increment();
     if (mode == ReadMode::kSequential && row_count >= kMaxChunkRowCount) {
       row_count = kSequentialRowCount;
     }
@@ -134,6 +143,7 @@ class RowCache final : public KeyValueStore {
       RETURN_IF_ERROR(WriteDirtyRecords(batch.deleted_ranges));
     }
     for (const Keyspace keyspace : kKeyspaces) GetTable(keyspace).Evict();
+    UpdateSizeGauge();
     return {};
   }
 
@@ -142,7 +152,9 @@ class RowCache final : public KeyValueStore {
     return store_->Flush();
   }
 
-  Status VerifyChecksums() override { return store_->VerifyChecksums(); }
+  Status ScrubFiles(uint64_t max_bytes_per_second) override {
+    return store_->ScrubFiles(max_bytes_per_second);
+  }
 
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     RETURN_IF_ERROR(WriteDirtyRecords({}));
@@ -156,6 +168,12 @@ class RowCache final : public KeyValueStore {
 
  private:
   PageTable& GetTable(Keyspace keyspace) { return *tables_[GetIndex(keyspace)]; }
+
+  void UpdateSizeGauge() const {
+    size_t size = 0;
+    for (const auto& table : tables_) size += table->GetCleanSize() + table->GetDirtySize();
+    size_gauge.Set(static_cast<double>(size));
+  }
 
   void ResetTables() {
     for (const Keyspace keyspace : kKeyspaces) {
@@ -192,7 +210,9 @@ class RowCache final : public KeyValueStore {
                          size_t row_count, std::string& records) {
     const uint64_t generation = GetTable(keyspace).GetGeneration();
     RETURN_IF_ERROR(store_->ReadChunk(keyspace, chunk, mode, row_count, records));
-    if (admits) GetTable(keyspace).Install(chunk, records, generation);
+    if (!admits) return {};
+    GetTable(keyspace).Install(chunk, records, generation);
+    UpdateSizeGauge();
     return {};
   }
 

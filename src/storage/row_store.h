@@ -45,6 +45,10 @@ class RowStore {
   RowStore(KeyValueStore& store, const BulkLoadTable& bulk_loads)
       : store_(store), bulk_loads_(bulk_loads) {}
 
+  Status ScrubFiles(uint64_t max_bytes_per_second) const {
+    return store_.ScrubFiles(max_bytes_per_second);
+  }
+
   // Returns the newest stored version, or one without a writer and a value. It points into
   // `buffer`.
   Result<RowVersion> ReadNewest(std::string_view key, ReadMode mode, std::string& buffer) const;

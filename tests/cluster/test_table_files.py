@@ -4,6 +4,7 @@ import os
 import re
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from support.cluster import wait_until
@@ -73,10 +74,7 @@ def test_a_range_continues_into_a_file_outside_the_page_cache(stopped_cluster):
 
 def test_a_damaged_first_block_stops_the_member_and_is_repaired(stopped_cluster):
     cluster, directories, row_count = stopped_cluster
-    _, path = find_table_files(directories[0])[1]
-    contents = bytearray(path.read_bytes())
-    contents[100] ^= 1
-    path.write_bytes(contents)
+    flip_bit(find_table_files(directories[0])[1][1], 100)
 
     def count_rows_on_first_member():
         cluster.run("up")
@@ -93,3 +91,71 @@ def test_a_damaged_first_block_stops_the_member_and_is_repaired(stopped_cluster)
     wait_until(lambda: not (directories[0] / "store/damaged").exists())
     assert re.search("moving the damaged.*installing a checkpoint.*removing \\S*store/damaged",
                      cluster.read_log(MEMBERS[0]), re.DOTALL)
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+
+def start_with_damaged_members(cluster, directories):
+    """Damages another file in each of the directories, and verifies the files every second."""
+    for index, directory in enumerate(directories):
+        flip_bit(find_table_files(directory)[index][1], 100)
+    config = cluster.config_file.read_text()
+    cluster.config_file.write_text(re.sub("scrub_interval_s.*", "scrub_interval_s = 1", config))
+    cluster.run("up")
+
+
+def list_metric_values(cluster, name):
+    return [cluster.get_metrics(member)[f"snapshard_{name}"] for member in MEMBERS]
+
+
+def test_two_damaged_members_are_repaired_without_a_stop(stopped_cluster):
+    cluster, directories, row_count = stopped_cluster
+    start_with_damaged_members(cluster, directories[:2])
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE events (id serial PRIMARY KEY)")
+    event_ids = []
+
+    def write_and_check_repairs():
+        event_ids.extend(connection.execute("INSERT INTO events DEFAULT VALUES RETURNING id"))
+        return (all(list_metric_values(cluster, "replication_damage_detections_total")[:2])
+                and not any(list_metric_values(cluster, "replication_is_damaged")))
+
+    wait_until(write_and_check_repairs)
+    wait_until(lambda: max(list_metric_values(cluster, "replication_scrub_age_seconds")) < 3)
+    for member in MEMBERS:
+        cluster.wait_until_recovered()
+        cluster.run("switchover", member)
+        assert connection.execute("SELECT count(body) FROM entries").fetchone()[0] == row_count
+        assert connection.execute("SELECT id FROM events ORDER BY id").fetchall() == event_ids
+    for name in "table_file_bytes", "file_reads_total", "row_cache_misses_total", "disk_bytes":
+        assert min(list_metric_values(cluster, f"store_{name}")) > 0
+
+
+def test_three_damaged_members_keep_serving_their_intact_rows(stopped_cluster):
+    cluster, directories, row_count = stopped_cluster
+    start_with_damaged_members(cluster, directories)
+
+    def fetch_last_row():
+        query = "SELECT id FROM entries WHERE id = %s"
+        return cluster.connect().execute(query, [row_count]).fetchall()
+
+    wait_until(lambda: all(list_metric_values(cluster, "replication_is_damaged")))
+    assert fetch_last_row() == [(row_count,)]
+    cluster.run("down")
+    cluster.run("up")
+    assert fetch_last_row() == [(row_count,)]
+    assert not any((directory / "store/damaged").exists() for directory in directories)
+
+    # Each primary stops at its damaged block, and moves its store aside at its next start.
+    connection = cluster.connect(options="-c statement_timeout=3s")
+    with pytest.raises(psycopg.Error):
+        connection.execute("SELECT count(body) FROM entries")
+    for _ in range(2):
+        cluster.kill(*(member for member in MEMBERS if cluster.get_node(member)["pid"]))
+        for member in MEMBERS:
+            cluster.run("start", member, check=False)
+    assert fetch_last_row() == [(row_count,)]

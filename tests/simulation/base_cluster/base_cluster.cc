@@ -6,6 +6,7 @@
 
 #include "datanode/data_node.h"
 #include "manager/manager.h"
+#include "simulation/environment/latent_damage.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
 #include "storage/row_cache.h"
@@ -111,6 +112,9 @@ Status BaseCluster::WaitForCleanup(Function<bool(std::string_view key) const> is
 
 Status BaseCluster::CheckMemberCleanup(
     NodeId node_id, const Function<bool(std::string_view key) const>& is_dropped) const {
+  if (std::ranges::count(GetNode(node_id).GetDisk().ListFiles(), kLatentDamagePath) > 0) {
+    return MakeViolation("{} has not repaired its store", node_id.GetName());
+  }
   if (deployment.GetState(node_id).value_or(MemberState::kRecovering) == MemberState::kRecovering) {
     return MakeViolation("cleanup: {} does not recover", node_id.GetName());
   }

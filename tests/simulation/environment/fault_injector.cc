@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/logging.h"
+#include "simulation/environment/latent_damage.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -67,6 +68,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"erase the disk", &FaultInjector::EraseDisk},
       {"revert the disk", &FaultInjector::RevertDisk},
       {"damage a file", &FaultInjector::DamageFile},
+      {"damage an unread block", &FaultInjector::DamageUnreadBlock},
       {"replace the machine", &FaultInjector::ReplaceMachine},
   });
   const uint64_t period = random_.GenerateBetween(1, 6);
@@ -139,6 +141,8 @@ void FaultInjector::ScheduleUndo(Function<void()> undo) {
 
 void FaultInjector::Supervise() {
   std::erase_if(members_missing_data_, [&](NodeId node_id) {
+    const std::vector<Path> paths = deployment_.GetNode(node_id).GetDisk().ListFiles();
+    if (std::ranges::count(paths, kLatentDamagePath) > 0) return false;
     return deployment_.GetState(node_id).value_or(MemberState::kRecovering) !=
            MemberState::kRecovering;
   });
@@ -379,6 +383,11 @@ void FaultInjector::DamageFile(SimulatedNode& node) {
   const size_t size = disk.ReadFile(path).size();
   if (size == 0 || random_.IsOneIn(5)) return disk.RemoveFile(path);
   disk.DamageFile(path, random_.GenerateBelow(size));
+}
+
+void FaultInjector::DamageUnreadBlock(SimulatedNode& node) {
+  if (node.IsRunning() && BeginDataLoss(node))
+    std::ignore = AddLatentDamage(node.GetEnvironment().file_system);
 }
 
 void FaultInjector::ReplaceMachine(SimulatedNode& node) {

@@ -85,6 +85,7 @@ class FaultInjector {
   void EraseDisk(SimulatedNode& node);
   void RevertDisk(SimulatedNode& node);
   void DamageFile(SimulatedNode& node);
+  void DamageUnreadBlock(SimulatedNode& node);
   void ReplaceMachine(SimulatedNode& node);
   // Returns whether `node` may lose durable data now, and if so records that it does.
   bool BeginDataLoss(SimulatedNode& node);

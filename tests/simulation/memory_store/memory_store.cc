@@ -9,6 +9,7 @@
 
 #include "common/codec.h"
 #include "files/whole_file.h"
+#include "simulation/environment/latent_damage.h"
 
 namespace snapshard {
 namespace {
@@ -120,6 +121,10 @@ class MemoryStore final : public KeyValueStore {
     return SaveTables(file_system_, directory_, tables_);
   }
 
+  Status ScrubFiles(uint64_t /*max_bytes_per_second*/) override {
+    return simulation::CheckLatentDamage(file_system_);
+  }
+
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(SaveTables(file_system_, directory_, tables_));
@@ -129,6 +134,7 @@ class MemoryStore final : public KeyValueStore {
   Status InstallCheckpoint(const Path& directory) override {
     ASSIGN_OR_RETURN(tables_, LoadTables(file_system_, directory));
     RETURN_IF_ERROR(Flush());
+    RETURN_IF_ERROR(simulation::RemoveLatentDamage(file_system_));
     return file_system_.Remove(directory);
   }
 

@@ -6,6 +6,7 @@
 #include "files/whole_file.h"
 #include "replication/log_format.h"
 #include "runtime/blocking_call.h"
+#include "simulation/environment/latent_damage.h"
 
 namespace snapshard::replication {
 namespace {
@@ -60,11 +61,16 @@ void HashingMember::RequestFlush() {
       });
 }
 
+Status HashingMember::ScrubFiles(uint64_t /*max_bytes_per_second*/) {
+  return simulation::CheckLatentDamage(environment_.file_system);
+}
+
 void HashingMember::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
   CHECK(!is_installing_);
   RunBlockingCall(
       *worker_,
       [this, directory, state = state_]() -> Result<LogIndex> {
+        RETURN_IF_ERROR(simulation::CheckLatentDamage(environment_.file_system));
         RETURN_IF_ERROR(environment_.file_system.CreateDirectories(directory));
         RETURN_IF_ERROR(
             environment_.file_system.OpenFile(directory / "empty", OpenMode::kCreate).GetStatus());
@@ -83,6 +89,7 @@ void HashingMember::InstallCheckpoint(const Path& directory, Function<void(Statu
                      .GetStatus());
         const State state = *LoadState(directory);
         RETURN_IF_ERROR(SaveState(environment_.data_directory, state));
+        RETURN_IF_ERROR(simulation::RemoveLatentDamage(environment_.file_system));
         RETURN_IF_ERROR(environment_.file_system.Remove(directory));
         return state;
       },

@@ -46,6 +46,7 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   bool IsBacklogged() const override { return is_backlogged_; }
   LogIndex GetDurableIndex() const override { return durable_index_; }
   void RequestFlush() override;
+  Status ScrubFiles(uint64_t max_bytes_per_second) override;
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;
 

@@ -339,6 +339,43 @@ TEST_F(StoreFaultTest, DamageGivesAnErrorAndThenAnEmptyStore) {
   EXPECT_GT(open_error_count, 100);
 }
 
+TEST_F(StoreFaultTest, ScrubFindsDamageToEachFileOfAnOpenStoreAndDiscardsNothing) {
+  auto store = *faults_.Open();
+  int file_count = 0;
+  for (const Path& path : std::filesystem::directory_iterator(faults_.GetPath() / "current")) {
+    if (path.extension() != ".sst" && path != GetManifestPath() && path.filename() != "CURRENT")
+      continue;
+    ++file_count;
+    const std::string contents = *ReadWholeFile(GetSystemFileSystem(), path);
+    for (const size_t offset : {size_t{1}, contents.size() / 2, contents.size() - 2}) {
+      std::string damaged_contents = contents;
+      damaged_contents[offset] ^= 0x40;
+      std::ofstream(path) << damaged_contents;
+      EXPECT_TRUE(store->VerifyChecksums().HasCode(sql_state::kDataCorrupted)) << path << offset;
+    }
+    std::filesystem::remove(path);
+    EXPECT_TRUE(store->VerifyChecksums().HasCode(sql_state::kDataCorrupted)) << path;
+    std::ofstream(path) << contents;
+    EXPECT_TRUE(store->VerifyChecksums().IsOk());
+  }
+  EXPECT_GT(file_count, 12);
+  store.reset();
+  ExpectContentsAfterRestart(model_);
+}
+
+TEST_F(StoreFaultTest, DamagedStoreReopensIfNoCopyHasReplacedIt) {
+  int reopened_count = 0;
+  faults_.DamageEachBlock(10 * GetDamageStride(), [&] {
+    if (faults_.Open().IsOk() && std::filesystem::exists(faults_.GetPath() / "damaged")) return;
+    if (CheckContents(**faults_.Open(), model_).IsOk()) return;
+    ExpectContentsAfterRestart({});
+    // CheckContents() compares the keys that are readable.
+    EXPECT_TRUE(CheckContents(**faults_.Open(), model_).HasCode(sql_state::kDataCorrupted));
+    ++reopened_count;
+  });
+  EXPECT_GT(reopened_count, 5);
+}
+
 TEST_F(StoreFaultTest, TruncatedManifestKeepsTheKeyspacesConsistent) {
   const Path path = GetManifestPath();
   const size_t original_size = std::filesystem::file_size(path);
