@@ -3,6 +3,7 @@
 
 #include "cli/administration_server.h"
 #include "cli/node_role.h"
+#include "cli/time_zone_confirmer.h"
 #include "cluster/data_directory.h"
 #include "cluster/machine_share.h"
 #include "common/logging.h"
@@ -60,6 +61,7 @@ class MemberRole final : public Role {
     RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
+      time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
       ASSIGN_OR_RETURN(data_node_,
                        DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
@@ -134,6 +136,7 @@ class MemberRole final : public Role {
   std::unique_ptr<Manager> manager_;
   std::unique_ptr<DataNode> data_node_;
   std::optional<AdministrationServer> administration_server_;
+  std::optional<TimeZoneConfirmer> time_zone_confirmer_;
   Task<> handover_;
   std::unique_ptr<Worker> removal_worker_;
   Task<> store_removal_;

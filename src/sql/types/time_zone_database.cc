@@ -1,8 +1,12 @@
 #include "sql/types/time_zone_database.h"
 
+#include <absl/strings/str_replace.h>
+#include <boost/endian/arithmetic.hpp>
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <fstream>
 #include <mutex>
@@ -28,34 +32,94 @@ std::string ReadZoneFile(const std::string& name) {
   return contents.str();
 }
 
-TimeZoneDatabase ReadInstalledFiles() {
+// Containers often mount another zone on /etc/localtime, which is a link to the file of Etc/UTC.
+std::string BuildUtcFile() {
+  using namespace std::string_literals;
+  // RFC 8536, version 1: one local time type, with 4 bytes of designations.
+  return "TZif" + std::string(32, '\0') + "\0\0\0\1\0\0\0\4\0\0\0\0\0\0UTC\0"s;
+}
+
+// Returns the offset before the first transition, which is that of the first local time type.
+std::optional<int32_t> FindInitialOffset(std::string_view file) {
+  using Count = boost::endian::big_uint32_t;
+  struct Header {
+    std::array<char, 20> magic_and_version;
+    Count ut_indicator_count, standard_indicator_count, leap_second_count, transition_count,
+        type_count, designation_size;
+  };
+  const auto read_at = [&](uint64_t offset, auto& value) {
+    return offset < file.size() &&
+           file.copy(reinterpret_cast<char*>(&value), sizeof(value), offset) == sizeof(value);
+  };
+  // The data of version 1, with times of 4 bytes, may be a placeholder.
+  Header header{};
+  if (!read_at(0, header)) return std::nullopt;
+  const uint64_t header_offset = sizeof(Header) + uint64_t{header.transition_count} * 5 +
+                                 uint64_t{header.type_count} * 6 + header.designation_size +
+                                 uint64_t{header.leap_second_count} * 8 +
+                                 header.standard_indicator_count + header.ut_indicator_count;
+  boost::endian::big_int32_t offset_seconds{};
+  if (!read_at(header_offset, header) ||
+      !read_at(header_offset + sizeof(Header) + uint64_t{header.transition_count} * 9,
+               offset_seconds)) {
+    return std::nullopt;
+  }
+  return offset_seconds;
+}
+
+// Parses [-]hours[:minutes[:seconds]].
+int32_t ParseSourceOffset(const std::string& text) {
+  int32_t hours = 0, minutes = 0, seconds = 0;
+  char separator = 0;
+  std::istringstream(text) >> hours >> separator >> minutes >> separator >> seconds;
+  return hours * 3600 + (text.starts_with('-') ? -1 : 1) * (minutes * 60 + seconds);
+}
+
+// tzdata.zi is the source of the files. Most zones start with the mean solar time of their city, so
+// that offset shows whether a file is that of another zone.
+TimeZoneDatabase ReadInstalledFiles(std::vector<std::string>& implausible_names) {
   TimeZoneDatabase database;
   std::string release;
+  implausible_names.clear();
   std::istringstream source(ReadZoneFile("tzdata.zi"));
   for (std::string line; std::getline(source, line);) {
-    const bool is_release = line.starts_with("# version 2");
-    if (!is_release && !line.starts_with("Z ") && !line.starts_with("L ")) continue;
-    std::istringstream fields(line.substr(2));
-    std::string name;
-    fields >> name;
-    if (line[0] != 'Z') fields >> name;
-    if (is_release) {
-      release = name;
-    } else if (std::string file = ReadZoneFile(name); !file.empty()) {
+    if (!line.starts_with("# version 2") && !line.starts_with("Z ") && !line.starts_with("L "))
+      continue;
+    std::string kind, name, value;
+    std::istringstream(line) >> kind >> name >> value;
+    if (kind == "#") {
+      release = value;
+    } else if (kind == "L") {
+      if (database.files.contains(name)) database.files[value] = database.files[name];
+    } else if (name == "Etc/UTC") {
+      database.files[name] = BuildUtcFile();
+    } else if (std::string file = ReadZoneFile(name);
+               FindInitialOffset(file) == ParseSourceOffset(value)) {
       database.files[name] = std::move(file);
+    } else if (!file.empty() || name.find('/') != std::string::npos) {
+      // Some distributions package the names without an area, such as CET, separately.
+      implausible_names.push_back(name);
     }
   }
   const std::string bytes = Encode(database.files);
-  database.version = fmt::format("{:.32}/{:04}/{:016x}", release, database.files.size(),
+  database.version = fmt::format("{:.32}/0/{:016x}", implausible_names.empty() ? release : "",
                                  XXH3_64bits(bytes.data(), bytes.size()));
   return database;
 }
 
 // Reads until two results are equal, because a package manager may be replacing the files.
 TimeZoneDatabase ReadInstalledDatabase() {
+  std::vector<std::string> implausible_names;
   for (std::string previous_version;;) {
-    TimeZoneDatabase database = ReadInstalledFiles();
-    if (std::exchange(previous_version, database.version) == database.version) return database;
+    TimeZoneDatabase database = ReadInstalledFiles(implausible_names);
+    if (std::exchange(previous_version, database.version) != database.version) continue;
+    if (!implausible_names.empty()) {
+      LogWarning(
+          "the time zone files of {} are missing or differ from tzdata.zi; using the rules of "
+          "another host",
+          fmt::join(implausible_names, ", "));
+    }
+    return database;
   }
 }
 
@@ -73,12 +137,13 @@ class VersionHistory {
     return entry == databases_.end() ? databases_.at("") : entry->second;
   }
 
-  // Returns whether `database` has replaced the latest version.
+  // Returns whether `database` has changed the rules.
   bool Add(const TimeZoneDatabase& database) {
     const std::lock_guard lock(mutex_);
     databases_.try_emplace(database.version, database);
     const TimeZoneDatabase* const latest = &databases_.rbegin()->second;
-    return latest_.exchange(latest) != latest;
+    const TimeZoneDatabase* const previous = latest_.exchange(latest);
+    return previous != nullptr && previous->files != latest->files;
   }
 
  private:
@@ -95,6 +160,14 @@ VersionHistory& GetHistory() {
 }  // namespace
 
 const TimeZoneDatabase& GetTimeZoneDatabase() { return GetHistory().GetLatest(); }
+
+void ConfirmTimeZoneVersion(const std::string& version) {
+  const std::string confirmed_version = absl::StrReplaceAll(version, {{"/0/", "/1/"}});
+  if (confirmed_version <= GetTimeZoneDatabase().version) return;
+  const TimeZoneDatabase& database =
+      GetHistory().FindVersion(absl::StrReplaceAll(version, {{"/1/", "/0/"}}));
+  if (!database.version.empty()) GetHistory().Add({confirmed_version, database.files});
+}
 
 std::string EncodeTimeZoneUpdate(const TimeZoneDatabase& database,
                                  const std::string& base_version) {

@@ -13,7 +13,8 @@
 namespace snapshard::sql {
 
 struct TimeZoneDatabase {
-  // The release, the zone count and a checksum of `files`. A later version compares greater.
+  // The release, 1 if the version is confirmed or else 0, and a checksum of `files`. The greater
+  // one of two versions is adopted. The release is empty if a file was implausible.
   std::string version;
   std::map<std::string, std::string> files;  // TZif data, by zone name.
 
@@ -22,6 +23,10 @@ struct TimeZoneDatabase {
 
 // Returns the latest version. A reference stays valid for the life of the process.
 const TimeZoneDatabase& GetTimeZoneDatabase();
+
+// Gives the rules of `version`, if this process has them, precedence over all unconfirmed rules of
+// the same release.
+void ConfirmTimeZoneVersion(const std::string& version);
 
 // Encodes `database` for a process that has `base_version`.
 std::string EncodeTimeZoneUpdate(const TimeZoneDatabase& database, const std::string& base_version);

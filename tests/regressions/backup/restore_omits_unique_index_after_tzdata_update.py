@@ -33,7 +33,8 @@ def install_later_rules(later_directory):
     shutil.copytree(ZONE_DIRECTORY, later_directory, symlinks=True)
     shutil.copy(later_directory / "Asia/Dubai", later_directory / "Asia/Tokyo")
     source_file = later_directory / "tzdata.zi"
-    source_file.write_text(re.sub(r"# version \S+", "# version 2999a", source_file.read_text()))
+    source = re.sub(r"Z Asia/Tokyo \S+", "Z Asia/Tokyo 3:41:12", source_file.read_text())
+    source_file.write_text(re.sub(r"# version \S+", "# version 2999a", source))
     if ctypes.CDLL(None, use_errno=True).unshare(operator_support.CLONE_NEWNS) != 0:
         raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
     operator_support.run_program("mount", "--make-rprivate", "/")

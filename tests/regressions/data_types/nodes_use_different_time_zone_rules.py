@@ -25,7 +25,8 @@ def restart_with_later_rules(host, name):
     shutil.copytree(ZONE_DIRECTORY, later_directory, symlinks=True)
     shutil.copy(later_directory / "Asia/Dubai", later_directory / "Asia/Tokyo")
     source_file = later_directory / "tzdata.zi"
-    source_file.write_text(re.sub(r"# version \S+", "# version 2999a", source_file.read_text()))
+    source = re.sub(r"Z Asia/Tokyo \S+", "Z Asia/Tokyo 3:41:12", source_file.read_text())
+    source_file.write_text(re.sub(r"# version \S+", "# version 2999a", source))
     host.run_command("stop", name)
     host.run_program("unshare", "--mount", "sh", "-ec", f'mount --bind {later_directory} {ZONE_DIRECTORY}; "$@"', "sh",
                      support.arguments.binary, "cluster", "start", "--dir", host.directory, name)
