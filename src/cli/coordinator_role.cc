@@ -83,7 +83,8 @@ struct CoordinatorLoop {
 
 class CoordinatorRole final : public Role {
  public:
-  CoordinatorRole(NodeId node_id, uint16_t loop_count) : node_id_(node_id), session_group_(loop_count) {}
+  CoordinatorRole(NodeId node_id, uint16_t loop_count)
+      : node_id_(node_id), session_group_(loop_count) {}
 
   Status Open(const SharedConfig& config, const std::vector<std::unique_ptr<NodeLoop>>& loops) {
     cluster::ReserveDescriptorTable();
@@ -92,8 +93,9 @@ class CoordinatorRole final : public Role {
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.get_login_policy = [this] {
- const std::lock_guard lock(mutex_);
- return login_policy_; };
+        const std::lock_guard lock(mutex_);
+        return login_policy_;
+      };
       options.loop_index = loops_.size();
       options.max_session_count = ChooseMaxSessionCount(
           *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);

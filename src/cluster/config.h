@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,6 +51,8 @@ struct Config {
   std::string private_key_file = "server.key";
 
   bool require_client_tls = true;
+  std::optional<bool>
+      allow_loopback_plaintext;  // By default, if the coordinator's host is loopback.
   bool encrypt_node_links = true;
   uint32_t event_loop_count = 0;  // 0 selects it from the machine.
   uint32_t cache_size_mb = 0;     // 0 selects it from the machine.

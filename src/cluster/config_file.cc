@@ -29,6 +29,7 @@ void VisitSettings(auto& config, auto visit) {
   visit("certificate_file", config.certificate_file);
   visit("private_key_file", config.private_key_file);
   visit("require_client_tls", config.require_client_tls);
+  visit("allow_loopback_plaintext", config.allow_loopback_plaintext);
   visit("encrypt_node_links", config.encrypt_node_links);
   visit("event_loop_count", config.event_loop_count, 0, kMaxEventLoopCount);
   visit("cache_size_mb", config.cache_size_mb, 0, 1 << 24);
@@ -72,6 +73,10 @@ class TableReader {
     if (node == nullptr) return;
     if (!node->is_boolean()) Fail(key, "must be true or false");
     value = node->value_or(value);
+  }
+
+  void Read(std::string_view key, std::optional<bool>& value) {
+    if (table_.contains(key)) Read(key, value.emplace());
   }
 
   template <typename Integer>
@@ -179,6 +184,25 @@ Status CheckTopology(const Config& config) {
   return {};
 }
 
+// A cluster with all members on one machine promises no tolerance of its loss.
+Status CheckMemberHosts(const Config& config) {
+  std::set<std::string_view> hosts;
+  std::map<std::tuple<NodeRole, GroupId, std::string_view>, NodeId> members;
+  Status status;
+  for (const auto& [node_id, node] : config.nodes) {
+    if (node_id.role == NodeRole::kCoordinator || IsLoopbackHost(node.host)) continue;
+    hosts.insert(node.host);
+    const auto [peer, is_new] =
+        members.try_emplace({node_id.role, node_id.group, node.host}, node_id);
+    if (is_new) continue;
+    status =
+        MakeError(sql_state::kConfigFileError,
+                  "{}: {} and {} are both on host {}, whose loss would stop their group: move one",
+                  config.file.string(), peer->second.GetName(), node_id.GetName(), node.host);
+  }
+  return hosts.size() > 1 ? status : Status();
+}
+
 void ReadClusterId(TableReader& reader, Config& config) {
   std::string text;
   reader.Require("cluster_id");
@@ -232,6 +256,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(ReadNodes(*nodes->as_table(), config));
   RETURN_IF_ERROR(CheckTopology(config));
+  RETURN_IF_ERROR(CheckMemberHosts(config));
   return config;
 }
 
@@ -245,6 +270,9 @@ std::string FormatConfig(const Config& config) {
   VisitSettings(config, Overloaded{[&](std::string_view key, const std::string& value) {
                                      if (value.empty()) return;
                                      text += fmt::format("{} = {}\n", key, QuoteString(value));
+                                   },
+                                   [&](std::string_view key, std::optional<bool> value) {
+                                     if (value) text += fmt::format("{} = {}\n", key, *value);
                                    },
                                    [&](std::string_view key, std::integral auto value, auto...) {
                                      text += fmt::format("{} = {}\n", key, value);

@@ -10,6 +10,7 @@
 #include "cluster/certificate.h"
 #include "cluster/files.h"
 #include "crypto/crypto.h"
+#include "files/system_file_system.h"
 
 namespace snapshard::cluster {
 namespace {

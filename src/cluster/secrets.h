@@ -10,7 +10,8 @@ namespace snapshard::cluster {
 // with its private key. It keeps any of them whose file exists.
 Status GenerateSecrets(const Config& config);
 
-// Each is the first line of its file. They refuse white space at its ends, and apply the check below.
+// Each is the first line of its file. They refuse white space at its ends, and apply the check
+// below.
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
 

@@ -27,6 +27,15 @@ TEST(ConfigTest, ReadsWhatItWritesInAnyEditorsEncoding) {
   }
 }
 
+TEST(ConfigTest, MembersShareAHostOnlyIfAllDo) {
+  Config config = {.nodes = *PlaceNodes({.hosts = {"127.0.0.1"}})};
+  for (auto& [node_id, node] : config.nodes) node.host = "a";
+  EXPECT_TRUE(ParseConfig(FormatConfig(config), kFile).IsOk());
+  config.nodes.begin()->second.host = "b";
+  EXPECT_THAT(ParseConfig(FormatConfig(config), kFile).GetStatus().ToString(),
+              testing::HasSubstr("are both on host a"));
+}
+
 TEST(ConfigTest, ErrorsNameTheLineAndTheKey) {
   const struct {
     std::string original, replacement, expected_error;

@@ -181,7 +181,8 @@ class Startup {
       return MakeError(sql_state::kCannotConnectNow, "the database system is shutting down");
     }
     if (is_encrypted_ || !policy_->requires_tls ||
-        (policy_->allows_loopback_plaintext && connection_.IsOpen() && connection_.GetStream().IsPeerLoopback())) {
+        (policy_->allows_loopback_plaintext && connection_.IsOpen() &&
+         connection_.GetStream().IsPeerLoopback())) {
       return {};
     }
     return Error{.code = sql_state::kInvalidAuthorizationSpecification,
