@@ -36,6 +36,9 @@ struct FragmentCode {
   std::vector<ObjectId> scanned_table_ids;
 };
 
+// Keeps the row versions that a snapshot sees from cleanup.
+struct RetainedSnapshot {};
+
 struct FragmentRequest {
   GroupId group = 0;
   std::shared_ptr<const FragmentCode> code;
@@ -56,6 +59,8 @@ struct FragmentRequest {
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
+  // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().
+  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -95,6 +100,26 @@ class RowLockRelease {
   virtual Task<> WaitForGroups(std::chrono::milliseconds timeout) = 0;
 };
 
+// A READ COMMITTED statement that acquires locks. During each of its runs, the transaction's
+// requests wait for their locks and read the newest versions, and the caller holds back all
+// results.
+class RepeatableStatement {
+ public:
+  enum class SnapshotSource : uint8_t {
+    kTransaction,
+    // The loop's newest snapshot, under which a run counts only if it locks all that it reads.
+    // Requires: the transaction has requested a snapshot since the statement has arrived.
+    kCache,
+    kUnconfirmedCache,  // The same, but that request overlaps the run.
+  };
+
+  virtual ~RepeatableStatement() = default;
+  virtual void StartRun(SnapshotSource source) = 0;
+  // Returns true if `outcome` counts. On false, the run's writes are undone, and the caller repeats
+  // it after Transaction::ConfirmSnapshot(). Requires: the run has no outstanding request.
+  virtual Task<Result<bool>> FinishRun(Status outcome) = 0;
+};
+
 // A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
 // Commit() aborts it.
 class Transaction {
@@ -128,7 +153,8 @@ class Transaction {
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
   // that meets a newer version then fails it too.
   virtual Status EndWhole() = 0;
-  // Waits until no request that acquires locks is outstanding. Fails if the attempt has failed.
+  // Waits until no request that acquires locks is outstanding. Fails if the attempt has failed, or
+  // one of those requests has had a conflict.
   virtual Task<Status> WaitForLockingRequests() = 0;
   // False for the snapshot of TransactionService::BeginProvisionally(), and after a whole
   // transaction has read a version that its snapshot does not see. Results may then reach the
@@ -153,6 +179,16 @@ class Transaction {
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
+
+  // READ COMMITTED. These require that the transaction is not whole.
+
+  // Precedes the statement's first command.
+  virtual std::unique_ptr<RepeatableStatement> StartRepeatableStatement() = 0;
+  // For a statement without locks, whose reads may outlast it.
+  virtual std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const = 0;
+  // Makes later statements independent of the reads so far, and releases the snapshot for cleanup.
+  // No request may use it until ConfirmSnapshot() has replaced it.
+  virtual void EndStatement() = 0;
 
   // Whether WaitForTables() would return OK at once.
   virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;

@@ -1,5 +1,6 @@
 """Unmodified clients. Most run against PostgreSQL too, and must observe the same."""
 
+import os
 import re
 import urllib.parse
 
@@ -183,6 +184,18 @@ def test_pgbench_built_in_scripts(urls):
     )
     assert run_psql(url, "-At", "-c", query) == "270|t\n"
     assert "processed: 10/10" in run_program("pgbench", url)  # With its VACUUM and TRUNCATE.
+    run_program("pgbench", "--initialize", "--init-steps=d", url)
+
+
+def test_pgbench_needs_no_retries_at_read_committed(urls):
+    url = urls[0]
+    run_program("pgbench", "--initialize", "--foreign-keys", url)
+    environment = {**os.environ, "PGOPTIONS": r"-c default_transaction_isolation=read\ committed"}
+    for mode in ("simple", "extended", "prepared"):
+        output = run_program("pgbench", "-n", "-M", mode, "-c", 64, "-t", 4, url, env=environment)
+        assert "processed: 256/256" in output
+    query = "SELECT sum(delta) = (SELECT sum(bbalance) FROM pgbench_branches) FROM pgbench_history"
+    assert run_psql(url, "-At", "-c", query) == "t\n"
     run_program("pgbench", "--initialize", "--init-steps=d", url)
 
 

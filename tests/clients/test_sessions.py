@@ -318,7 +318,9 @@ def test_the_reported_isolation_level_is_the_one_in_effect(cluster):
             "SELECT current_setting('transaction_isolation')",
             "SELECT DISTINCT setting FROM pg_settings WHERE name LIKE '%transaction_isolation'",
         ):
-            assert connection.execute(query).fetchall() == [("repeatable read",)]
+            assert connection.execute(query).fetchall() == [("read committed",)]
+    with cluster.connect() as connection:
+        assert connection.execute("SHOW transaction_isolation").fetchall() == [("repeatable read",)]
 
 
 def test_transaction_functions(cluster):

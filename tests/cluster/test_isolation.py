@@ -11,7 +11,7 @@ from support.cluster import wait_until
 from support.wire import WireConnection, decode_fields, decode_row, encode_query
 
 SETUP = """
-DROP TABLE IF EXISTS accounts;
+DROP TABLE IF EXISTS accounts, entries;
 CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint);
 INSERT INTO accounts VALUES (1, 100), (2, 200);
 """
@@ -59,11 +59,11 @@ def wait_until_youngest(connection):
     wait_until(lambda: "C SELECT 0" in connection.run_query(query))
 
 
-def run_scenario(urls, steps):
+def run_scenario(urls, steps, isolation_level="repeatable read"):
     with contextlib.ExitStack() as stack:
         connections = {
             name: stack.enter_context(WireConnection(urls[index % len(urls)])).log_in(
-                default_transaction_isolation="repeatable read"
+                default_transaction_isolation=isolation_level
             )
             for index, name in enumerate(["a", "b", "c", "observer"])
         }
@@ -90,6 +90,18 @@ def test_scenario(cluster, steps):
 @pytest.mark.parametrize("steps", read_scenarios("anomalies.txt"))
 def test_postgresql_gives_the_expected_results(postgresql_url, steps):
     run_scenario([postgresql_url], steps)
+
+
+@pytest.mark.parametrize(
+    "steps", read_scenarios("read_committed.txt") + read_scenarios("read_committed_differences.txt")
+)
+def test_read_committed_scenario(cluster, steps):
+    run_scenario(cluster.get_urls(), steps, "read committed")
+
+
+@pytest.mark.parametrize("steps", read_scenarios("read_committed.txt"))
+def test_postgresql_gives_the_expected_read_committed_results(postgresql_url, steps):
+    run_scenario([postgresql_url], steps, "read committed")
 
 
 def test_the_two_accounts_are_on_different_shards(connection):

@@ -6,6 +6,7 @@
 #include "common/scoped_value.h"
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/fragment_stream.h"
+#include "coordinator/transaction/read_committed_statement.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -94,6 +95,14 @@ Task<Status> DistributedTransaction::WaitForPredecessors() {
 }
 
 Task<Status> DistributedTransaction::WaitForLockingRequests() {
+  CO_RETURN_IF_ERROR(co_await WaitForOutstandingLocks());
+  if (!context_.retry_policy.GetContendedRow()) co_return Status();
+  // Its statement has started early, and would report the conflict when it is too late for a retry.
+  co_return attempt_.fatal_status = MakeError(
+      sql_state::kSerializationFailure, "could not serialize access due to concurrent update");
+}
+
+Task<Status> DistributedTransaction::WaitForOutstandingLocks() {
   while (attempt_.fatal_status.IsOk() && attempt_.HasOutstandingLockingRequest()) {
     co_await context_.progress.Wait();
   }
@@ -106,7 +115,7 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoa
   // The new snapshot must follow all locks of a whole transaction, and a statement that was started
   // early can request more of them meanwhile.
   do {
-    if (attempt_.snapshot.IsWhole()) CO_RETURN_IF_ERROR(co_await WaitForLockingRequests());
+    if (attempt_.snapshot.IsWhole()) CO_RETURN_IF_ERROR(co_await WaitForOutstandingLocks());
     CO_RETURN_IF_ERROR(attempt_.fatal_status);
     CO_RETURN_IF_ERROR(CheckReads());
     epoch = attempt_.snapshot.GetRenewalEpoch();
@@ -161,8 +170,12 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   // A transaction is no longer whole once it reports an error or waits for its client.
   if (!attempt_.snapshot.IsWhole()) ReleaseRetryReservations();
   RETURN_IF_ERROR(attempt_.fatal_status);
-  commit_.WithdrawEarlyPrepares();
   locks_.RollBackToCommand(command_id);
+  return RollBackOnGroups(command_id, /*repetition_number=*/0);
+}
+
+Status DistributedTransaction::RollBackOnGroups(CommandId command_id, uint32_t repetition_number) {
+  commit_.WithdrawEarlyPrepares();
   for (const Participant& participant : attempt_.participants) {
     if (participant.is_prepare_requested || participant.HasLostState()) {
       return attempt_.fatal_status =
@@ -170,12 +183,27 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
                            "the transaction's state on group {} cannot be rolled back in part",
                            participant.client->GetRoute().group);
     }
-    participant.client->Send(data_protocol::RollBackToCommand{GetId(), command_id});
+    participant.client->Send(
+        data_protocol::RollBackToCommand{GetId(), command_id, repetition_number});
   }
   attempt_.snapshot.RecordRollback(command_id);
   attempt_.has_failed_request = false;
   context_.retry_policy.ClearContendedRow();
   return {};
+}
+
+std::unique_ptr<RepeatableStatement> DistributedTransaction::StartRepeatableStatement() {
+  auto roll_back = [this, command_id = StartCommand()](uint32_t repetition_number) {
+    // A deadlock can pass through a row that an earlier attempt has reserved.
+    if (repetition_number == 0) reservations_.Release();
+    return RollBackOnGroups(command_id, repetition_number);
+  };
+  return std::make_unique<ReadCommittedStatement>(cluster_, attempt_, context_, roll_back);
+}
+
+void DistributedTransaction::EndStatement() {
+  attempt_.snapshot.EndStatement();
+  attempt_.has_overlapping_requests = false;
 }
 
 // The holder of a global lock may need a reserved row, so a wait for one gives them up.

@@ -57,6 +57,12 @@ class DistributedTransaction final : public Transaction {
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
+  std::unique_ptr<RepeatableStatement> StartRepeatableStatement() override;
+  std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override {
+    return attempt_.snapshot.RetainSnapshot();
+  }
+  void EndStatement() override;
+
   bool CanAccessTables(const TableAccessSet& accesses) override {
     return !attempt_.snapshot.FindUncheckedCatalogVersion() && locks_.CanAccessTables(accesses);
   }
@@ -107,7 +113,10 @@ class DistributedTransaction final : public Transaction {
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
   Task<Status> MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog = nullptr);
+  // As in data_protocol::RollBackToCommand.
+  Status RollBackOnGroups(CommandId command_id, uint32_t repetition_number);
   void AdvanceRequests();
+  Task<Status> WaitForOutstandingLocks();
   // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
   Task<Status> ConfirmAndCommit();

@@ -82,6 +82,7 @@ void FragmentStream::SendRequest() {
       .acquires_locks = request_.acquires_locks,
       .is_snapshot_provisional = read_mode_.is_snapshot_provisional,
       .locks_first = read_mode_.locks_first,
+      .is_read_committed = read_mode_.is_read_committed,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
@@ -152,6 +153,8 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
                     "snapshot too old: it lapsed when the coordinator's manager session expired"),
           /*is_fatal=*/true);
     }
+    if (IsDeadlockAfterReordering(read_mode_, response))
+      response.status = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
     return Fail(response.status, response.is_fatal);
   }
   if (response.chunk.is_last) {

@@ -66,6 +66,10 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<TransactionStart>> Begin();
   // As Begin(), with the mirror's snapshot. Returns nothing unless an ID is in the pool.
   std::optional<TransactionStart> BeginProvisionally();
+  // The mirror's snapshot, which may lack acknowledged commits.
+  std::shared_ptr<const SharedSnapshot> ShareCachedSnapshot() {
+    return snapshots_.ShareLatest(loop_.GetTime());
+  }
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
   Task<Status> Commit(session_protocol::Commit commit);
   // Rides on the next batch without causing one: nobody waits for this outcome.

@@ -11,6 +11,7 @@
 #include "txn/delta.h"
 #include "txn/retention.h"
 #include "txn/snapshot_mirror.h"
+#include "txn/transaction.h"
 
 namespace snapshard::coordinator {
 
@@ -22,7 +23,8 @@ inline constexpr std::chrono::seconds kPinAge{5};
 // The snapshot and catalog that the transactions of one batch share. Cleanup keeps the row
 // versions that the snapshot can see for as long as this object exists.
 struct SharedSnapshot
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    : RetainedSnapshot,
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   Snapshot snapshot;
   std::shared_ptr<const CatalogImage> catalog;
   TimePoint creation_time;

@@ -38,12 +38,44 @@ void SnapshotValidity::ImportSnapshot(Snapshot snapshot) {
   shared_snapshot_ = std::move(imported);
 }
 
+void SnapshotValidity::EndStatement() {
+  CHECK(!is_whole_ && !run_);
+  reads_ = {};
+  latest_snapshot_.reset();
+  if (shared_snapshot_->is_linked()) ImportSnapshot(shared_snapshot_->snapshot);
+}
+
+void SnapshotValidity::StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot) {
+  CHECK(!is_whole_ && !run_ && !is_provisional_);
+  reads_ = {};
+  run_ = Run{.cached_snapshot = std::move(cached_snapshot)};
+}
+
+SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
+  const Run run = *std::exchange(run_, std::nullopt);
+  const Reads reads = std::exchange(reads_, {});
+  has_unconfirmed_version_ |= reads.needs_new_snapshot;
+  return {.has_outdated_read = reads.unlocked_version &&
+                               (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
+          .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
+          .has_reordered_locks = run.has_reordered_locks};
+}
+
 SnapshotValidity::ReadMode SnapshotValidity::ChooseReadMode(const FragmentRequest& request) const {
   CHECK(!is_provisional_ || is_whole_ || (request.acquires_locks && !request.is_final));
-  CHECK(!request.uses_latest_snapshot || latest_snapshot_ != nullptr);
-  return {.shared_snapshot = request.uses_latest_snapshot ? latest_snapshot_ : shared_snapshot_,
-          .is_snapshot_provisional = is_provisional_,
-          .locks_first = is_whole_ && !request.uses_latest_snapshot};
+  if (request.retained_snapshot != nullptr) {
+    CHECK(!request.acquires_locks);
+    return {std::static_pointer_cast<const SharedSnapshot>(request.retained_snapshot)};
+  }
+  if (request.uses_latest_snapshot) {
+    CHECK(latest_snapshot_ != nullptr);
+    return {latest_snapshot_};
+  }
+  const bool is_cached = run_ && run_->cached_snapshot != nullptr;
+  return {.shared_snapshot = is_cached ? run_->cached_snapshot : shared_snapshot_,
+          .is_snapshot_provisional = is_provisional_ || is_cached,
+          .locks_first = is_whole_ || run_,
+          .is_read_committed = run_.has_value()};
 }
 
 SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
@@ -55,11 +87,17 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
     reads_.needs_new_snapshot = true;
     ++newer_response_count_;
     // No later snapshot is known to give the results that were sent, or whose locks were released.
-    if (!is_whole_ || reads_.has_released_read) RecordUnlockedRead(GetVersion());
+    if ((!is_whole_ && !run_) || reads_.has_released_read) RecordUnlockedRead(GetVersion());
   }
   const bool is_repeated =
       mode.is_snapshot_provisional && !mode.locks_first && !response.status.IsOk();
-  if (request.uses_latest_snapshot || is_repeated || has_attempt_failed) return {};
+  if (request.uses_latest_snapshot || request.retained_snapshot != nullptr || is_repeated ||
+      has_attempt_failed)
+    return {};
+  if (run_) {
+    run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
+    run_->has_reordered_locks |= IsDeadlockAfterReordering(mode, response);
+  }
   if (request.acquires_locks)
     reads_.last_locking_command_id = std::max(reads_.last_locking_command_id, request.command_id);
   if (required_version > 0 ? has_unlocked_read || reads_.has_released_read
@@ -76,7 +114,7 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
   // A statement that runs to its end locks all the rows that its next attempt needs.
   const bool continues = mode.locks_first && is_whole_ && !mode.is_snapshot_provisional &&
                          (request.acquires_locks || request.is_statement_locking);
-  if (continues || !HasOutdatedRead()) return {};
+  if (continues || run_ || !HasOutdatedRead()) return {};
   if (mode.locks_first) return {.status = MakeOutdatedReadError()};
   return {.status = MakeOutdatedReadError(), .contended_row = reads_.required_row};
 }
@@ -121,6 +159,7 @@ void SnapshotValidity::RecordPredecessorCommit(TransactionId transaction_id) {
 }
 
 Status SnapshotValidity::CheckReads() {
+  if (run_) return MakeError(sql_state::kInternalError, "a run of a statement was not validated");
   if (!AreStableTablesUnused()) RecordUnlockedRead(GetVersion());
   return HasOutdatedRead() ? MakeOutdatedReadError() : Status();
 }
@@ -129,7 +168,7 @@ void SnapshotValidity::ReplaceSnapshot(std::shared_ptr<const SharedSnapshot> sna
                                        RenewalEpoch epoch) {
   CHECK(epoch == GetRenewalEpoch() && !HasOutdatedRead());
   shared_snapshot_ = std::move(snapshot);
-  is_provisional_ = reads_.needs_new_snapshot = false;
+  is_provisional_ = reads_.needs_new_snapshot = has_unconfirmed_version_ = false;
 }
 
 void SnapshotValidity::AddCommitConditions(session_protocol::Commit& commit) const {

@@ -16,7 +16,8 @@ namespace snapshard::coordinator {
 
 // The snapshot of an attempt, and whether one current snapshot explains all its results. A state
 // machine without I/O. It alone can replace the snapshot or declare it confirmed, so every request,
-// response, rollback and commit goes through it. Each error that it returns is fatal to the
+// response, rollback and commit goes through it. At READ COMMITTED, the results are those of one
+// statement. Each error that it returns is fatal to the
 // attempt.
 class SnapshotValidity {
  public:
@@ -25,11 +26,21 @@ class SnapshotValidity {
     std::shared_ptr<const SharedSnapshot> shared_snapshot;
     bool is_snapshot_provisional = false;
     bool locks_first = false;
+    bool is_read_committed = false;
   };
 
   struct ResponseEffect {
     Status status;
     std::optional<ContendedRow> contended_row;  // A retry that reserves it avoids the conflict.
+  };
+
+  // Of one run of a RepeatableStatement.
+  struct RunSummary {
+    bool has_outdated_read = false;
+    // Its results belong to one snapshot only if its primaries were still current after its locks.
+    bool needs_later_snapshot = false;
+    bool has_reordered_locks =
+        false;  // As in data_protocol::Probe, for a deadlock that it has lost.
   };
 
   // Identifies the locks that precede a request for a new snapshot.
@@ -58,6 +69,15 @@ class SnapshotValidity {
   bool IsWhole() const { return is_whole_; }
   void ImportSnapshot(Snapshot snapshot);
   void RecordCatalogRead() { reads_.has_read_catalog = true; }
+
+  // READ COMMITTED. The first two are as in Transaction.
+  std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const { return shared_snapshot_; }
+  void EndStatement();
+  // Unless `cached_snapshot` is null, the run uses it as a provisional snapshot.
+  void StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot);
+  RunSummary EndRun();
+  // Whether an earlier run has read a version that the loop's newest snapshot may not see.
+  bool HasUnconfirmedVersion() const { return has_unconfirmed_version_; }
 
   ReadMode ChooseReadMode(const FragmentRequest& request) const;
   // `mode` is the request's result of ChooseReadMode(). After `has_attempt_failed`, no result
@@ -131,6 +151,13 @@ class SnapshotValidity {
     bool has_released_read = false;
   };
 
+  struct Run {
+    std::shared_ptr<const SharedSnapshot> cached_snapshot;
+    bool has_response = false;
+    bool has_several_keys = false;
+    bool has_reordered_locks = false;
+  };
+
   void RecordUnlockedRead(SnapshotVersion version) {
     reads_.unlocked_version = std::min(reads_.unlocked_version.value_or(version), version);
   }
@@ -145,10 +172,19 @@ class SnapshotValidity {
   bool is_whole_ = false;
   bool allows_stable_reads_ = true;
   Reads reads_;
+  std::optional<Run> run_;
+  bool has_unconfirmed_version_ = false;
   uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.
   std::vector<TransactionId> predecessor_ids_;
   size_t committed_predecessor_count_ = 0;  // The first ones are known to have committed.
 };
+
+// A request with Execute::is_read_committed has no other 40001 that names a row.
+inline bool IsDeadlockAfterReordering(const SnapshotValidity::ReadMode& mode,
+                                      const data_protocol::Response& response) {
+  return mode.is_read_committed && response.status.HasCode(sql_state::kSerializationFailure) &&
+         !response.is_fatal && !response.conflict_key.empty();
+}
 
 inline bool IsConflict(const Status& status) {
   return status.HasCode(sql_state::kSerializationFailure) ||

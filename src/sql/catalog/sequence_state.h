@@ -23,6 +23,11 @@ class SequenceState {
  public:
   using Update = Task<Result<SequencePosition>>;
 
+  struct CurrentValues {
+    std::map<ObjectId, int64_t> values;  // By sequence ID.
+    ObjectId last_sequence_id = 0;
+  };
+
   // `run_interruptibly` fails when the statement is canceled.
   SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly)
       : service_(service), run_interruptibly_(std::move(run_interruptibly)) {}
@@ -45,6 +50,9 @@ class SequenceState {
   // A retry restores the results of currval() and lastval(). The values that were drawn stay used.
   void SetCheckpoint() { checkpoint_values_.reset(); }
   void RewindToCheckpoint();
+  // The same for the repetition of one statement.
+  const CurrentValues& GetCurrentValues() const { return current_values_; }
+  void RestoreCurrentValues(const CurrentValues& values) { GetMutableCurrentValues() = values; }
 
  private:
   struct Block {
@@ -54,11 +62,6 @@ class SequenceState {
     int64_t last_reserved_value = 0;
     uint64_t statement_value_count = 0;
     int64_t cache_size = 1;  // Above 1, the block outlives a statement.
-  };
-
-  struct CurrentValues {
-    std::map<ObjectId, int64_t> values;  // By sequence ID.
-    ObjectId last_sequence_id = 0;
   };
 
   CurrentValues& GetMutableCurrentValues();

@@ -43,6 +43,7 @@ struct CoordinatorState {
   // Replaces it in the locking requests of a resumed portal, which can follow a later savepoint.
   std::optional<CommandId> lock_command_id;
   bool uses_latest_snapshot = false;
+  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.
   size_t pending_write_size_bytes = 0;

@@ -28,7 +28,8 @@ class StatementExecution final : public Execution {
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
                      .command_id = arguments.transaction.StartCommand(),
-                     .uses_latest_snapshot = arguments.is_row_work},
+                     .uses_latest_snapshot = arguments.is_row_work,
+                     .retained_snapshot = arguments.retained_snapshot},
         is_row_work_(arguments.is_row_work),
         has_current_snapshot_(arguments.has_current_snapshot) {
     if (arguments.pending_checks != nullptr) {
@@ -120,7 +121,8 @@ class StatementExecution final : public Execution {
       if (!is_row_work_) {
         Transaction& transaction = coordinator_.transaction;
         const TableAccessSet& accesses = plan_->table_accesses;
-        if (!transaction.CanAccessTables(accesses)) [[unlikely]] {
+        if (coordinator_.retained_snapshot == nullptr && !transaction.CanAccessTables(accesses))
+            [[unlikely]] {
           CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
         }
         for (const TableAccess& access : accesses.GetAccesses())

@@ -71,6 +71,8 @@ struct ExecutionArguments {
   // For a query that locks and does not write: an earlier command, under which it reads. It omits
   // the rows that the transaction has written since. Requires: !is_last_statement.
   std::optional<CommandId> read_command_id;
+  // As in FragmentRequest. The caller has already waited for the plan's tables.
+  std::shared_ptr<const RetainedSnapshot> retained_snapshot;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

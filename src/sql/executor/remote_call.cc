@@ -110,7 +110,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
        .uses_latest_snapshot = coordinator.uses_latest_snapshot,
        .accepts_any_replica = call.route.kind == RouteKind::kAnyReplica && !call.acquires_locks,
        .is_statement_locking = coordinator.plan->acquires_locks,
-       .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan)});
+       .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan),
+       .retained_snapshot = coordinator.retained_snapshot});
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {

@@ -72,6 +72,12 @@ class AccountChecker {
   }
 
  private:
+  struct Locker {
+    const TransactionRecord* transaction = nullptr;
+    StatementType lock_type = kLockAccountExclusive;
+    const StatementRecord* next_statement = nullptr;
+  };
+
   const TransactionRecord& GetWriter(Token token) const {
     return *writes_.FindWrite(token)->transaction;
   }
@@ -93,7 +99,7 @@ class AccountChecker {
         return MakeViolation("constraint: token {} has overdrawn account {}", token, account_id);
       }
       if (previous != nullptr) {
-        RETURN_IF_ERROR(order_.RequireVisibility(*write.transaction, *previous->transaction, true,
+        RETURN_IF_ERROR(order_.RequireVisibility(*write.statement, *previous->transaction, true,
                                                  previous->row.token));
       }
       previous = &write;
@@ -110,7 +116,9 @@ class AccountChecker {
       account_ids.insert(state.id);
     }
     if (IsCommittedLock(transaction, record)) {
-      lockers_[statement.filter.low].emplace_back(&transaction, statement.type);
+      const size_t next_index = std::min(statement_index + 1, transaction.statements.size() - 1);
+      lockers_[statement.filter.low].push_back(
+          {&transaction, statement.type, &transaction.statements[next_index]});
     }
     if (statement.type < kReadAccounts || statement.type >= kUpdateAccounts ||
         !record.result.IsCompleted())
@@ -165,14 +173,15 @@ class AccountChecker {
         CheckBalance(reader, record, state,
                      kInitialBalance + SumAmounts(own_tokens) + SumAmounts(expected_tokens)));
     if (newest != all_tokens.end())
-      RETURN_IF_ERROR(order_.RequireVisibility(reader, GetWriter(*newest), true, *newest));
+      RETURN_IF_ERROR(order_.RequireVisibility(record, GetWriter(*newest), true, *newest));
     if (newest == all_tokens.begin()) return {};
     const Token next_token = *std::prev(newest);
-    RETURN_IF_ERROR(order_.RequireVisibility(reader, GetWriter(next_token), false, next_token));
+    RETURN_IF_ERROR(order_.RequireVisibility(record, GetWriter(next_token), false, next_token));
     if (!IsCommittedLock(reader, record)) return {};
     const TransactionRecord& next_writer = GetWriter(next_token);
     if (HasUnlockedRead(next_writer)) {
-      return order_.RequireVisibility(next_writer, reader, true, next_token);
+      return order_.RequireVisibility(*writes_.FindWrite(next_token)->statement, reader, true,
+                                      next_token);
     }
     return order_.RequireCommitOrder(reader, next_writer, next_token);
   }
@@ -180,11 +189,11 @@ class AccountChecker {
   // Of two writers with conflicting locks on an account, one sees the other.
   Status CheckExclusiveLocks() const {
     for (const auto& [account_id, lockers] : lockers_) {
-      for (const auto& [first, first_type] : lockers) {
-        for (const TransactionRecord* second : lockers | std::views::keys) {
+      for (const auto& [first, first_type, first_read] : lockers) {
+        for (const auto& [second, second_type, second_read] : lockers) {
           if (first == second || first_type == kLockAccountShared ||
-              order_.GetVisibility(*first, *second) != false ||
-              order_.GetVisibility(*second, *first) != false) {
+              order_.GetVisibility(*first_read, *second) != false ||
+              order_.GetVisibility(*second_read, *first) != false) {
             continue;
           }
           return MakeViolation(
@@ -201,7 +210,7 @@ class AccountChecker {
   TransactionOrder& order_;
   std::map<int64_t, std::vector<Token>> final_tokens_;  // By account, newest first.
   std::set<size_t> writer_numbers_;
-  std::map<int64_t, std::vector<std::pair<const TransactionRecord*, StatementType>>> lockers_;
+  std::map<int64_t, std::vector<Locker>> lockers_;
 };
 
 }  // namespace

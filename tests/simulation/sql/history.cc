@@ -96,8 +96,11 @@ void TransactionRecord::AddStatement(Statement statement, StatementResult result
       earlier.undo_index = std::min(earlier.undo_index, index);
     }
   }
-  statements.push_back(
-      {std::move(statement), std::move(result), response_event, has_failed ? index + 1 : SIZE_MAX});
+  // A cursor's DECLARE precedes its two fetches.
+  const size_t snapshot_index = statement.continues_fetch ? index - 2 : index;
+  statements.push_back({std::move(statement), std::move(result), response_event,
+                        has_failed ? index + 1 : SIZE_MAX, last_request_event, number,
+                        is_read_committed ? snapshot_index : 0});
 }
 
 bool TransactionRecord::IsOwnToken(Token token) const {

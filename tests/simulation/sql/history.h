@@ -52,6 +52,10 @@ struct StatementRecord {
   EventNumber response_event = 0;
   // The index of the first statement of the transaction that runs without this one's effects.
   size_t undo_index = SIZE_MAX;
+  EventNumber request_event = 0;
+  size_t transaction_number = 0;
+  // 0 under snapshot isolation. Otherwise the index of the statement that has taken its snapshot.
+  size_t snapshot_index = 0;
 };
 
 // One attempt of a client. A retry after 40001 is another record with the same tokens.
@@ -67,6 +71,8 @@ struct TransactionRecord {
   EventNumber end_event = kNever;
   Outcome outcome = Outcome::kAborted;  // As docs/guarantees.md tells a client to interpret it.
   std::vector<StatementRecord> statements;
+  bool is_read_committed = false;
+  EventNumber last_request_event = start_event;  // That of the statements that are added next.
 };
 
 struct History {

@@ -32,9 +32,20 @@ bool IsErrorPossible(const Statement& statement, SqlState code) {
   return std::ranges::count(kGeneralCodes, code) > 0;
 }
 
-Status CheckResult(const StatementRecord& record) {
-  const auto& [statement, result, response_event, undo_index] = record;
-  if (!result.status.IsOk() && !IsErrorPossible(statement, result.status.GetError().code)) {
+// As opposed to a 40001 for a failure or a schema change.
+bool IsRowConflict(const Error& error) {
+  return error.code == sql_state::kSerializationFailure &&
+         (error.message.ends_with("concurrent update") || error.message.ends_with("row lock") ||
+          error.message.ends_with("snapshot and its lock") ||
+          error.message.ends_with("cannot be repeated"));
+}
+
+Status CheckResult(const TransactionRecord& transaction, const StatementRecord& record) {
+  const Statement& statement = record.statement;
+  const StatementResult& result = record.result;
+  if (!result.status.IsOk() &&
+      (!IsErrorPossible(statement, result.status.GetError().code) ||
+       (transaction.is_read_committed && IsRowConflict(result.status.GetError())))) {
     return MakeViolation("unexpected error: {}", result.status.ToString());
   }
   if (statement.type == kFindViolations && !result.rows.empty()) {
@@ -79,7 +90,7 @@ Status CheckHistory(const History& history) {
   std::set<int64_t> drawn_values;
   for (const TransactionRecord& transaction : history.transactions) {
     for (const StatementRecord& record : transaction.statements) {
-      Status status = CheckResult(record);
+      Status status = CheckResult(transaction, record);
       if (status.IsOk()) status = CheckObservedWrites(transaction, record, writes);
       if (status.IsOk()) status = CheckSequenceValues(record, drawn_values);
       if (status.IsOk()) continue;

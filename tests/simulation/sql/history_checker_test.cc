@@ -73,6 +73,19 @@ class SqlHistoryTest : public testing::TestWithParam<bool> {
     return transaction;
   }
 
+  TransactionRecord& BeginReadCommitted() {
+    TransactionRecord& transaction = history_.AddTransaction();
+    transaction.is_read_committed = true;
+    return transaction;
+  }
+
+  // Sends `steps` in one request.
+  void AddRequest(TransactionRecord& transaction, const Steps& steps) {
+    transaction.last_request_event = history_.AddEvent();
+    for (const auto& [statement, result] : steps)
+      transaction.AddStatement(statement, result, history_.AddEvent());
+  }
+
   TransactionRecord& RequestCommit(TransactionRecord& transaction,
                                    Outcome outcome = Outcome::kCommitted) {
     transaction.commit_request_event = history_.AddEvent();
@@ -96,6 +109,44 @@ class SqlHistoryTest : public testing::TestWithParam<bool> {
 };
 
 INSTANTIATE_TEST_SUITE_P(ValidAndInvalid, SqlHistoryTest, testing::Bool());
+
+TEST_P(SqlHistoryTest, ReadCommittedStatementMissesAnAcknowledgedCommit) {
+  TransactionRecord& reader = BeginReadCommitted();
+  AddRequest(reader, {ReadAccount(1, "")});
+  AddTransaction({UpdateAccount(1, 1)});
+  AddRequest(reader, {ReadAccount(1, Select("1 ", ""))});
+  End(RequestCommit(reader));
+  ExpectVerdict({ReadAccount(1, "1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedStatementSeesAPartOfATransaction) {
+  TransactionRecord& writer =
+      RequestCommit(Begin({InsertRow(kHolds, kRow1), InsertRow(kHolds, kRow2)}));
+  TransactionRecord& reader = BeginReadCommitted();
+  AddRequest(reader, {ReadRows(kHolds, {}),
+                      ReadRows(kHolds, Select<std::vector<Row>>({kRow1, kRow2}, {kRow1}))});
+  End(RequestCommit(reader));
+  End(writer);
+  ExpectVerdict({ReadRows(kHolds, {kRow1, kRow2})}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedSnapshotGoesBackward) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  TransactionRecord& reader = BeginReadCommitted();
+  AddRequest(reader, {ReadAccount(1, Select("", "1 ")), ReadAccount(1, Select("1 ", ""))});
+  End(RequestCommit(reader));
+  End(writer);
+  ExpectVerdict({ReadAccount(1, "1 ")}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedStatementFailsOnAConcurrentUpdate) {
+  Step update = Fail(MakeAccountUpdate({1, 0, 1}, false), sql_state::kSerializationFailure);
+  update.result.status = MakeError(sql_state::kSerializationFailure, "due to concurrent update");
+  TransactionRecord& writer = Select(false, true) ? BeginReadCommitted() : Begin({});
+  AddRequest(writer, {update});
+  End(writer);
+  ExpectVerdict({ReadAccount(1, "")}, "unexpected error");
+}
 
 TEST_P(SqlHistoryTest, LostUpdate) {
   AddTransaction({UpdateAccount(1, 1)}, Select(Outcome::kUnknown, Outcome::kCommitted));

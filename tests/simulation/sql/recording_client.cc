@@ -29,6 +29,25 @@ bool IsImplicit(std::span<const Statement> statements, const TransactionRecord& 
   return record.statements.empty() && statements.front().type != kBegin;
 }
 
+// Makes some statements find their accounts by a scan, so that they run again after a wait.
+void AddScans(Statements& statements, Random& random) {
+  constexpr std::string_view kCondition = "WHERE id ";
+  for (Statement& statement : statements) {
+    const size_t offset = statement.text.find(kCondition);
+    if (offset != std::string::npos && statement.text.find("accounts") != std::string::npos &&
+        random.IsOneIn(4))
+      statement.text.insert(offset + kCondition.size(), "+ 0 ");
+  }
+}
+
+void AddTableLocks(Statements& statements) {
+  for (size_t index = 0; index < statements.size(); ++index) {
+    if (!statements[index].precedes_truncation) continue;
+    const Statement lock{fmt::format("LOCK TABLE {}", GetTableName(statements[index].table))};
+    statements.insert(statements.begin() + static_cast<ptrdiff_t>(index++), lock);
+  }
+}
+
 }  // namespace
 
 RecordingClient::RecordingClient(SqlCluster& cluster, EventLoop& loop, History& history,
@@ -41,6 +60,10 @@ RecordingClient::RecordingClient(SqlCluster& cluster, EventLoop& loop, History& 
       interruption_timer_(loop.CreateTimer([this] { InterruptSession(); })) {}
 
 Task<Outcome> RecordingClient::RunTransaction(Statements statements) {
+  if (options_.is_read_committed) {
+    AddScans(statements, random_);
+    AddTableLocks(statements);
+  }
   const Form form = GenerateForm(statements);
   // Online builds are rare, and have the most steps.
   const bool is_build = form.is_implicit && statements.front().table == Table::kSchemaObjects;
@@ -48,6 +71,7 @@ Task<Outcome> RecordingClient::RunTransaction(Statements statements) {
                           (is_build && options_.interruption_period > 0 && random_.IsOneIn(2)));
   for (int attempt_count = 1;; ++attempt_count) {
     TransactionRecord& record = history_.AddTransaction();
+    record.is_read_committed = options_.is_read_committed;
     const Status error = co_await RunAttempt(statements, form, record);
     record.end_event = history_.AddEvent();
     if (record.outcome != Outcome::kAborted || !error.HasCode(sql_state::kSerializationFailure) ||
@@ -67,7 +91,8 @@ RecordingClient::Form RecordingClient::GenerateForm(Statements& statements) {
           ? 0
           : random_.Choose(kRequestPeriods);
   const bool needs_block = std::ranges::any_of(statements, [](const Statement& statement) {
-    return statement.type == kSavepoint || statement.continues_fetch;
+    return statement.type == kSavepoint || statement.continues_fetch ||
+           statement.text.starts_with("LOCK");
   });
   Form form{.mode = random_.Choose(kModes),
             .is_implicit = request_period == 0 && !needs_block &&
@@ -100,7 +125,8 @@ Task<Status> RecordingClient::RunAttempt(const Statements& statements, const For
                                    std::array{kSavepoint, kReleaseSavepoint}, {}, &Statement::type);
     index = std::to_address(boundary) - statements.data();
     const bool has_savepoint = index < statements.size() && boundary->type == kReleaseSavepoint;
-    if (response.transaction_indicator == 'E' && has_savepoint) {
+    if (response.transaction_indicator == 'E' && has_savepoint &&
+        record.outcome != Outcome::kUnknown) {
       response = co_await SendRequest({{{.text = "ROLLBACK TO s", .type = kRollBackToSavepoint}}},
                                       form, record);
       if (response.error.IsOk() && !response.is_connection_lost) continue;
@@ -132,6 +158,7 @@ Task<Response> RecordingClient::SendRequest(std::span<const Statement> statement
     }
   }
   if (ShouldInterrupt()) ScheduleInterruption();
+  record.last_request_event = history_.AddEvent();
   if (statements.back().type == kCommit) record.commit_request_event = history_.AddEvent();
   Response response = co_await connection_->SendRequest(
       statements.first(statements.size() - (form.is_implicit ? 1 : 0)), form.mode,
@@ -197,6 +224,10 @@ void RecordingClient::CheckTransactionIndicator(const Response& response,
   } else if (EndsTransaction(record.statements.back().statement)) {
     // A cancellation can precede the execution of COMMIT or ROLLBACK.
     expected_indicators = response.error.HasCode(sql_state::kQueryCanceled) ? "IE" : "I";
+    // So can the statement that has reported 08007.
+    const Status& previous_status = record.statements.end()[-2].result.status;
+    if (previous_status.HasCode(sql_state::kTransactionResolutionUnknown))
+      expected_indicators = "E";
   }
   const char indicator = response.transaction_indicator;
   if (indicator == 0 || expected_indicators.find(indicator) != std::string_view::npos) return;
@@ -210,7 +241,7 @@ Task<std::unique_ptr<WireConnection>> RecordingClient::Connect() {
         random_.GenerateBelow(cluster_.GetOptions().coordinator_count)));
     if (cluster_.GetNode(coordinator_id).IsRunning()) {
       auto connection = std::make_unique<WireConnection>(cluster_, loop_, coordinator_id, history_);
-      co_await connection->LogIn();
+      co_await connection->LogIn(options_.is_read_committed);
       if (connection->IsOpen()) co_return connection;
     }
     co_await Sleep(loop_, milliseconds(50));

@@ -17,6 +17,7 @@ struct ClientOptions {
   uint64_t interruption_period = 0;
   Duration max_pause{};  // Between two requests of a transaction.
   bool sends_only_whole_transactions = false;
+  bool is_read_committed = false;
 };
 
 // Sends transactions in random forms, and records them in the history. The forms vary in the query

@@ -41,9 +41,9 @@ class StatementChecker {
         return MakeRowViolation("own writes", "a row that it has deleted or rolled back", token);
       }
       if (reader_.IsOwnToken(token)) continue;
-      RETURN_IF_ERROR(order_.RequireVisibility(reader_, *version.transaction, true, token));
+      RETURN_IF_ERROR(order_.RequireVisibility(record_, *version.transaction, true, token));
       if (const TransactionRecord* deleter = version.FindDeleter()) {
-        RETURN_IF_ERROR(order_.RequireVisibility(reader_, *deleter, false, token));
+        RETURN_IF_ERROR(order_.RequireVisibility(record_, *deleter, false, token));
       }
     }
     if (statement_.type != kRead) return {};
@@ -113,7 +113,7 @@ class StatementChecker {
       return CheckAbsence(parent);
     // Whichever transaction has deleted the parent, no snapshot after the rewrite contains it.
     RETURN_IF_ERROR(order_.RequireCommitBefore(*parent.transaction, rewrite_event));
-    for (const TransactionRecord* observer : parent.observers)
+    for (const StatementRecord* observer : parent.observers)
       RETURN_IF_ERROR(order_.RequireSnapshotBefore(*observer, rewrite_event));
     return deleters.size() == 1 ? order_.RequireCommitBefore(*deleters.front(), rewrite_event)
                                 : Status();
@@ -143,14 +143,14 @@ class StatementChecker {
     if (version.outcome != Outcome::kCommitted) return {};
     const bool is_deletion_invisible =
         std::ranges::all_of(version.possible_deleters, [&](const TransactionRecord* deleter) {
-          return deleter == &reader_ || order_.GetVisibility(reader_, *deleter) == false;
+          return deleter == &reader_ || order_.GetVisibility(record_, *deleter) == false;
         });
     if (is_deletion_invisible)
-      return order_.RequireVisibility(reader_, *version.transaction, false, token);
+      return order_.RequireVisibility(record_, *version.transaction, false, token);
     const TransactionRecord* const deleter = version.FindDeleter();
-    if (deleter == nullptr || order_.GetVisibility(reader_, *version.transaction) != true)
+    if (deleter == nullptr || order_.GetVisibility(record_, *version.transaction) != true)
       return {};
-    return order_.RequireVisibility(reader_, *deleter, true, token);
+    return order_.RequireVisibility(record_, *deleter, true, token);
   }
 
   bool MayExistDuringStatement(const RowVersion& version) const {
@@ -159,7 +159,7 @@ class StatementChecker {
     const TransactionRecord* const deleter = version.FindDeleter();
     return version.outcome != Outcome::kAborted &&
            version.transaction->commit_request_event < record_.response_event &&
-           (deleter == nullptr || order_.GetVisibility(reader_, *deleter) != true);
+           (deleter == nullptr || order_.GetVisibility(record_, *deleter) != true);
   }
 
   Error MakeRowViolation(std::string_view category, std::string_view result, Token token) const {

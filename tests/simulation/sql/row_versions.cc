@@ -41,7 +41,7 @@ Status RowVersions::AddDeletion(const TransactionRecord& deleter, const Statemen
     for (RowVersion* version : GetVersions(record.statement.table)) {
       if (!version->is_deleted && record.statement.filter.Matches(version->row) &&
           (version->transaction == &deleter ||
-           order_.GetVisibility(deleter, *version->transaction) != false)) {
+           order_.GetVisibility(record, *version->transaction) != false)) {
         version->possible_deleters.push_back(&deleter);
       }
     }

@@ -21,11 +21,11 @@ struct RunSummary {
   SNAPSHARD_FIELDS(violation, trace_hash, counts)
 };
 
-RunSummary RunWorkload(uint64_t seed, bool has_faults) {
+RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels) {
   RunSummary summary;
   SqlCluster cluster(GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
-  SqlWorkload workload(cluster);
+  SqlWorkload workload(cluster, mixes_isolation_levels);
   if (has_faults) {
     // Most statements need every group, so frequent faults would leave few of them to meet.
     InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
@@ -42,7 +42,7 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults) {
 
 // Messages contain fragment IDs, which come from a counter of the process. In a child process, a
 // seed has the same trace whichever seeds precede it. A crash also ends only that seed.
-RunSummary RunInChildProcess(uint64_t seed, bool has_faults) {
+RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false) {
   std::array<int, 2> descriptors{};
   CHECK_EQ(pipe(descriptors.data()), 0);
   const auto [read_descriptor, write_descriptor] = descriptors;
@@ -50,7 +50,7 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults) {
   const pid_t child_id = fork();
   CHECK_GE(child_id, 0);
   if (child_id == 0) {
-    const std::string bytes = Encode(RunWorkload(seed, has_faults));
+    const std::string bytes = Encode(RunWorkload(seed, has_faults, mixes_isolation_levels));
     CHECK_EQ(write(write_descriptor, bytes.data(), bytes.size()), std::ssize(bytes));
     std::exit(0);
   }
@@ -66,10 +66,11 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults) {
   return *Decode<RunSummary>(bytes);
 }
 
-EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults) {
+EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults,
+                               bool mixes_isolation_levels = false) {
   EventCounts totals;
   ForEachSeed(seed_count, [&](uint64_t seed) {
-    const RunSummary summary = RunInChildProcess(seed, has_faults);
+    const RunSummary summary = RunInChildProcess(seed, has_faults, mixes_isolation_levels);
     EXPECT_TRUE(summary.violation.IsOk())
         << "seed " << seed << ": " << summary.violation.GetError().message;
     for (const auto& [name, count] : summary.counts) totals[name] += count;
@@ -84,6 +85,16 @@ TEST(RandomSqlTest, KeepsThePromises) { ExpectNoViolations(100, /*has_faults=*/t
 TEST(RandomSqlTest, HealthyClusterHasNoDeadlockOrOutage) {
   EXPECT_THAT(
       ExpectNoViolations(20, /*has_faults=*/false),
+      testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
+}
+
+TEST(RandomReadCommittedTest, KeepsThePromises) {
+  ExpectNoViolations(40, /*has_faults=*/true, /*mixes_isolation_levels=*/true);
+}
+
+TEST(RandomReadCommittedTest, HealthyClusterHasNoDeadlockOrOutage) {
+  EXPECT_THAT(
+      ExpectNoViolations(10, /*has_faults=*/false, /*mixes_isolation_levels=*/true),
       testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
 }
 

@@ -22,43 +22,48 @@ Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
 
 }  // namespace
 
-SqlWorkload::SqlWorkload(SqlCluster& cluster)
+SqlWorkload::SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels)
     : cluster_(cluster),
       process_(std::make_shared<Process>(Process{.name = "clients"})),
       disk_(cluster.simulation.GetScheduler(), {}),
       loop_(cluster.simulation.GetScheduler(), process_, disk_, {}),
       generator_(cluster.simulation.GetRandom()) {
   CHECK(AwaitTask(StartCommit(MakeSchemaCreation)));
-  StartClients();
+  StartClients(mixes_isolation_levels);
 }
 
-void SqlWorkload::StartClients() {
+void SqlWorkload::StartClients(bool mixes_isolation_levels) {
   Random& random = cluster_.simulation.GetRandom();
+  const auto add_client = [&](ClientOptions options) -> RecordingClient& {
+    options.is_read_committed = mixes_isolation_levels && !random.IsOneIn(3);
+    return AddClient(options);
+  };
   const ClusterOptions& options = cluster_.GetOptions();
   const Duration max_think_time = milliseconds(40 << random.GenerateBelow(4));
   for (int count = options.coordinator_count * options.client_count + 1; count > 0; --count) {
     RecordingClient& client =
-        AddClient({.interruption_period = uint64_t{4} << random.GenerateBelow(8),
-                   .max_pause = milliseconds(1 << random.GenerateBelow(6))});
+        add_client({.interruption_period = uint64_t{4} << random.GenerateBelow(8),
+                    .max_pause = milliseconds(1 << random.GenerateBelow(6))});
     tasks_
         .emplace_back(RunClient(client, &TransactionGenerator::GenerateTransaction, max_think_time))
         .Start();
   }
   for (uint64_t count = random.IsOneIn(2) ? random.GenerateBetween(2, 8) : 0; count > 0; --count) {
     RecordingClient& client =
-        AddClient({.interruption_period = uint64_t{2} << random.GenerateBelow(5),
-                   .sends_only_whole_transactions = true});
+        add_client({.interruption_period = uint64_t{2} << random.GenerateBelow(5),
+                    .sends_only_whole_transactions = true});
     tasks_.emplace_back(RunBursts(client)).Start();
   }
   for (uint16_t index = 0; index < options.coordinator_count && random.IsOneIn(2); ++index) {
     tasks_
         .emplace_back(RunEmptyTransactions(
-            AddClient({.coordinator_index = index, .sends_only_whole_transactions = true})))
+            add_client({.coordinator_index = index, .sends_only_whole_transactions = true})))
         .Start();
   }
   // Long reports get pinned snapshots. Without them the horizon advances, so that keys are reused
   // after their deletion was stored.
-  RecordingClient& reporter = AddClient({.max_pause = milliseconds(random.IsOneIn(2) ? 3000 : 30)});
+  RecordingClient& reporter =
+      add_client({.max_pause = milliseconds(random.IsOneIn(2) ? 3000 : 30)});
   tasks_.emplace_back(RunClient(reporter, &TransactionGenerator::GenerateReport, max_think_time))
       .Start();
 }
@@ -105,10 +110,11 @@ void SqlWorkload::CountResults(EventCounts& totals) const {
     const bool writes = std::ranges::any_of(
         transaction.statements,
         [](const StatementRecord& record) { return !record.statement.written_rows.empty(); });
-    if (writes) ++totals[kOutcomeNames[static_cast<size_t>(transaction.outcome)]];
+    const std::string prefix = transaction.is_read_committed ? "read committed: " : "";
+    if (writes) ++totals[prefix + kOutcomeNames[static_cast<size_t>(transaction.outcome)]];
     for (const StatementRecord& record : transaction.statements) {
       if (!record.result.status.IsOk())
-        ++totals[fmt::format("error {}", record.result.status.GetError().code.GetText())];
+        ++totals[fmt::format("{}error {}", prefix, record.result.status.GetError().code.GetText())];
     }
   }
 }

@@ -11,8 +11,9 @@ namespace snapshard::simulation {
 // Random SQL clients on a machine of their own, which no fault affects.
 class SqlWorkload {
  public:
-  // Creates the schema, and starts the clients.
-  explicit SqlWorkload(SqlCluster& cluster);
+  // Creates the schema, and starts the clients. With `mixes_isolation_levels`, most of them use
+  // READ COMMITTED.
+  SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels);
   ~SqlWorkload() { process_->is_alive = false; }
 
   // These require that the faults have ended, and return the first violation.
@@ -27,7 +28,7 @@ class SqlWorkload {
   void CountResults(EventCounts& totals) const;
 
  private:
-  void StartClients();
+  void StartClients(bool mixes_isolation_levels);
   RecordingClient& AddClient(const ClientOptions& options);
   Task<> RunClient(RecordingClient& client, Statements (TransactionGenerator::*generate)(),
                    Duration max_think_time);

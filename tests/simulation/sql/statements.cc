@@ -191,10 +191,10 @@ Statement MakeReplace(Table table, Filter filter, Row row) {
 
 Statements MakeTruncation(Table table) {
   const std::string_view name = GetTableName(table);
-  return {{fmt::format("INSERT INTO archive SELECT token FROM {} RETURNING token", name),
-           {},
-           kDelete,
-           table},
+  return {{.text = fmt::format("INSERT INTO archive SELECT token FROM {} RETURNING token", name),
+           .type = kDelete,
+           .table = table,
+           .precedes_truncation = true},
           {fmt::format("TRUNCATE {}", name)}};
 }
 

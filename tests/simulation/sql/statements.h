@@ -93,6 +93,8 @@ struct Statement {
   std::string copy_data;
   // Its result starts with the rows that the preceding FETCH has returned.
   bool continues_fetch = false;
+  // The next statement discards what it has read, so under READ COMMITTED it needs a table lock.
+  bool precedes_truncation = false;
 };
 
 using Statements = std::vector<Statement>;

@@ -7,11 +7,10 @@
 namespace snapshard::simulation {
 namespace {
 
-size_t GetSnapshotIndex(const TransactionRecord& transaction) { return 2 * transaction.number; }
-size_t GetCommitIndex(const TransactionRecord& transaction) { return 2 * transaction.number + 1; }
-
-std::string DescribeInstant(size_t index) {
-  return fmt::format("{} of T{}", index % 2 == 0 ? "snapshot" : "commit", index / 2);
+// The server can run a transaction whose commit it has received after its client has disconnected.
+EventNumber GetEndDeadline(const TransactionRecord& transaction, const WriteIndex& writes) {
+  return transaction.outcome == Outcome::kUnknown ? writes.GetCommitDeadline(transaction)
+                                                  : transaction.end_event;
 }
 
 // Whether all statements were sent with the commit, and the connection ended before any result.
@@ -42,16 +41,35 @@ EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const Writ
 
 TransactionOrder::TransactionOrder(const History& history, const WriteIndex& writes) {
   for (const TransactionRecord& transaction : history.transactions) {
-    instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
+    commit_indexes_.push_back(instants_.size());
     instants_.push_back({transaction.commit_request_event, writes.GetCommitDeadline(transaction)});
+    if (!transaction.is_read_committed) {
+      instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
+      continue;
+    }
+    for (const StatementRecord& record : transaction.statements) {
+      instants_.push_back({record.request_event, record.result.is_lost
+                                                     ? GetEndDeadline(transaction, writes)
+                                                     : record.response_event});
+      if (&record != &transaction.statements.front())
+        CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
+    }
   }
 }
 
-Status TransactionOrder::RequireVisibility(const TransactionRecord& reader,
+std::string TransactionOrder::DescribeInstant(size_t index) const {
+  const auto commit = std::prev(std::ranges::upper_bound(commit_indexes_, index));
+  const auto number = commit - commit_indexes_.begin();
+  return index == *commit ? fmt::format("commit of T{}", number)
+                          : fmt::format("snapshot {} of T{}", index - *commit - 1, number);
+}
+
+Status TransactionOrder::RequireVisibility(const StatementRecord& reader,
                                            const TransactionRecord& writer, bool is_visible,
                                            Token token) {
-  if (&reader == &writer || GetVisibility(reader, writer) == is_visible) return {};
-  visibilities_[{reader.number, writer.number}] = is_visible;
+  if (reader.transaction_number == writer.number || GetVisibility(reader, writer) == is_visible)
+    return {};
+  visibilities_[{GetSnapshotIndex(reader), writer.number}] = is_visible;
   return AddEdge(is_visible ? Edge{GetCommitIndex(writer), GetSnapshotIndex(reader), token}
                             : Edge{GetSnapshotIndex(reader), GetCommitIndex(writer), token});
 }
@@ -66,7 +84,7 @@ Status TransactionOrder::RequireCommitBefore(const TransactionRecord& writer, Ev
   return RequireInstantBefore(GetCommitIndex(writer), event);
 }
 
-Status TransactionOrder::RequireSnapshotBefore(const TransactionRecord& reader, EventNumber event) {
+Status TransactionOrder::RequireSnapshotBefore(const StatementRecord& reader, EventNumber event) {
   return RequireInstantBefore(GetSnapshotIndex(reader), event);
 }
 
@@ -78,13 +96,13 @@ Status TransactionOrder::RequireInstantBefore(size_t index, EventNumber event) {
                        DescribeChain(index), event);
 }
 
-std::optional<bool> TransactionOrder::GetVisibility(const TransactionRecord& reader,
+std::optional<bool> TransactionOrder::GetVisibility(const StatementRecord& reader,
                                                     const TransactionRecord& writer) const {
   const Instant& snapshot = instants_[GetSnapshotIndex(reader)];
   const Instant& commit = instants_[GetCommitIndex(writer)];
   if (commit.response_event < snapshot.request_event) return true;
   if (snapshot.response_event < commit.request_event) return false;
-  const auto entry = visibilities_.find({reader.number, writer.number});
+  const auto entry = visibilities_.find({GetSnapshotIndex(reader), writer.number});
   return entry == visibilities_.end() ? std::nullopt : std::optional(entry->second);
 }
 

@@ -13,7 +13,9 @@ namespace snapshard::simulation {
 
 // A history keeps promises P1 to P4 if each snapshot and each commit can be given an instant
 // between its request and its response, such that a snapshot contains exactly the commits before
-// it. This class collects the orders of those instants that the reads imply, and keeps the earliest
+// it. A READ COMMITTED transaction has one snapshot for each statement, in their order.
+//
+// This class collects the orders of those instants that the reads imply, and keeps the earliest
 // possible time of each. A Require method fails if its order contradicts the earlier ones or real
 // time; the error shows the chain of orders, with the `token` that implied each.
 class TransactionOrder {
@@ -22,16 +24,16 @@ class TransactionOrder {
 
   // These require that `writer`, `first` and `second` have committed. They have no effect if both
   // transactions are the same.
-  Status RequireVisibility(const TransactionRecord& reader, const TransactionRecord& writer,
+  Status RequireVisibility(const StatementRecord& reader, const TransactionRecord& writer,
                            bool is_visible, Token token);
   Status RequireCommitOrder(const TransactionRecord& first, const TransactionRecord& second,
                             Token token);
   Status RequireCommitBefore(const TransactionRecord& writer, EventNumber event);
-  Status RequireSnapshotBefore(const TransactionRecord& reader, EventNumber event);
+  Status RequireSnapshotBefore(const StatementRecord& reader, EventNumber event);
 
   // Whether the snapshot of `reader` contains `writer`, if real time or RequireVisibility() has
   // determined that.
-  std::optional<bool> GetVisibility(const TransactionRecord& reader,
+  std::optional<bool> GetVisibility(const StatementRecord& reader,
                                     const TransactionRecord& writer) const;
 
  private:
@@ -50,12 +52,20 @@ class TransactionOrder {
     std::vector<Edge> outgoing_edges;
   };
 
+  size_t GetSnapshotIndex(const StatementRecord& reader) const {
+    return commit_indexes_[reader.transaction_number] + 1 + reader.snapshot_index;
+  }
+  size_t GetCommitIndex(const TransactionRecord& transaction) const {
+    return commit_indexes_[transaction.number];
+  }
+  std::string DescribeInstant(size_t index) const;
   Status RequireInstantBefore(size_t index, EventNumber event);
   Status AddEdge(const Edge& edge);
   Status PropagateTime(const Edge& edge, size_t origin_index);
   std::string DescribeChain(size_t last_index) const;
 
-  std::vector<Instant> instants_;
+  std::vector<Instant> instants_;  // The commit of each transaction, followed by its snapshots.
+  std::vector<size_t> commit_indexes_;
   HashMap<std::pair<size_t, size_t>, bool> visibilities_;
 };
 

@@ -41,13 +41,17 @@ WireConnection::WireConnection(SqlCluster& cluster, EventLoop& client_loop, Node
                           cluster.simulation, cluster.GetNode(coordinator_id).GetLoop(), &stream_));
 }
 
-Task<> WireConnection::LogIn() {
+Task<> WireConnection::LogIn(bool is_read_committed) {
   std::string packet;
-  MessageWriter(packet)
-      .WriteInteger<uint32_t>(pgwire::kProtocolVersion)
-      .WriteString("user")
-      .WriteString("snapshard")
-      .WriteString("");
+  {
+    MessageWriter writer(packet);
+    writer.WriteInteger<uint32_t>(pgwire::kProtocolVersion)
+        .WriteString("user")
+        .WriteString("snapshard");
+    if (is_read_committed)
+      writer.WriteString("default_transaction_isolation").WriteString("read committed");
+    writer.WriteString("");
+  }
   stream_.Write(packet);
   co_await ReadResponse(0);
 }

@@ -31,7 +31,7 @@ class WireConnection final : private ByteStreamHandler {
   WireConnection(SqlCluster& cluster, EventLoop& client_loop, NodeId coordinator_id,
                  History& history);
 
-  Task<> LogIn();
+  Task<> LogIn(bool is_read_committed);
   // Sends `statements` in one write. In the extended protocol, it ends with Flush instead of Sync
   // if `omits_sync`; an error then makes it send the Sync.
   Task<Response> SendRequest(std::span<const Statement> statements, QueryMode mode,

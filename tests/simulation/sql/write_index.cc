@@ -35,7 +35,7 @@ void WriteIndex::AddWrites(const TransactionRecord& transaction) {
   for (const StatementRecord& record : transaction.statements) {
     const Outcome outcome = record.IsUndone() ? Outcome::kAborted : record.GetWriteOutcome();
     for (const Row& row : record.statement.written_rows) {
-      writes_[row.token] = {&transaction, record.statement.table, row, outcome};
+      writes_[row.token] = {&transaction, record.statement.table, row, outcome, &record};
     }
   }
 }
@@ -46,7 +46,7 @@ void WriteIndex::AddObservations(const TransactionRecord& reader) {
       const auto entry = writes_.find(token);
       if (entry == writes_.end() || reader.IsOwnToken(token)) continue;
       Write& write = entry->second;
-      if (write.table == Table::kParents) write.observers.push_back(&reader);
+      if (write.table == Table::kParents) write.observers.push_back(&record);
       const size_t number = write.transaction->number;
       if (write.outcome == Outcome::kUnknown) write.outcome = Outcome::kCommitted;
       if (outcomes_[number] == Outcome::kAborted) continue;

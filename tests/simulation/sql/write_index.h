@@ -13,8 +13,9 @@ struct Write {
   Row row;
   // kAborted also if the statement was undone or wrote nothing.
   Outcome outcome = Outcome::kAborted;
-  // The other transactions that have read the row. Recorded only for parents.
-  std::vector<const TransactionRecord*> observers;
+  const StatementRecord* statement = nullptr;
+  // The statements of other transactions that have read the row. Recorded only for parents.
+  std::vector<const StatementRecord*> observers;
 };
 
 // The writes of a history, and the outcomes that its reads reveal. A transaction with an unknown

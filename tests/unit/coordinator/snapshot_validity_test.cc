@@ -157,6 +157,30 @@ TEST_F(SnapshotValidityTest, UnknownOutcomeConfirmsOnlyAnUnconditionalCommit) {
   EXPECT_TRUE(validity_.IsConfirmed());
 }
 
+TEST_F(SnapshotValidityTest, RunIsOutdatedOnlyByItsOwnUnlockedRead) {
+  validity_.StartRun(nullptr);
+  EXPECT_TRUE(ScanTable().status.IsOk());
+  EXPECT_TRUE(LockRow(kNewerVersion).status.IsOk());
+  EXPECT_FALSE(validity_.CheckReads().IsOk());  // No commit can skip EndRun().
+  EXPECT_TRUE(validity_.EndRun().has_outdated_read);
+
+  validity_.StartRun(MakeSnapshot(kFirstVersion));
+  EXPECT_TRUE(ScanTable().status.IsOk());
+  EXPECT_TRUE(validity_.EndRun().has_outdated_read);
+
+  validity_.StartRun(MakeSnapshot(kFirstVersion));
+  EXPECT_TRUE(LockRow(kNewerVersion).status.IsOk());
+  const auto summary = validity_.EndRun();
+  EXPECT_FALSE(summary.has_outdated_read || summary.needs_later_snapshot);
+}
+
+TEST_F(SnapshotValidityTest, NewerVersionBesideAnotherKeyNeedsALaterSnapshot) {
+  validity_.StartRun(nullptr);
+  RunRequest(MakeRequest(/*acquires_locks=*/true),
+             {.snapshot_use = {.required_version = kNewerVersion, .has_several_keys = true}});
+  EXPECT_TRUE(validity_.EndRun().needs_later_snapshot);
+}
+
 TEST_F(SnapshotValidityTest, CatalogReadIsCheckedAgainstAMissedHolder) {
   validity_.RecordCatalogRead();
   EXPECT_EQ(validity_.FindUncheckedCatalogVersion(), std::nullopt);

@@ -201,6 +201,9 @@ class MemoryTransaction final : public Transaction {
   void MarkWhole() override {}
   Status EndWhole() override { return {}; }
   Task<Status> WaitForLockingRequests() override { Panic("unexpected call"); }
+  std::unique_ptr<RepeatableStatement> StartRepeatableStatement() override { return nullptr; }
+  std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override { return nullptr; }
+  void EndStatement() override {}
   void RecordCatalogRead() override {}
   bool IsSnapshotConfirmed() const override { return true; }
   WaitTimes GetWaitTimes() const override { return {}; }

@@ -73,10 +73,11 @@ bool IsExecuteNext(MessageQueue& messages, std::string_view portal_name) {
 }
 
 // A portal can stay open beside other statements, and must not see their writes.
-bool StartsAtBind(const sql::ExecutablePlan& plan, std::string_view portal_name,
-                  MessageQueue& messages) {
+bool StartsAtBind(const TransactionBlock& block, const sql::ExecutablePlan& plan,
+                  std::string_view portal_name, MessageQueue& messages) {
   if (sql::AcquiresLocks(plan))
-    return sql::CanLockOnDemand(plan) && !IsExecuteNext(messages, portal_name);
+    return !block.IsReadCommitted() && sql::CanLockOnDemand(plan) &&
+           !IsExecuteNext(messages, portal_name);
   return !portal_name.empty() || !IsExecuteNext(messages, portal_name);
 }
 
@@ -208,9 +209,10 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   }
   if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
   std::shared_ptr<Portal> portal = std::move(message.portal);
-  const bool starts_now =
-      statement != nullptr && statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
-      StartsAtBind(*portal->prepared->plan->plan, message.bind.portal_name, messages_);
+  const bool starts_now = statement != nullptr &&
+                          statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
+                          StartsAtBind(state_.block, *portal->prepared->plan->plan,
+                                       message.bind.portal_name, messages_);
   RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
   if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
@@ -228,6 +230,7 @@ Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& me
 
 Task<Status> Session::StartBoundPortal(Portal& portal) {
   CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {.is_deferred = true}));
+  state_.block.ExpireStatementSnapshot();
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
   co_return Status();
 }
@@ -244,7 +247,7 @@ Task<Status> Session::HandleDescribe(std::string_view body) {
   if (const auto query = FindDescribedQuery(state_, prepared)) {
     CO_RETURN_IF_ERROR(CheckTransactionIsUsable(state_, *query->statement));
     state_.SetStatementText(query->statement->GetText());
-    if (!state_.block.HasSnapshot())
+    if (!state_.block.HasSnapshot() || state_.block.IsSnapshotExpired())
       CO_RETURN_IF_ERROR(co_await state_.block.TakeSnapshot(/*allows_provisional=*/true));
     CO_RETURN_IF_ERROR(co_await RefreshPlan(state_, *query));
   }
@@ -280,9 +283,12 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
                               ? Lookahead(state_, messages_).IsCommitUnconditional()
                               : Lookahead(state_, messages_).IsCommitNext());
     const bool can_start_early = CanIgnoreRowLimit(prepared, message.row_limit);
-    CO_RETURN_IF_ERROR(co_await StartPortal(state_, *portal,
-                                            {is_last, executed_statement_count_ > 0,
-                                             can_start_early && IsSyncNext(state_.connection)}));
+    CO_RETURN_IF_ERROR(co_await StartPortal(
+        state_, *portal,
+        {.is_last = is_last,
+         .has_other_statements = executed_statement_count_ > 0,
+         .is_awaited = can_start_early && IsSyncNext(state_.connection),
+         .has_row_limit = message.row_limit != 0 && portal->result != nullptr}));
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
         SendRequestsAtOnce(state_, *portal))
       StartExecutesEarly();

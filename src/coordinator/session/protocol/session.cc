@@ -54,8 +54,12 @@ uint64_t HashParameters(const pgwire::BindMessage& bind) {
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                  Function<void()> on_close)
     : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {
-  state_.block.SetWholeTransactionTest(
-      [this] { return state_.connection.CanRewindAllInput() && IsRestOfTransactionReceived(); });
+  state_.block.SetWholeTransactionTest([this] {
+    const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
+                                 state_.host.GetLoop().GetTime() >= *retry_deadline_;
+    return !is_last_attempt && state_.connection.CanRewindAllInput() &&
+           IsRestOfTransactionReceived();
+  });
 }
 
 void Session::Start(Function<Status()> admit_session) {
@@ -264,7 +268,8 @@ bool Session::ShouldRetry(const Status& error) {
     return false;
   const TimePoint now = state_.host.GetLoop().GetTime();
   if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
-  return now < *retry_deadline_;
+  // The last attempt of a READ COMMITTED transaction is not whole, so no row can fail it.
+  return now < *retry_deadline_ || (state_.block.IsReadCommitted() && state_.block.IsWhole());
 }
 
 Task<bool> Session::RecoverFromError(Status error) {
@@ -282,7 +287,8 @@ Task<bool> Session::RecoverFromError(Status error) {
   }
   // A name or a label may be missing only because the snapshot precedes a lock's previous holder.
   if (MayDependOnCatalog(error) && state_.block.HasSnapshot() &&
-      !state_.block.IsCommitRequested() && !state_.block.GetTransaction().CanAccessTables({})) {
+      !state_.block.UsesStatementSnapshots() && !state_.block.IsCommitRequested() &&
+      !state_.block.GetTransaction().CanAccessTables({})) {
     if (Status status = co_await state_.block.GetTransaction().WaitForTables({}); !status.IsOk())
       error = std::move(status);
   }

@@ -84,7 +84,7 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
     auto prepared =
         co_await PrepareStatement(state_, statement, literals.types, /*allows_parameters=*/true);
     CO_RETURN_IF_ERROR(state_.interrupter.GetReason());
-    if (state_.block.NeedsSnapshot()) co_return prepared.GetStatus();
+    if (!prepared.IsOk() && state_.block.NeedsSnapshot()) co_return prepared.GetStatus();
     if (prepared.IsOk() && !(*prepared)->plan->benefits_from_literals) {
       portal.prepared = *std::move(prepared);
       bool is_parsed = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/stoppable_job.h"
+#include "coordinator/session/query/repeatable_execution.h"
 #include "coordinator/session/query/value_formats.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
@@ -148,6 +149,41 @@ std::optional<CommandId> FindReadCommandId(const Portal& portal, const sql::Exec
   return portal.bind_visibility->command_id;
 }
 
+// A first statement under a provisional snapshot is instead started again by its caller.
+bool IsRepeatable(const TransactionBlock& block, const PlannedStatement& plan) {
+  return plan.acquires_locks && block.UsesStatementSnapshots() && !block.HasUnconfirmedSnapshot();
+}
+
+std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedStatement& plan,
+                                         const ExecutionOptions& options,
+                                         bool has_current_snapshot) {
+  Transaction& transaction = session.block.GetTransaction();
+  // Such a statement may be undone, so it cannot prepare, and its cursor may outlast it.
+  const bool uses_statement_snapshot = session.block.UsesStatementSnapshots();
+  return sql::Execution::Start(
+      plan.plan,
+      {.transaction = transaction,
+       .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
+       .context = session.GetEvaluationContext(options.parameters),
+       .row_source = options.row_source,
+       .is_last_statement = options.is_last_statement && !uses_statement_snapshot,
+       .collects_statistics = options.collects_statistics,
+       .memory_budget_bytes = session.variables.GetValues().work_memory_bytes,
+       .only_group = options.only_group,
+       .has_current_snapshot = has_current_snapshot,
+       .pending_checks = &session.block.GetPendingChecks(),
+       .read_command_id = options.read_command_id,
+       .retained_snapshot = uses_statement_snapshot && !plan.acquires_locks
+                                ? transaction.RetainSnapshot()
+                                : nullptr});
+}
+
+Task<Status> RefreshPlanForNextRun(SessionState& session, PreparedStatement& prepared) {
+  CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
+  RecordEffectiveRoles(session);
+  co_return co_await RefreshPlan(session, prepared);
+}
+
 }  // namespace
 
 void ConfigureLockWaits(SessionState& session) {
@@ -172,6 +208,13 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
   }
   if (plan.IsOk()) statement->StorePlan(*plan);
   co_return plan;
+}
+
+bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan) {
+  // No table lock tells the loop that a view's result type is about to change.
+  return plan.locks_all_reads && !plan.has_non_waiting_lock && plan.view_ids.empty() &&
+         session.block.CanUseCachedSnapshot(sql::GetTableAccesses(*plan.plan)) &&
+         plan.IsValidFor(session.block.GetCatalog(), session.GetAccessContext());
 }
 
 Error MakeReadOnlyError(std::string_view command) {
@@ -206,17 +249,33 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
       PreparedStatement{std::move(statement), std::move(declared_types)});
   if (prepared->statement->FindQuery() == nullptr) co_return prepared;
 
-  if (session.block.NeedsSnapshot()) {
+  const auto get_inputs = [&] {
+    return PlanningInputs{session.block.GetCatalog(), session.GetAccessContext(),
+                          prepared->parameter_types, session.variables.GetValues().time_zone,
+                          allows_parameters};
+  };
+  if (session.block.IsSnapshotExpired()) {
+    auto plan = co_await GetPlan(session, prepared->statement, get_inputs());
+    if (plan.IsOk() && CanUseCachedSnapshot(session, **plan)) prepared->plan = *std::move(plan);
+  }
+  if (prepared->plan == nullptr && session.block.NeedsSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(/*allows_provisional=*/true));
     // One snapshot resumes many sessions together.
     if (prepared->statement->GetNode().text_size >= kMinPacedTextSize) {
       co_await session.host.GetLoop().GetComputationScheduler().Yield();
     }
   }
-  const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
-                              prepared->parameter_types, session.variables.GetValues().time_zone,
-                              allows_parameters};
-  CO_ASSIGN_OR_RETURN(prepared->plan, co_await GetPlan(session, prepared->statement, inputs));
+  while (prepared->plan == nullptr) {
+    CO_ASSIGN_OR_RETURN(prepared->plan,
+                        co_await GetPlan(session, prepared->statement, get_inputs()));
+    // No retry would infer its types again after DDL, so it waits for that here.
+    if (session.block.UsesStatementSnapshots() &&
+        co_await MustWaitBeforeFirstQuery(session, *prepared)) {
+      PreparedStatement waiting{prepared->statement, prepared->plan->parameter_types};
+      waiting.plan = std::exchange(prepared->plan, nullptr);
+      CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, waiting));
+    }
+  }
   prepared->inference = {std::exchange(prepared->parameter_types, prepared->plan->parameter_types),
                          prepared->plan, session.GetSettings().transaction_timestamp};
   co_return prepared;
@@ -266,6 +325,9 @@ Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedSta
 Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& session,
                                                              PreparedStatement& prepared,
                                                              const ExecutionOptions& options) {
+  // A system view runs its queries within any later fetch of its cursor.
+  if (session.block.IsSnapshotExpired() && !prepared.plan->acquires_locks)
+    CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   const PlannedStatement& plan = *prepared.plan;
   if (plan.acquires_locks && session.IsReadOnly() && !options.is_explained_only) {
@@ -283,27 +345,26 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
     if (WritesRows(*plan.plan)) RecordBindVisibility(session);
   }
   if (plan.has_non_waiting_lock) session.block.RecordNonWaitingLock();
-  const VariableValues& variables = session.variables.GetValues();
+
   Transaction& transaction = session.block.GetTransaction();
   ConfigureLockWaits(session);
   // A view or a function such as to_regclass() reads the catalog without any table.
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();
-  const bool has_current_snapshot = !session.block.HasRunQueryOrDdl() && !options.is_deferred;
+  const bool has_current_snapshot = session.block.UsesStatementSnapshots() ||
+                                    (!session.block.HasRunQueryOrDdl() && !options.is_deferred);
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
-  co_return sql::Execution::Start(
-      plan.plan,
-      {.transaction = transaction,
-       .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
-       .context = session.GetEvaluationContext(options.parameters),
-       .row_source = options.row_source,
-       .is_last_statement = options.is_last_statement,
-       .collects_statistics = options.collects_statistics,
-       .memory_budget_bytes = variables.work_memory_bytes,
-       .only_group = options.only_group,
-       .has_current_snapshot = has_current_snapshot,
-       .pending_checks = &session.block.GetPendingChecks(),
-       .read_command_id = options.read_command_id});
+  if (!IsRepeatable(session.block, plan))
+    co_return StartRun(session, plan, options, has_current_snapshot);
+  // The caller may refer to the first plan's result description until the execution ends.
+  auto execution = StartRepeatableExecution(
+      session,
+      [&session, &prepared, options, first_plan = prepared.plan] {
+        return StartRun(session, *prepared.plan, options, /*has_current_snapshot=*/true);
+      },
+      [&session, &prepared] { return RefreshPlanForNextRun(session, prepared); });
+  if (options.row_source != nullptr) session.block.PreventRepetition();
+  co_return execution;
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
@@ -333,14 +394,19 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                         ExecutionOptions options) {
   CO_RETURN_IF_ERROR(co_await FinishParameters(session, portal, prepared));
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
-  auto virtual_tables =
-      prepared.plan->plan->reads_system_tables ? session.PinSystemCatalogs() : nullptr;
+  // Each run of a repeatable statement reads the catalogs of its own snapshot.
+  const bool is_repeatable = IsRepeatable(session.block, *prepared.plan);
+  auto virtual_tables = prepared.plan->plan->reads_system_tables && !is_repeatable
+                            ? session.PinSystemCatalogs()
+                            : nullptr;
   options.virtual_tables = virtual_tables.get();
   options.read_command_id = FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
   options.is_last_statement &= !options.read_command_id;
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(
-      std::move(execution), GetLockTiming(*prepared.plan->plan), std::move(virtual_tables));
+      std::move(execution),
+      is_repeatable ? PortalRows::LockTiming::kAtStart : GetLockTiming(*prepared.plan->plan),
+      std::move(virtual_tables));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows

@@ -23,6 +23,8 @@ struct StatementPosition {
   bool is_awaited = false;
   // It starts at its Bind, and runs at an Execute that may arrive much later.
   bool is_deferred = false;
+  // Its rows may be fetched in parts, between other statements.
+  bool has_row_limit = false;
 };
 
 // Returns a stored plan or a new one. A text says little about the cost of planning, because it may
@@ -66,6 +68,8 @@ Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared);
 
 // Whether TransactionBlock::ConfirmSnapshot() must precede the start of `prepared`.
 Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared);
+// Whether `plan` can start in a READ COMMITTED transaction without first taking a snapshot.
+bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan);
 // Checks the inferred types and parses `portal.enum_inputs`, under the catalog of the execution,
 // which must start without a wait.
 Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared);

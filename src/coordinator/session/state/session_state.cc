@@ -128,6 +128,7 @@ void SessionState::BeginStatement() {
 void SessionState::EndStatement() {
   if (!std::exchange(is_in_statement_, false)) return;
   statement_deadline_.Clear();
+  block.ExpireStatementSnapshot();
   admission.Release();
   if (!interrupter.GetReason().IsOk()) [[unlikely]] {
     interrupter.Clear();
@@ -211,6 +212,7 @@ Task<Status> SessionState::PreventRetry() {
   // The wait for the statements that were started early is subject to timeouts and cancellation.
   if (block.IsWhole()) BeginStatement();
   CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
+  block.PreventRepetition();
   connection.RemoveCheckpoint();
   co_return Status();
 }

@@ -11,9 +11,17 @@ std::string FormatIdentifier(int32_t process_id, TransactionId transaction_id) {
   return fmt::format("{}-{}", process_id, transaction_id);
 }
 
+Status CheckHasOneSnapshot(const TransactionBlock& block) {
+  if (!block.IsReadCommitted()) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a transaction that exports or imports a snapshot must have isolation level "
+                   "REPEATABLE READ");
+}
+
 }  // namespace
 
 Result<std::string> ExportSnapshot(SessionState& session) {
+  RETURN_IF_ERROR(CheckHasOneSnapshot(session.block));
   RETURN_IF_ERROR(session.block.EndWhole());
   Transaction& transaction = session.block.GetTransaction();
   session.block.RecordQuery(/*accesses_tables=*/true);
@@ -27,6 +35,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
     co_return MakeError(sql_state::kActiveSqlTransaction,
                         "SET TRANSACTION SNAPSHOT must be called before any query");
   }
+  CO_RETURN_IF_ERROR(CheckHasOneSnapshot(block));
   if (!session.IsReadOnly()) {
     co_return MakeError(sql_state::kFeatureNotSupported,
                         "SET TRANSACTION SNAPSHOT is supported only in a READ ONLY transaction");

@@ -159,6 +159,7 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
                     : transaction_->ConfirmSnapshot(std::move(load_catalog))));
+  is_snapshot_expired_ = false;
   snapshot_input_position_ = connection_.GetInputEndPosition();
   if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
     if (Status status = co_await LoadCatalog(); !status.IsOk()) {
@@ -213,7 +214,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
 }
 
 bool TransactionBlock::NeedsLatestPrivileges(const TableAccessSet& accesses) const {
-  return !is_whole_ && !HasUnconfirmedSnapshot() &&
+  return !is_whole_ && !IsReadCommitted() && !HasUnconfirmedSnapshot() &&
          connection_.GetInputPosition() > snapshot_input_position_ &&
          std::ranges::any_of(accesses.GetAccesses(), [&](const TableAccess& access) {
            return !checked_table_ids_.contains(access.table_id);
@@ -275,8 +276,13 @@ Status TransactionBlock::UndoToLastSavepoint() {
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
   transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);
-  co_return co_await sql::RunPendingChecks(*pending_checks_, is_commit, *transaction_, *catalog_,
-                                           settings);
+  const auto run = [&] {
+    return sql::RunPendingChecks(*pending_checks_, is_commit, *transaction_, *catalog_, settings);
+  };
+  if (!IsReadCommitted()) co_return co_await run();
+  if (is_commit) ExpireStatementSnapshot();
+  CO_RETURN_IF_ERROR(co_await EnsureStatementSnapshot());
+  co_return co_await RunRepeatably(StartRepeatableStatement(), run, nullptr);
 }
 
 Task<Status> TransactionBlock::Commit() {
@@ -336,7 +342,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
   is_whole_ = has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
-  is_commit_requested_ = false;
+  is_commit_requested_ = is_snapshot_expired_ = false;
 }
 
 void TransactionBlock::End(bool is_committed) {

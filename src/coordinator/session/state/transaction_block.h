@@ -98,12 +98,12 @@ class TransactionBlock {
   // Whether there is no snapshot, or an unused one that may lack commits which were acknowledged
   // before the client sent the current statement.
   bool NeedsSnapshotForDdlOrLock() const {
-    return !HasSnapshot() ||
+    return !HasSnapshot() || is_snapshot_expired_ ||
            (IsSnapshotUnused() && connection_.GetInputPosition() > snapshot_input_position_);
   }
   // The same for other statements. As in PostgreSQL, they keep the snapshot of earlier DDL.
   bool NeedsSnapshot() const {
-    return !HasSnapshot() || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
+    return !HasSnapshot() || is_snapshot_expired_ || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
   }
   // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
   // Requires: NeedsSnapshotForDdlOrLock(), and kImplicit or kExplicit.
@@ -162,6 +162,26 @@ class TransactionBlock {
   Task<Status> RunPendingChecks(bool is_commit);
   // Null before the first snapshot and after the end.
   Transaction* FindTransaction() const { return transaction_.get(); }
+
+  // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
+  // each statement has its own snapshot, and is treated like the transaction's first query.
+  bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
+  bool UsesStatementSnapshots() const { return IsReadCommitted() && HasSnapshot() && !is_whole_; }
+  // Precedes a query that may read without a lock, at any level.
+  Task<Status> EnsureStatementSnapshot();
+  // Follows each statement. If UsesStatementSnapshots(), NeedsSnapshot() is then true.
+  void ExpireStatementSnapshot();
+  bool IsSnapshotExpired() const { return is_snapshot_expired_; }
+  // Whether a query that locks all that it reads can start although the snapshot has expired.
+  bool CanUseCachedSnapshot(const TableAccessSet& accesses) const;
+  // Precedes the first execution of a statement that acquires locks.
+  std::unique_ptr<RepeatableStatement> StartRepeatableStatement();
+  // Calls `run` until its result counts. `prepare_next_run` may be null.
+  Task<Status> RunRepeatably(std::unique_ptr<RepeatableStatement> statement,
+                             Function<Task<Status>()> run,
+                             Function<Task<Status>()> prepare_next_run);
+  // The current statement has an effect that cannot be undone.
+  void PreventRepetition() { can_repeat_statement_ = false; }
 
   // Fails with 54000 beyond kSavepointLimits.
   Status AddSavepoint(std::string name);
@@ -252,6 +272,8 @@ class TransactionBlock {
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
+  bool is_snapshot_expired_ = false;
+  bool can_repeat_statement_ = false;
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
   bool starts_with_non_waiting_lock_ = false;

@@ -56,9 +56,7 @@ Task<Status> AuthorizeChange(SessionState& session, std::string_view name, std::
 Result<std::string_view> GetVariable(const SessionState& session, std::string_view name) {
   const std::string lower_case_name = ToLowerCase(name);
   const TransactionBlock::Modes& modes = session.block.GetModes();
-  if (lower_case_name == kIsolationName || lower_case_name == "default_transaction_isolation") {
-    return kEffectiveIsolationName;
-  }
+  if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
   if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
   return session.variables.GetText(name);
 }

@@ -121,7 +121,9 @@ Task<Result<Value>> LockAdvisory(const FunctionCall& call) {
                             session.GetLockClientId(),
                             kIsNowait,
                             /*protects_all_reads=*/true};
-  request.requires_current_snapshot = call.context.is_statement_reading_tables;
+  // As in PostgreSQL, a lock at READ COMMITTED protects only the reads of later statements.
+  request.requires_current_snapshot =
+      call.context.is_statement_reading_tables && !session.block.UsesStatementSnapshots();
   request.owner_command_id = call.context.command_id;
   const Status status =
       co_await (kIsTransactional ? AcquireTransactionLock(session, std::move(request))

@@ -67,7 +67,24 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
     co_return false;
   }
   CO_RETURN_IF_ERROR(block.GetTransaction().RollBackToCommand(command_id));
+  block.ExpireStatementSnapshot();
   co_return false;
+}
+
+// A query that locks all that it reads does not wait for a snapshot of its own.
+Task<Status> ChooseReadCommittedSnapshot(SessionState& session, Portal& portal,
+                                         bool has_row_limit) {
+  TransactionBlock& block = session.block;
+  PreparedStatement& prepared = *portal.prepared;
+  if (!block.HasSnapshot())
+    CO_RETURN_IF_ERROR(co_await block.TakeSnapshot(prepared.plan->locks_all_reads));
+  // An error counts only under a current catalog, and recurs there.
+  if (!portal.bind_visibility && (co_await RefreshPlan(session, prepared)).IsOk()) {
+    if (block.IsWhole() && prepared.plan->locks_all_reads && !has_row_limit) co_return Status();
+    if (portal.enum_inputs.empty() && CanUseCachedSnapshot(session, *prepared.plan))
+      co_return Status();
+  }
+  co_return co_await block.EnsureStatementSnapshot();
 }
 
 bool IsCommit(const ast::Statement& statement) {
@@ -126,7 +143,7 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
       CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
     }
     if (const auto cursor = FindUnstartedCursor(session, portal.prepared->statement->GetNode())) {
-      CO_RETURN_IF_ERROR(co_await StartPortal(session, *cursor, {}));
+      CO_RETURN_IF_ERROR(co_await StartPortal(session, *cursor, {.has_row_limit = true}));
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
@@ -136,7 +153,10 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
-  if (session.block.NeedsSnapshot()) {
+  if (session.block.IsReadCommitted()) {
+    CO_RETURN_IF_ERROR(
+        co_await ChooseReadCommittedSnapshot(session, portal, position.has_row_limit));
+  } else if (session.block.NeedsSnapshot()) {
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot(portal.prepared->plan->locks_all_reads));
   }
   if (co_await MustWaitBeforeFirstQuery(session, *portal.prepared)) [[unlikely]] {

@@ -392,9 +392,7 @@ class UtilityRunner {
     return session_.block.WaitForLockReleases(session_.GetLockClientId(), kLockReleaseTimeout);
   }
 
-  Task<Status> EnsureSnapshot() {
-    co_return block_.NeedsSnapshot() ? co_await block_.TakeSnapshot() : Status();
-  }
+  Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }
 
   Task<Status> RunInterruptibly(Task<Status> task) {
     co_return co_await session_.interrupter.RunInterruptibly(std::move(task));

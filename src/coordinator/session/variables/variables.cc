@@ -72,6 +72,10 @@ Result<IsolationLevel> ParseIsolationLevel(std::string_view text) {
                .hint = "Use REPEATABLE READ, with SELECT ... FOR UPDATE to prevent write skew."};
 }
 
+std::string_view GetIsolationLevelName(IsolationLevel level) {
+  return kIsolationLevelNames[static_cast<size_t>(level)];
+}
+
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text) {
   const Result<sql::Value> value = sql::ParseText(sql::TypeId::kBool, text, {});
   if (value.IsOk()) return value->AsBool();

@@ -20,13 +20,12 @@
 
 namespace snapshard {
 
-// The level that a client has requested.
+// The level that a client has requested. The first two behave alike.
 enum class IsolationLevel : uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
 
 // Refuses "serializable" with 0A000.
 Result<IsolationLevel> ParseIsolationLevel(std::string_view text);
-// The level that is in effect whichever one was requested, and that SHOW reports.
-inline constexpr std::string_view kEffectiveIsolationName = "repeatable read";
+std::string_view GetIsolationLevelName(IsolationLevel level);
 // Accepts PostgreSQL's spellings. `name` appears in the error.
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text);
 std::string ToLowerCase(std::string_view text);

@@ -46,10 +46,8 @@ Result<Value> PlanVerification(const FunctionCall& call) {
     return MakeError(sql_state::kInsufficientPrivilege,
                      "must be a superuser to verify the cluster");
   }
-  RETURN_IF_ERROR(session.block.EndWhole());
-  Transaction& transaction = session.block.GetTransaction();
-  session.block.RecordQuery(/*accesses_tables=*/true);
-  transaction.ExposeId();  // A retry would take another snapshot.
+  RETURN_IF_ERROR(ExportSnapshot(session).GetStatus());
+  const Transaction& transaction = session.block.GetTransaction();
   return Value::FromString(
       Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
 }

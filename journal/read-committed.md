@@ -1,0 +1,39 @@
+# READ COMMITTED
+
+## Problem
+
+`READ COMMITTED` ran as snapshot isolation, so applications without a retry loop failed with `40001`. f3ce196b has a first version and its own journal entry, with
+error rates of 41% for a queue and 72% for idempotency keys. This is a port of it by hand.
+
+## A statement that meets a newer version
+
+| Option | Verdict |
+|---|---|
+| PostgreSQL's way: check the changed row again, and keep the snapshot for the others | The statement sees a part of a transaction, against P2. Not built |
+| Fail at the first newer version, and run the statement again | A scan of a busy table meets another one in every run. Not built |
+| Lock first, and run again only after an unlocked read, with the locks kept | Chosen |
+
+Kept locks alone do not bound the runs: rows that are inserted and then updated during each run starve a slow statement, which f3ce196b missed. From the second
+repetition on, a statement reserves new rows as a whole transaction does (`SlowStatementFinishesBesideUpdatesOfNewRows`).
+
+Only requests inside a run lock first. Whatever bypasses the loop, such as `CREATE TABLE AS ... FOR UPDATE`, gets the rules of snapshot isolation and at worst `40001`.
+
+## The round trip to the manager
+
+| Option for a statement that locks all that it reads | Verdict |
+|---|---|
+| Take a snapshot, then run, as in f3ce196b | Two sequential round trips while earlier locks are held |
+| Run under the loop's cached snapshot, and ask nobody | A deposed primary returns an old balance or a false constraint violation, and an old catalog resolves a name to the wrong table (`CachedSnapshotHidesNeitherARowNorATable`). Only a lease could exclude that, and no safety argument may depend on a clock |
+| Run under the cached snapshot, and confirm beside the run | Chosen. One confirmation serves all statements that had arrived before it |
+
+f3ce196b needed no later snapshot after a newer version if the statement used one group. That is wrong for two keys: a deposed primary can learn of a late commit to one, and miss an earlier
+commit of its successor to the other. The exemption now needs a single key.
+
+## Cursors
+
+A cursor that locks at each fetch cannot run again once it has returned a row. It would have to fail with `40001` or mix snapshots, so at this level it locks all rows at `DECLARE`.
+
+## Checks
+
+The interleavings of `tests/cluster/isolation/read_committed.txt` gave PostgreSQL's results at their first run. The SQL simulation hit an assertion in 42 of its first 180 seeds: a first statement under a
+provisional snapshot also entered the loop. After that fix, seeds 1 to 600 passed.

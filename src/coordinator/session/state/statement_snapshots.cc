@@ -1,0 +1,77 @@
+// The members of TransactionBlock that implement READ COMMITTED.
+
+#include "coordinator/session/state/transaction_block.h"
+
+namespace snapshard {
+namespace {
+
+Status ReportUnrepeatableRun(const Status& outcome) {
+  // These errors do not depend on the snapshot.
+  if (outcome.HasCode(sql_state::kDeadlockDetected) ||
+      outcome.HasCode(sql_state::kUniqueViolation) ||
+      outcome.HasCode(sql_state::kForeignKeyViolation))
+    return outcome;
+  return MakeError(sql_state::kSerializationFailure,
+                   "could not serialize access due to a concurrent change, and the statement "
+                   "cannot be repeated");
+}
+
+}  // namespace
+
+Task<Status> TransactionBlock::EnsureStatementSnapshot() {
+  if (NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await TakeSnapshot());
+  if (!IsReadCommitted() || !is_whole_) co_return Status();
+  CO_RETURN_IF_ERROR(co_await MakeInteractive());
+  if (!has_run_query_or_ddl_) co_return Status();
+  ExpireStatementSnapshot();
+  co_return co_await ConfirmSnapshot();
+}
+
+void TransactionBlock::ExpireStatementSnapshot() {
+  if (!UsesStatementSnapshots()) return;
+  transaction_->EndStatement();
+  is_snapshot_expired_ = true;
+  snapshot_use_ = SnapshotUse::kNone;
+}
+
+bool TransactionBlock::CanUseCachedSnapshot(const TableAccessSet& accesses) const {
+  return is_snapshot_expired_ && UsesStatementSnapshots() &&
+         host_.GetTransactionService().GetCachedCatalog()->version == catalog_->GetVersion() &&
+         transaction_->CanAccessTables(accesses);
+}
+
+std::unique_ptr<RepeatableStatement> TransactionBlock::StartRepeatableStatement() {
+  CHECK(UsesStatementSnapshots());
+  can_repeat_statement_ = true;
+  return transaction_->StartRepeatableStatement();
+}
+
+Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement> statement,
+                                             Function<Task<Status>()> run,
+                                             Function<Task<Status>()> prepare_next_run) {
+  using enum RepeatableStatement::SnapshotSource;
+  const SessionVariables::State variables = variables_.GetState();
+  const auto checks = pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State();
+  while (true) {
+    const bool is_input_newer = connection_.GetInputPosition() > snapshot_input_position_;
+    const auto source = !is_snapshot_expired_ ? kTransaction
+                        : is_input_newer      ? kUnconfirmedCache
+                                              : kCache;
+    statement->StartRun(source);
+    const Status outcome = co_await run();
+    CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishRun(outcome));
+    if (is_valid) {
+      if (source == kUnconfirmedCache) snapshot_input_position_ = connection_.GetInputEndPosition();
+      co_return outcome;
+    }
+    if (!can_repeat_statement_) co_return ReportUnrepeatableRun(outcome);
+    variables_.RestoreState(variables);
+    if (pending_checks_ != nullptr) pending_checks_->RestoreState(checks);
+    snapshot_use_ = SnapshotUse::kNone;
+    CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+    if (prepare_next_run) CO_RETURN_IF_ERROR(co_await prepare_next_run());
+    snapshot_use_ = SnapshotUse::kFixed;
+  }
+}
+
+}  // namespace snapshard

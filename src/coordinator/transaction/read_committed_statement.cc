@@ -1,0 +1,77 @@
+#include "coordinator/transaction/read_committed_statement.h"
+
+#include "common/metrics.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+Counter repetition_counter("coordinator_statement_retries_total",
+                           "Runs of READ COMMITTED statements that the coordinator repeated.");
+
+}  // namespace
+
+ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt,
+                                               WaitContext& context,
+                                               Function<Status(uint32_t)> roll_back)
+    : cluster_(cluster),
+      attempt_(attempt),
+      context_(context),
+      roll_back_(std::move(roll_back)),
+      policy_(/*has_earlier_locks=*/!attempt.participants.empty()) {}
+
+void ReadCommittedStatement::StartRun(SnapshotSource source) {
+  uses_cached_snapshot_ = source != SnapshotSource::kTransaction;
+  confirmation_status_ = Status();
+  if (source == SnapshotSource::kUnconfirmedCache ||
+      (uses_cached_snapshot_ && attempt_.snapshot.HasUnconfirmedVersion())) {
+    RequestConfirmation();
+  }
+  attempt_.snapshot.StartRun(uses_cached_snapshot_ ? cluster_.proxy.ShareCachedSnapshot()
+                                                   : nullptr);
+}
+
+Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
+  const SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  CO_RETURN_IF_ERROR(attempt_.fatal_status);
+  CO_RETURN_IF_ERROR(context_.interrupt);
+  RepetitionPolicy::Action action = policy_.ChooseAction(
+      outcome,
+      {.has_outdated_read = run.has_outdated_read,
+       .has_reordered_locks = run.has_reordered_locks,
+       .has_concurrent_change = context_.retry_policy.GetContendedRow() || HasCatalogChanged()});
+  if (action == RepetitionPolicy::Action::kAccept) {
+    if (run.needs_later_snapshot) RequestConfirmation();
+    CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
+    if (!uses_cached_snapshot_ || !HasCatalogChanged()) co_return true;
+    action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
+  }
+  confirmation_task_ = {};
+  repetition_counter.Increment();
+  // The next run takes its remaining locks after those that this one keeps.
+  attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
+  CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
+  co_return false;
+}
+
+void ReadCommittedStatement::RequestConfirmation() {
+  confirmation_status_.reset();
+  confirmation_task_ = ReceiveConfirmation();
+  confirmation_task_.Start();
+}
+
+Task<> ReadCommittedStatement::ReceiveConfirmation() {
+  confirmation_status_ = (co_await cluster_.proxy.TakeSnapshot()).GetStatus();
+  context_.progress.NotifyAll();
+}
+
+Task<Status> ReadCommittedStatement::WaitForConfirmation() {
+  while (!confirmation_status_ && context_.interrupt.IsOk()) co_await context_.progress.Wait();
+  CO_RETURN_IF_ERROR(confirmation_status_.value_or(context_.interrupt));
+  co_return attempt_.CheckAlive(cluster_.snapshots.GetLatest());
+}
+
+bool ReadCommittedStatement::HasCatalogChanged() const {
+  return cluster_.snapshots.GetCatalog()->version != attempt_.snapshot.GetCatalogVersion();
+}
+
+}  // namespace snapshard::coordinator

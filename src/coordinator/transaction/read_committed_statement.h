@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/repetition_policy.h"
+
+namespace snapshard::coordinator {
+
+// Does the waiting between the runs of a statement. SnapshotValidity and RepetitionPolicy decide.
+class ReadCommittedStatement final : public RepeatableStatement {
+ public:
+  // `roll_back` undoes all runs so far. Its argument is as in data_protocol::RollBackToCommand.
+  ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context,
+                         Function<Status(uint32_t repetition_number)> roll_back);
+
+  void StartRun(SnapshotSource source) override;
+  Task<Result<bool>> FinishRun(Status outcome) override;
+
+ private:
+  // A snapshot shows which primaries have been replaced before it was requested.
+  void RequestConfirmation();
+  Task<> ReceiveConfirmation();
+  Task<Status> WaitForConfirmation();
+  bool HasCatalogChanged() const;
+
+  const ClusterAccess& cluster_;
+  Attempt& attempt_;
+  WaitContext& context_;
+  Function<Status(uint32_t)> roll_back_;
+  RepetitionPolicy policy_;
+  std::optional<Status> confirmation_status_;  // Empty while a confirmation is outstanding.
+  Task<> confirmation_task_;
+  bool uses_cached_snapshot_ = false;
+};
+
+}  // namespace snapshard::coordinator

@@ -1,0 +1,326 @@
+// READ COMMITTED, where the interleavings of tests/cluster/isolation cannot reach: faults, cleanup,
+// traffic, and steps within one statement.
+
+#include "simulation/session/contention_fixture.h"
+#include "txn/session_protocol.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kBegin = "BEGIN ISOLATION LEVEL READ COMMITTED";
+
+class ReadCommittedTest : public ContentionFixture {
+ protected:
+  ReadCommittedTest() { RunSuccessfully(*client_, kBegin); }
+
+  // Returns the replies that a new session gets to `query` without waiting for a lock.
+  std::string RunInNewSession(std::string_view query) {
+    const auto client = cluster_.LogIn(GetCoordinatorId(1));
+    StartQuery(*client, query);
+    return client->TakeReplies();
+  }
+
+  SimulatedNode& coordinator_ = cluster_.GetNode(GetCoordinatorId(0));
+  SimulatedNode& manager_ = cluster_.GetNode(GetManagerId(0));
+};
+
+TEST_F(ReadCommittedTest, StatementThatLocksWhatItReadsRunsOnce) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, FormatAddition(1, 10));
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "111;UPDATE 1;Z;");
+  EXPECT_EQ(response_count_, 3);  // The other transaction's statement and vote, and one more.
+}
+
+TEST_F(ReadCommittedTest, StatementThatLocksWhatItReadsOverlapsItsConfirmation) {
+  RunSuccessfully(*client_, "SELECT 1");
+  simulation_.Block(manager_, coordinator_);
+  StartQuery(*client_, FormatAddition(1, 10));
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "2;SELECT 1;Z;");
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "110;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, OneConfirmationServesAllStatementsThatHaveArrived) {
+  RunSuccessfully(*client_, "SELECT 1");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20));
+  simulation_.Block(manager_, coordinator_);
+  StartQuery(*other_client_, "ROLLBACK");
+  EXPECT_EQ(client_->TakeReplies(), "110;UPDATE 1;120;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, StatementAfterANewerVersionNeedsAnotherConfirmation) {
+  RunSuccessfully(*client_, "SELECT 1");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20));
+  simulation_.Block(manager_, coordinator_);
+  StartQuery(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "111;UPDATE 1;120;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, CachedSnapshotHidesNeitherARowNorATable) {
+  RunSuccessfully(*other_client_, "CREATE SCHEMA first");
+  RunSuccessfully(*client_, "SET search_path = first, public; SELECT 1");
+  const std::pair<std::string_view, std::string_view> kChanges[] = {
+      {"INSERT INTO accounts VALUES (3, 5)", "6;UPDATE 1;Z;"},
+      {"CREATE TABLE first.accounts AS SELECT 3::bigint AS id, 70::bigint AS balance",
+       "71;UPDATE 1;Z;"}};
+  for (const auto& [change, expected_replies] : kChanges) {
+    simulation_.Block(manager_, coordinator_);
+    RunSuccessfully(*other_client_, change);
+    StartQuery(*client_, FormatAddition(3, 1));
+    simulation_.HealNetwork();
+    EXPECT_EQ(client_->AwaitReplies(), expected_replies);
+  }
+}
+
+TEST_F(ReadCommittedTest, SlowStatementFinishesBesideUpdatesOfNewRows) {
+  RunSuccessfully(*client_, "SELECT 1");
+  client_->SendQuery(
+      "UPDATE accounts SET balance = 0 WHERE (SELECT pg_sleep(0.2) IS NOT NULL); COMMIT");
+  std::vector<std::unique_ptr<SqlClient>> writers;
+  std::string replies;
+  for (int id = 3; id < 150 && replies.empty(); ++id) {
+    StartQuery(
+        *writers.emplace_back(cluster_.LogIn()),
+        fmt::format("INSERT INTO accounts VALUES ({}, 1); COMMIT; SELECT pg_sleep(0.1); COMMIT; {}",
+                    id, FormatAddition(id, 1)));
+    replies = client_->TakeReplies();
+  }
+  EXPECT_TRUE(replies.starts_with("UPDATE") && replies.ends_with("COMMIT;Z;")) << replies;
+  for (const auto& writer : writers) EXPECT_TRUE(writer->AwaitReplies().ends_with("UPDATE 1;Z;"));
+}
+
+TEST_F(ReadCommittedTest, RepeatedStatementKeepsItsLocks) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, "UPDATE accounts SET balance = balance * 2");
+  // The second run waits for its snapshot.
+  simulation_.Block(manager_, coordinator_);
+  RunSuccessfully(*other_client_, "COMMIT");
+  simulation_.RunFor(kStepTime);
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "SELECT 0;Z;");
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT sum(balance) FROM accounts"), "402;SELECT 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, RollbackReleasesTheLocksOfEveryRun) {
+  RunSuccessfully(*client_, "SAVEPOINT s");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_, "UPDATE accounts SET balance = 0");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
+  RunSuccessfully(*client_, "ROLLBACK TO s");
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts ORDER BY id FOR UPDATE NOWAIT"),
+            "1;2;SELECT 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, RollbackReleasesTheLockOfASpilledRow) {
+  RunSuccessfully(*client_,
+                  "SAVEPOINT s; INSERT INTO accounts SELECT generate_series(3, 30000), 100");
+  RunSuccessfully(*client_, "SELECT count(*) FROM accounts");  // It makes the groups store them.
+  StartQuery(*other_client_, "INSERT INTO accounts VALUES (29000, 1)");
+  ASSERT_EQ(other_client_->TakeReplies(), "");
+  // The waiter reads the row again before the rollback has been replicated.
+  std::vector<SimulatedNode*> standbys;
+  for (GroupId group = 0; group < cluster_.GetGroupCount(); ++group) {
+    for (const uint16_t index : {1, 2})
+      standbys.push_back(&cluster_.GetNode(GetDataNodeId(group, index)));
+  }
+  for (SimulatedNode* standby : standbys) standby->Pause();
+  RunSuccessfully(*client_, "ROLLBACK TO s");
+  simulation_.RunFor(100ms);
+  for (SimulatedNode* standby : standbys) standby->Resume();
+  simulation_.RunFor(1s);
+  EXPECT_EQ(other_client_->TakeReplies(), "INSERT 0 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, UpdateOfAllRowsFinishesBesideTrafficInTwoRuns) {
+  RunSuccessfully(
+      *other_client_,
+      "INSERT INTO accounts SELECT generate_series(3, 5000), 100; CREATE SEQUENCE runs");
+  std::vector<std::string> additions;
+  for (int id = 1; id <= 40; ++id) additions.push_back(FormatAddition(125 * id, 1));
+  simulation_.Schedule(200ms, [&] {
+    client_->SendQuery(
+        "SELECT pg_current_xact_id() IS NULL;"
+        "UPDATE accounts SET balance = balance - 100 * sign((SELECT nextval('runs')));"
+        "SELECT currval('runs'); COMMIT");
+  });
+  std::string replies;
+  const int addition_count =
+      RunTraffic(additions, [&] { return !(replies = client_->TakeReplies()).empty(); });
+  EXPECT_EQ(replies, "f;SELECT 1;UPDATE 5000;2;SELECT 1;COMMIT;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT sum(balance) FROM accounts"),
+            fmt::format("{};SELECT 1;Z;", addition_count));
+}
+
+TEST_F(ReadCommittedTest, SkipLockedSkipsARowThatChangesDuringTheStatement) {
+  StartQuery(*client_,
+             "SELECT id FROM accounts WHERE (SELECT pg_sleep(0.5) IS NOT NULL) "
+             "ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+  RunSuccessfully(*other_client_, FormatAddition(1, 1));
+  EXPECT_EQ(client_->AwaitReplies(), "2;SELECT 1;Z;");
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "1;SELECT 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, WaiterTakesNoUndecidedVersion) {
+  const std::vector<std::string> additions(8, FormatAddition(1, 1));
+  std::string replies;
+  int own_chained_response_count = 0;
+  simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
+    const auto reply = *Decode<data_protocol::Reply>(message.bytes);
+    const auto* response = std::get_if<data_protocol::Response>(&reply);
+    if (response == nullptr || response->predecessor_ids.empty()) return;
+    ++chained_response_count_;
+    // The others return a row.
+    own_chained_response_count += response->chunk.affected_row_count > response->chunk.row_count;
+  });
+  simulation_.Schedule(100ms, [&] {
+    client_->SendQuery("UPDATE accounts SET balance = balance + 1000 WHERE id = 1");
+  });
+  RunTraffic(additions, [&] {
+    replies += client_->TakeReplies();
+    if (replies != "UPDATE 1;Z;") return false;
+    client_->SendQuery("COMMIT");
+    return true;
+  });
+  EXPECT_GT(chained_response_count_, 0);
+  EXPECT_EQ(own_chained_response_count, 0);
+}
+
+TEST_F(ReadCommittedTest, CursorSurvivesCleanup) {
+  RunSuccessfully(*client_, "DECLARE old CURSOR FOR SELECT balance FROM accounts ORDER BY id");
+  for (int round = 0; round < 10; ++round) {
+    RunSuccessfully(*other_client_, "UPDATE accounts SET balance = balance + 1");
+    RunSuccessfully(*client_, "SELECT 1");
+    simulation_.RunFor(2s);
+  }
+  EXPECT_EQ(client_->RunQuery("FETCH ALL old"), "100;100;FETCH 2;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT sum(balance) FROM accounts"), "220;SELECT 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, IdleTransactionRetainsNoSnapshot) {
+  RunSuccessfully(*client_, "SELECT count(*) FROM accounts");
+  size_t pinned_count = 0;
+  int report_count = 0;
+  simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    if (message.service != Service::kManagerSession || message.sender != coordinator_.GetId())
+      return;
+    const auto request = *Decode<session_protocol::Request>(message.bytes);
+    const auto* submission = std::get_if<session_protocol::SubmitBatch>(&request);
+    if (submission == nullptr || !submission->batch.retention) return;
+    ++report_count;
+    pinned_count += submission->batch.retention->pinned_snapshots.size();
+  });
+  for (int round = 0; round < 10; ++round) {
+    RunSuccessfully(*other_client_, FormatAddition(1, 1));
+    simulation_.RunFor(1s);
+  }
+  EXPECT_GT(report_count, 0);
+  EXPECT_EQ(pinned_count, 0);
+  EXPECT_EQ(client_->RunQuery(FormatAddition(1, 1) + "; COMMIT"), "111;UPDATE 1;COMMIT;Z;");
+}
+
+TEST_F(ReadCommittedTest, NewestVersionsOfSeveralGroupsAwaitASnapshot) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_,
+             "INSERT INTO accounts AS a VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET "
+             "balance = a.balance + 1");
+  simulation_.Block(manager_, coordinator_);
+  RunSuccessfully(*other_client_, "COMMIT");
+  simulation_.RunFor(kStepTime);
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "INSERT 0 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, StatementsThatLockOnBothGroupsDoNotFailEachOther) {
+  const std::vector<std::string> updates(
+      6, fmt::format(
+             "{}; SELECT pg_current_xact_id(); UPDATE accounts SET balance = balance + 1; COMMIT",
+             kBegin));
+  const Duration end_time = simulation_.GetTime() + 1s;
+  const int update_count = RunTraffic(updates, [&] { return simulation_.GetTime() > end_time; });
+  EXPECT_EQ(client_->RunQuery("SELECT min(balance), max(balance) FROM accounts"),
+            fmt::format("{0} {0};SELECT 1;Z;", 100 + update_count));
+}
+
+TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
+  RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
+  const auto holder = cluster_.LogIn();
+  RunSuccessfully(*holder,
+                  fmt::format("BEGIN; {}; {}", FormatAddition(1, 1), FormatAddition(2, 1)));
+  // Its first run locks only account 1. The second also needs account 2.
+  StartQuery(
+      *other_client_,
+      fmt::format("{}; UPDATE accounts SET balance = 0 WHERE balance > 100 OR id = 1", kBegin));
+  StartQuery(*client_, FormatAddition(2, 1));
+  RunSuccessfully(*holder, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "102;UPDATE 1;Z;");
+  simulation_.RunFor(kStepTime);
+  EXPECT_EQ(client_->RunQuery(FormatAddition(1, 1) + "; COMMIT"), "102;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(other_client_->AwaitReplies(), "BEGIN;UPDATE 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, DeadlockReleasesTheReservationsOfAnEarlierAttempt) {
+  RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
+  const auto holder = cluster_.LogIn();
+  RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*other_client_, fmt::format("{}; SELECT count(*) FROM accounts; {}; {}; COMMIT",
+                                         kBegin, FormatAddition(2, 1), FormatAddition(1, 1)));
+  // That transaction loses this deadlock, and reserves account 1 for its next attempt.
+  RunSuccessfully(*holder, FormatAddition(2, 1));
+  StartQuery(*client_, FormatAddition(2, 1));
+  RunSuccessfully(*holder, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "102;UPDATE 1;Z;");
+  simulation_.RunFor(kStepTime);
+  client_->SendQuery(FormatAddition(1, 1));
+  simulation_.RunFor(1s);
+  EXPECT_EQ(client_->TakeReplies(), "102;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, WholeTransactionBecomesInteractiveAfterATimeout) {
+  RunSuccessfully(*client_, "COMMIT; SET statement_timeout = 50");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  EXPECT_EQ(
+      client_->RunQuery(fmt::format("{}; SAVEPOINT s; {}; COMMIT", kBegin, FormatAddition(1, 10))),
+      "BEGIN;SAVEPOINT;error 57014;Z;");
+  RunSuccessfully(*other_client_, "COMMIT");
+  RunSuccessfully(*client_, "ROLLBACK TO s");
+  EXPECT_EQ(client_->RunQuery(FormatAddition(1, 10)), "111;UPDATE 1;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT 1 / 0"), "error 22012;Z;");
+}
+
+TEST_F(ReadCommittedTest, WholeTransactionOutlastsTheRetryDeadline) {
+  SimulatedNode& primary = FindPrimaryOfAccount(1);
+  RunSuccessfully(*client_, "COMMIT");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*client_,
+             fmt::format("{}; UPDATE accounts SET balance = balance * 2 WHERE id IN (1, 2); COMMIT",
+                         kBegin));
+  // The first retry starts the deadline.
+  simulation_.GetNetwork().BreakLinksBetween(primary.GetHost(), coordinator_.GetHost());
+  simulation_.RunFor(22s);
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "BEGIN;UPDATE 2;COMMIT;Z;");
+}
+
+TEST_F(ReadCommittedTest, LostLocksFailTheTransaction) {
+  SimulatedNode& primary = FindPrimaryOfAccount(1);
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  primary.Kill();
+  RunSuccessfully(*other_client_, FormatAddition(1, 10));
+  EXPECT_EQ(client_->RunQuery("SELECT balance FROM accounts WHERE id = 2"), "error 40001;Z;");
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
