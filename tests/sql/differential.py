@@ -37,6 +37,7 @@ class Outcome:
     rows: list = dataclasses.field(default_factory=list)
     transaction_status: int = 0
     message: str = dataclasses.field(default="", compare=False)
+    detail: str = dataclasses.field(default="", compare=False)
 
 
 def select_server_text(statement, server_name):
@@ -80,6 +81,7 @@ def execute_case(connection, case):
     if result.status == pq.ExecStatus.FATAL_ERROR:
         outcome.sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE).decode()
         outcome.message = result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode()
+        outcome.detail = (result.error_field(pq.DiagnosticField.MESSAGE_DETAIL) or b"").decode()
         outcome.rows = []
         return outcome
     indexes = range(result.nfields)

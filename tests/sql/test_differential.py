@@ -1,6 +1,7 @@
 import contextlib
 import functools
 import os
+import re
 from pathlib import Path
 
 import psycopg
@@ -101,6 +102,26 @@ def execute_and_roll_back(connection, statement):
     return outcome
 
 
+def is_allowed_removal_error(reference, outcome):
+    """Returns whether outcome is a 23503 for a reference that a pending action would remove.
+
+    Its key sets the removed value as the default, or has an older duplicate with a cascade.
+    """
+    names = re.fullmatch(r'update or delete .* constraint "(.*)" on table "(.*)"', outcome.message)
+    if not names:
+        return False
+    result = execute_case(reference, Case("", f"""
+        SELECT FROM pg_constraint key
+        WHERE conname = '{names[1]}' AND conrelid = '{names[2]}'::regclass AND (
+            'd' IN (confdeltype, confupdtype) AND '{outcome.detail}' LIKE '%=(' || (
+                SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' ORDER BY adnum)
+                FROM pg_attrdef WHERE adrelid = conrelid AND adnum = ANY (conkey)) || ')%'
+            OR (conrelid, conkey, confrelid) IN (
+                SELECT conrelid, conkey, confrelid FROM pg_constraint
+                WHERE oid < key.oid AND 'c' IN (confdeltype, confupdtype)))"""))
+    return bool(result.rows)
+
+
 @pytest.mark.parametrize("group_count, layout", [
     pytest.param(group_count, layout, marks=create_group_marker(group_count))
     for group_count, layout in [(3, "hashed"), (3, "odd_replicated")]
@@ -127,6 +148,8 @@ def test_random_foreign_keys(seed, group_count, layout, get_cluster_url, referen
                 if actual.sqlstate is None and expected.message.startswith("insert or update"):
                     validation = generator.generate_validation(actual.rows)
                     assert execute_and_roll_back(reference, validation).sqlstate is None
+                    continue
+                if is_allowed_removal_error(reference, actual):
                     continue
                 for order_seed in range(INSERTION_ORDER_COUNT):
                     reference.exec_(generator.generate_setup(order_seed).encode())

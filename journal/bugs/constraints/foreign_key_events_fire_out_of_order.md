@@ -17,6 +17,7 @@ referencing columns have no index. A cascade in which one row takes the old key 
 An upsert whose rows have a specified order ends its batch before a row that releases a unique key which an earlier row has taken.
 `test_random_foreign_keys` in tests/sql compares random schemas with PostgreSQL, and `tests/sql/cases/referential_row_order.sql` has further cases.
 
-Since then, a statement has [one documented order](../../statement-order.md), and the test accepts each outcome that the manual allows.
+Since then, a statement has [one documented order](../../statement-order.md). It gives 23503 too, and the upsert succeeds, because its final
+keys are unique.
 
 Test: `tests/regressions/constraints/foreign_key_events_fire_out_of_order.py`.

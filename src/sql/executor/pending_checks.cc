@@ -27,9 +27,10 @@ Status PendingChecks::AddRows(const DeferrableCheck& check, RowBuffer& rows,
   for (size_t index = 0; index < rows.GetRowCount(); ++index) {
     ASSIGN_OR_RETURN(const RowView row, rows.GetRow(index));
     if (segment == segments_.end()) {
-      segment = segments_.insert(segment, {check, RowBuffer(row.size(), memory_budget_bytes)});
+      segment =
+          segments_.insert(segment, {check, RowBuffer(check.column_count, memory_budget_bytes)});
     }
-    RETURN_IF_ERROR(segment->rows.AddRow(row));
+    RETURN_IF_ERROR(segment->rows.AddRow(row.first(check.column_count)));
   }
   return {};
 }

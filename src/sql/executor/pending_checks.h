@@ -16,6 +16,7 @@ struct DeferrableCheck {
   ObjectId key_id = 0;
   bool is_removal = false;  // Of referenced values. Otherwise they are new references.
   bool is_initially_deferred = false;
+  size_t column_count = 0;  // The further columns of a queued row are not kept.
 
   auto operator<=>(const DeferrableCheck&) const = default;
 };

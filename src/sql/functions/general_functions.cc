@@ -177,6 +177,14 @@ Result<Value> RethrowError(const FunctionCall& call) {
   return error;
 }
 
+Result<Value> DiffersAtOddIndex(const FunctionCall& call) {
+  const auto& left = call[0].AsArray().elements;
+  const auto& right = call[1].AsArray().elements;
+  const auto difference = std::ranges::mismatch(left, right).in1;
+  return Value::FromBool(left.size() == right.size() && difference != left.end() &&
+                         (difference - left.begin()) % 2 == 1);
+}
+
 void AddSnapshotFunctions(FunctionSet& set) {
   set.Add("pg_snapshot_xmin", {kPgSnapshot}, kXid8,
           [](std::string_view snapshot) { return ParseSnapshotText(snapshot)->xmin; });
@@ -207,10 +215,12 @@ void AddGeneralFunctions(FunctionSet& set) {
           [](const Value& value) { return value; });
   set.AddDefinition(kUnwrapResultFunctionName, {kAnyElement, kBytea}, kAnyElement, UnwrapResult)
       .AcceptNulls();
-  // No SQL expression has the type internal, so only the planner calls these two.
+  // No SQL expression has the type internal, so only the planner calls these three.
   set.Add(kCatchErrorFunctionName, {kInternal}, kInternal,
           [](const Value& value) { return value; });
   set.AddDefinition(kRethrowErrorFunctionName, {kInternal}, kInternal, RethrowError);
+  set.AddDefinition(kDiffersAtOddIndexFunctionName, {kInternal, kInternal}, kBool,
+                    DiffersAtOddIndex);
   set.Add("pg_typeof", {kAny}, kRegtype,
           [](const FunctionCall& call) {
             const Type type = call.argument_types[0].WithoutModifier();

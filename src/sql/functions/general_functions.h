@@ -13,5 +13,7 @@ inline constexpr std::string_view kCatchErrorFunctionName = "(catch error)";
 inline constexpr std::string_view kRethrowErrorFunctionName = "(rethrow error)";
 // Rounds the elements of a numeric or float array, and omits those that are NULL or exceed bigint.
 inline constexpr std::string_view kIntegerKeysFunctionName = "(integer keys)";
+// (left, right): whether two arrays of equal lengths first differ at an odd 0-based index.
+inline constexpr std::string_view kDiffersAtOddIndexFunctionName = "(differs at odd index)";
 
 }  // namespace snapshard::sql

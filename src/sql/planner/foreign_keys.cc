@@ -54,30 +54,12 @@ Error MakeReferenceViolation(const TableDefinition& child, const ForeignKeyDefin
       child, key);
 }
 
-bool ChangesReferences(ReferentialAction action) {
-  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
-}
-
 bool HasAction(const ForeignKeyDefinition& key) {
   return ChangesReferences(key.on_delete) || ChangesReferences(key.on_update);
 }
 
 bool RemovesAllReferences(ReferentialAction action) {
   return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
-}
-
-// Returns the keys whose ON DELETE actions precede the check of `key`, and can remove its
-// references.
-std::vector<const ForeignKeyDefinition*> ListOlderRemovals(const TableDefinition& parent,
-                                                           const ForeignKeyDefinition& key) {
-  std::vector<const ForeignKeyDefinition*> older_keys;
-  for (const ForeignKeyDefinition& other : parent.incoming_foreign_keys) {
-    if (other.id < key.id && other.table_id == key.table_id && ChangesReferences(other.on_delete) &&
-        (other.on_delete == ReferentialAction::kCascade ||
-         std::ranges::find_first_of(key.columns, other.columns) != key.columns.end()))
-      older_keys.push_back(&other);
-  }
-  return older_keys;
 }
 
 }  // namespace
@@ -162,17 +144,8 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
   // Without a conflict, the old values of ON CONFLICT DO UPDATE are NULL.
   Conjuncts conditions = MakeNullTests(values, false);
   conditions.push_back(MakeChangeCondition(builder_, change, key.referenced_columns));
+  if (FindRemovableCheck(step) != nullptr) values.push_back(AddPath(plan, change));
   Enqueue(plan, step, values, conditions);
-  const bool is_immediate_check = key.on_delete == ReferentialAction::kRestrict ||
-                                  (!ChangesReferences(key.on_delete) && !key.is_deferrable);
-  if (!step.is_update && is_immediate_check) {
-    for (const ForeignKeyDefinition* older_key : ListOlderRemovals(*step.parent, key)) {
-      std::ranges::copy(SelectColumns(*change.old_row, older_key->referenced_columns),
-                        std::back_inserter(values));
-    }
-    step.kind = StepKind::kEarlyRemovalCheck;
-    if (values.size() > key.columns.size()) Enqueue(plan, step, values, conditions);
-  }
   // A key whose build may yet fail must not delete or change rows.
   if (!ChangesReferences(step.GetAction()) || key.builder_id != kInvalidTransactionId) return;
   if (step.is_update) {
@@ -183,6 +156,7 @@ void ForeignKeyPlanner::AddIncomingKey(Subplan& plan, const RowChange& change,
     conditions.back() = MakeOr(
         {conditions.back(), MakeTextChangeCondition(builder_, change, key.referenced_columns)});
   }
+  if (!removable_checks_.empty()) values.push_back(AddPath(plan, change));
   step.kind = StepKind::kAction;
   Enqueue(plan, std::move(step), values, std::move(conditions));
 }
@@ -247,8 +221,7 @@ void ForeignKeyPlanner::BuildSteps() {
       return other.kind == StepKind::kRemovalCheck && other.parent->id == step.parent->id;
     };
     step.parent_index = std::ranges::find_if(steps_, has_same_parent) - steps_.begin();
-    step.result.uses_latest_snapshot =
-        step.kind >= StepKind::kMissingKeyCheck || step.kind == StepKind::kEarlyRemovalCheck;
+    step.result.uses_latest_snapshot = step.kind >= StepKind::kMissingKeyCheck;
     step.result.reads_rows =
         step.kind < StepKind::kReferenceCheck || step.result.uses_latest_snapshot;
     const bool is_new_key =
@@ -256,7 +229,8 @@ void ForeignKeyPlanner::BuildSteps() {
     if (step.key.is_deferrable &&
         (is_new_key || (is_removal && step.GetAction() == ReferentialAction::kNoAction))) {
       step.result.deferrable_check = {step.key.table_id, step.key.id, is_removal,
-                                      step.key.is_initially_deferred};
+                                      step.key.is_initially_deferred,
+                                      is_removal ? step.key.columns.size() : step.columns.size()};
     }
     switch (step.kind) {
       case StepKind::kAction:
@@ -274,10 +248,10 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kUniqueKeyLock:
         step.result.node = BuildKeyLock(step);
         break;
-      case StepKind::kEarlyRemovalCheck:
       case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
         step.result.node = BuildRemovalCheck(step);
+        if (is_removal) AddPathCheck(step);
         break;
     }
   }
@@ -285,8 +259,7 @@ void ForeignKeyPlanner::BuildSteps() {
   std::ranges::sort(steps_, {}, [](const Step& step) {
     std::optional<std::tuple<size_t, bool, ObjectId>> trigger;
     if (step.result.is_ordered && step.kind != StepKind::kEarlyReferenceCheck) {
-      trigger = {step.parent_index, step.is_update,
-                 step.kind == StepKind::kEarlyRemovalCheck ? 0 : step.key.id};
+      trigger = {step.parent_index, step.is_update, step.key.id};
     }
     return std::tuple(!step.result.is_ordered, trigger, step.kind, step.result.queue_buffer);
   });
@@ -346,8 +319,7 @@ void ForeignKeyPlanner::AddDoubleMoveCheck(Step& cascade) {
       cascade.key.name);
   error.hint = "Move the rows to unused keys first.";
   builder_.AddNode(plan, physical::RaiseError{.error = std::move(error)});
-  cascade.result.node = {.operation = physical::Append{},
-                         .children = {std::move(plan.node), std::move(cascade.result.node)}};
+  cascade.PrependCheck(std::move(plan.node));
 }
 
 bool ForeignKeyPlanner::CanChangeQueuedRows(const Step& step) const {
@@ -388,6 +360,16 @@ physical::RaiseError ForeignKeyPlanner::MakeMissingKeyError(const Step& step) {
   return MakeKeyError(MakeReferenceViolation(*step.child, step.key), *step.child, step.key.columns,
                       step.columns,
                       fmt::format(R"(is not present in table "{}".)", step.parent->name));
+}
+
+physical::RaiseError ForeignKeyPlanner::MakeRemovedKeyError(const Step& step) {
+  Error error = MakeViolation(
+      fmt::format(
+          R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+          step.parent->name, step.key.name, step.child->name),
+      *step.child, step.key);
+  return MakeKeyError(std::move(error), *step.parent, step.key.referenced_columns, step.columns,
+                      fmt::format(R"(is still referenced from table "{}".)", step.child->name));
 }
 
 PhysicalNode ForeignKeyPlanner::BuildNullCheck(const Step& step) {
@@ -568,11 +550,10 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
   }
   const TableReference child = MakeTableReference(step.child);
   PlanNode rows = MakeKeyJoin(step, JoinKind::kInner, MakeQueueScan(step), child, step.key.columns);
-  if (is_deletion) {
-    return builder_.BuildEffects(MakeNode(Delete{child}, std::move(rows)));
-  }
-  return builder_.BuildEffects(
-      MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows)));
+  const PlanNode modification =
+      is_deletion ? MakeNode(Delete{child}, std::move(rows))
+                  : MakeNode(Update{child, MakeAssignments(step, child)}, std::move(rows));
+  return BuildRecordedAction(step, modification, child);
 }
 
 void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
@@ -590,23 +571,6 @@ void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
   builder_.AddNode(plan, std::move(raise));
 }
 
-Conjuncts ForeignKeyPlanner::MakeOlderRemovalTests(const Step& step,
-                                                   const TableReference& child) const {
-  const StatementAnalysis& analysis = builder_.GetAnalysis();
-  Conjuncts tests;
-  size_t value_index = step.key.columns.size();
-  for (const ForeignKeyDefinition* older_key : ListOlderRemovals(*step.parent, step.key)) {
-    Conjuncts equalities;
-    for (const ColumnPosition position : older_key->columns) {
-      equalities.push_back(MakeComparison(Comparison::kEqual,
-                                          analysis.MakeReference(child.columns[position]),
-                                          analysis.MakeReference(step.columns[value_index++])));
-    }
-    tests.push_back(MakeNot(MakeBooleanTest(MakeAnd(std::move(equalities)), true)));
-  }
-  return tests;
-}
-
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
   PlanNode keys = MakeQueueScan(step);
@@ -616,10 +580,8 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
                        step.key.referenced_columns);
   }
   const TableReference child = MakeTableReference(step.child);
-  PlanNode references =
+  const PlanNode references =
       MakeKeyJoin(step, JoinKind::kInner, std::move(keys), child, step.key.columns);
-  if (step.kind == StepKind::kEarlyRemovalCheck)
-    references = MakeFilter(MakeOlderRemovalTests(step, child), std::move(references));
   ColumnSet columns(step.columns.begin(), step.columns.end());
   if (step.parent->IsReplicated() && !step.child->IsReplicated())
     columns.insert(child.columns[*step.child->distribution_column]);
@@ -632,15 +594,7 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
     // The action has changed every reference that the transaction's snapshot shows.
     AddMissedReferenceError(plan, step, child);
   } else {
-    Error error = MakeViolation(
-        fmt::format(
-            R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
-            step.parent->name, step.key.name, step.child->name),
-        *step.child, step.key);
-    builder_.AddNode(
-        plan,
-        MakeKeyError(std::move(error), *step.parent, step.key.referenced_columns, step.columns,
-                     fmt::format(R"(is still referenced from table "{}".)", step.child->name)));
+    builder_.AddNode(plan, MakeRemovedKeyError(step));
   }
   builder_.Gather(plan);
   return std::move(plan.node);

@@ -7,6 +7,10 @@
 
 namespace snapshard::sql {
 
+inline bool ChangesReferences(ReferentialAction action) {
+  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+}
+
 // Plans the DeferredSteps that enforce foreign keys and DEFERRABLE unique constraints.
 //
 // A new reference locks the referenced key in kKeyShare mode, which excludes a concurrent removal
@@ -20,7 +24,9 @@ namespace snapshard::sql {
 class ForeignKeyPlanner {
  public:
   ForeignKeyPlanner(PlanBuilder& builder, const Catalog& catalog)
-      : builder_(builder), catalog_(catalog) {}
+      : builder_(builder), catalog_(catalog) {
+    CollectRemovableChecks();
+  }
 
   // Queues the keys that `change` affects.
   void AddEnqueueNodes(Subplan& plan, const RowChange& change);
@@ -34,7 +40,6 @@ class ForeignKeyPlanner {
   // The steps that are not ordered run in this order.
   enum class StepKind : uint8_t {
     kEarlyReferenceCheck,  // It precedes an action that would remove the new reference.
-    kEarlyRemovalCheck,    // It precedes the actions that other deleted rows fire.
     kAction,
     kNullCheck,
     kReferenceCheck,
@@ -45,8 +50,9 @@ class ForeignKeyPlanner {
   };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
-  // a reference to a replicated table by the distribution value of the referencing row. For
-  // kEarlyRemovalCheck, the referenced values of ListOlderRemovals() follow.
+  // a reference to a replicated table by the distribution value of the referencing row. If
+  // there are `removable_checks_`, their rows and those of actions end with a path
+  // (cascade_paths.cc).
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
@@ -63,6 +69,15 @@ class ForeignKeyPlanner {
     }
     bool HasSameTrigger(const Step& other) const {
       return key.id == other.key.id && is_update == other.is_update;
+    }
+    void PrependCheck(PhysicalNode check) {
+      result.node = {.operation = physical::Append{},
+                     .children = {std::move(check), std::move(result.node)}};
+    }
+    bool CanRemoveReferences(const Step& check) const {
+      return ChangesReferences(GetAction()) && key.table_id == check.key.table_id &&
+             (DeletesRows() ||
+              std::ranges::find_first_of(key.columns, check.key.columns) != key.columns.end());
     }
   };
 
@@ -81,6 +96,7 @@ class ForeignKeyPlanner {
   bool CanChangeQueuedRows(const Step& step) const;
 
   static physical::RaiseError MakeMissingKeyError(const Step& step);
+  static physical::RaiseError MakeRemovedKeyError(const Step& step);
   PhysicalNode BuildNullCheck(const Step& step);
   // For kEarlyReferenceCheck, kReferenceCheck and kUniqueKeyLock.
   PhysicalNode BuildKeyLock(const Step& step);
@@ -95,10 +111,7 @@ class ForeignKeyPlanner {
   void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference& child);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
-  // For kEarlyRemovalCheck: holds for a row of `child` unless the action of an older key removes
-  // its reference for the same deleted row.
-  Conjuncts MakeOlderRemovalTests(const Step& step, const TableReference& child) const;
-  // For kEarlyRemovalCheck, kRemovalCheck and kMissingKeyCheck.
+  // For kRemovalCheck and kMissingKeyCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
   // Makes `cascade`, an ON UPDATE CASCADE, fail if it could move a reference a second time.
   void AddDoubleMoveCheck(Step& cascade);
@@ -109,9 +122,23 @@ class ForeignKeyPlanner {
   PlanNode MakeKeyJoin(const Step& step, JoinKind kind, PlanNode keys, const TableReference& table,
                        const std::vector<ColumnPosition>& positions);
 
+  void CollectRemovableChecks();
+  // Returns the element of `removable_checks_` with the trigger of `step`, or null.
+  const Step* FindRemovableCheck(const Step& step) const;
+  ColumnId AddPath(Subplan& plan, const RowChange& change);
+  // Builds `modification` of `child`, and records the references that it removes.
+  PhysicalNode BuildRecordedAction(const Step& action, const PlanNode& modification,
+                                   const TableReference& child);
+  // Makes the kRemovalCheck `step` fail if the action of another row has removed a reference.
+  void AddPathCheck(Step& step);
+
   PlanBuilder& builder_;
   const Catalog& catalog_;
   std::deque<Step> steps_;
+  // The checks of RESTRICT and NO ACTION whose references an action of the statement can remove.
+  // The input buffer of each has the removed references, with the paths of the rows that fired the
+  // actions.
+  std::vector<Step> removable_checks_;
   Step* current_action_ = nullptr;  // The one that is being built.
   bool checks_pending_references_ = false;
   bool is_building_steps_ = false;

@@ -1,12 +1,13 @@
-"""RESTRICT is bypassed through two cascaded tables or an UPDATE of two referenced keys, and an upsert accepts a transient duplicate.
+"""RESTRICT is bypassed through two cascaded tables or an UPDATE of two referenced keys.
 
 Severity: wrong
 Trigger: plain use
 Promise: D11, Q1
-Expected: either outcome. In the manual of PostgreSQL 15, RESTRICT "is the same as NO ACTION except
-    that the check is not deferrable" (CREATE TABLE), which fails "if any referencing rows still
-    exist when the constraint is checked" (5.4.5). The upsert succeeds, because its final keys are
-    unique.
+Expected: 23503, which PostgreSQL gives for each row order. The upsert succeeds, because its final keys are unique.
+Got: the statements succeed.
+Cause: each foreign key handled all rows of a modification before the next key did. A batch of an upsert deleted all its old
+    global index entries before it inserted the new ones.
+Repeats: 1 of 1 runs; control 0 of 1.
 """
 
 import sql_support
@@ -26,10 +27,8 @@ INSERT INTO labels VALUES (5), (6);
 """
 UPSERT = "INSERT INTO firms VALUES {} ON CONFLICT (id) DO UPDATE SET code = excluded.code"
 CASES = [
-    [("DELETE FROM firms WHERE id IN (1, 2)", "ERROR 23503", "DELETE 2"),
-     ("SELECT count(*) FROM trades", ["3"], ["1"])],
-    [("UPDATE firms SET id = id + 10, code = code + 10 WHERE id IN (5, 6)", "ERROR 23503", "UPDATE 2"),
-     ("TABLE labels ORDER BY firm", ["5", "6"], ["15", "16"])],
+    [("DELETE FROM firms WHERE id IN (1, 2)", "ERROR 23503")],
+    [("UPDATE firms SET id = id + 10, code = code + 10 WHERE id IN (5, 6)", "ERROR 23503")],
     [(UPSERT.format("(7, 8), (8, 9)"), "INSERT 0 2")],
 ]
 CONTROL_CASES = [[("DELETE FROM firms WHERE id = 3", "DELETE 1")], [(UPSERT.format("(8, 9), (7, 8)"), "INSERT 0 2")]]

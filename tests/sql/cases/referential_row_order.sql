@@ -7,7 +7,7 @@ create table accounts (id int primary key, code text unique);
 create table restricted (id int primary key, source_id int references accounts on delete cascade,
   source_code text references accounts (code) on delete cascade, target_id int references accounts on delete restrict);
 create table checked (id int primary key, source_id int references accounts on delete cascade,
-  source_code text references accounts (code) on delete cascade, target_id int references accounts);
+  source_code text references accounts (code) on delete cascade, target_id int references accounts deferrable);
 insert into accounts select g, 'c' || g from generate_series(3000, 1, -1) g;
 insert into restricted values (1, 1, null, 2), (2, 2, null, 1), (3, null, 'c3', 4), (4, null, 'c4', 3), (5, 5, null, 6), (6, 6, 'c5', 5);
 insert into checked values (1, 11, null, 12), (2, 12, null, 11), (3, 13, null, 14), (4, 14, null, 14);
@@ -20,6 +20,10 @@ delete from accounts where id in (13, 14);
 delete from accounts where id in (13, 50);
 delete from accounts where id in (14, 51);
 delete from accounts where id >= 100;
+begin;
+set constraints all deferred;
+delete from accounts where id in (11, 12);
+commit;
 table restricted;
 table checked;
 
@@ -27,12 +31,12 @@ create table members (tenant int, id int, primary key (tenant, id));
 create table messages (id int primary key, tenant int, sender int, recipient int,
   foreign key (tenant, sender) references members on update cascade on delete set null,
   foreign key (tenant, recipient) references members on update restrict);
-insert into members values (1, 1), (1, 2), (2, 1), (2, 2);
-insert into messages values (1, 1, 1, 2), (3, 2, 1, 2);
+insert into members values (1, 1), (1, 2), (2, 2), (2, 1);
+insert into messages values (1, 1, 1, 2), (2, 1, 2, 1), (3, 2, 1, 2);
 update members set tenant = 11 where tenant = 1;
 delete from members where tenant = 1;
 update members set tenant = 12 where tenant = 2;
-delete from members where tenant = 12 and id = 1;
+delete from members where tenant = 12;
 table messages;
 
 -- The check of an older key precedes the action of a newer key.
@@ -72,13 +76,27 @@ create table firms (id int primary key, code int unique);
 create table buyers (id int primary key references firms on delete cascade);
 create table sellers (id int primary key references firms on delete cascade);
 create table trades (id int primary key, buyer_id int references buyers on delete cascade, seller_id int references sellers on delete restrict);
-insert into firms select g, g from generate_series(1, 6) g;
+insert into firms select g, g from generate_series(6, 1, -1) g;
 insert into buyers select generate_series(1, 4);
 insert into sellers select generate_series(1, 4);
-insert into trades values (1, 1, 2), (2, 3, 1), (3, 3, 4), (4, 4, 4);
+insert into trades values (1, 1, 2), (2, 2, 1), (3, 3, 4), (4, 4, 4);
 delete from firms where id in (1, 2);
 delete from firms where id in (3, 4);
+delete from firms where id in (4, 7);
 table trades;
+
+-- The same holds if one deleted row reaches both firms, unless an earlier level removes the references.
+create table markets (id int primary key);
+insert into markets values (1);
+begin;
+alter table firms add market int default 1 references markets on delete cascade;
+savepoint restricted;
+delete from markets;
+rollback to restricted;
+alter table trades add firm int default 2 references firms on delete cascade;
+delete from markets;
+table trades;
+rollback;
 
 -- One UPDATE changes two referenced keys.
 create table labels (id int primary key, firm int references firms on update cascade references firms (code) on update restrict);
@@ -86,8 +104,6 @@ update firms set code = null where id = 5;
 update firms set code = 5 where id = 6;
 update firms set code = 6 where id = 5;
 insert into labels values (1, 5), (2, 6);
-update firms set id = id + 10, code = code + 10 where id = 5;
-delete from labels where firm = 5;
 update firms set id = id + 10, code = code + 10 where id in (5, 6);
 table labels;
 
