@@ -11,6 +11,6 @@ Found by the model-run tests of the area `collations`.
   subquery by its branch only if it has a single use.
 - Repeats: every run.
 
-Fix: none yet. Cast the fields to one type.
+Fix: UnionFieldCheck is deleted. `AddRecordChecks()` reads the computed column.
 
 Test: `tests/regressions/data_types/union_runs_guarded_subquery.py`.

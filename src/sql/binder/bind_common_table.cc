@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -51,93 +50,6 @@ Status CoerceFromLeft(ExpressionResolver& resolver, std::span<ExpressionPtr> cel
   }
   return resolver.CoerceToCommonType(cells, construct).GetStatus();
 }
-
-struct FieldMismatch {
-  size_t field_index = 0;
-  Error error;
-};
-
-// The fields of records are compared without conversion, so 1 would differ from 1.0.
-std::optional<FieldMismatch> FindFieldMismatch(ExpressionResolver& resolver,
-                                               std::span<const ExpressionPtr> cells) {
-  const Expression* first_row = nullptr;
-  for (const ExpressionPtr& row : cells) {
-    if (row->kind != ExpressionKind::kRow) continue;
-    if (first_row == nullptr) first_row = row.get();
-    for (size_t index = 0; index < std::min(first_row->arguments.size(), row->arguments.size());
-         ++index) {
-      const Type left = first_row->arguments[index]->type.WithoutModifier();
-      const Type right = row->arguments[index]->type.WithoutModifier();
-      if (left == right || left.Is(TypeId::kUnknown) || right.Is(TypeId::kUnknown)) continue;
-      const auto equality =
-          resolver.ResolveOperator("=", MakeColumn(0, left), MakeColumn(1, right));
-      const auto is_unconverted = [](const ExpressionPtr& operand) {
-        return SkipRelabeling(operand)->kind == ExpressionKind::kColumn;
-      };
-      if (equality.IsOk() && std::ranges::all_of((*equality)->arguments, is_unconverted)) continue;
-      return FieldMismatch{index, MakeDissimilarFieldsError(left, right, index)};
-    }
-  }
-  return std::nullopt;
-}
-
-// A UNION compares two fields of different types only for rows that are equal before them.
-class UnionFieldCheck {
- public:
-  // If `operands` have such a field, adds two columns to each: the earlier fields, and its type.
-  UnionFieldCheck(ExpressionResolver& resolver, std::span<BoundQuery> operands) {
-    for (; column_index_ < operands[0].columns.size(); ++column_index_) {
-      std::vector<ExpressionPtr> rows;
-      for (const BoundQuery& operand : operands) {
-        if (operand.columns.size() != operands[0].columns.size()) return;
-        const ExpressionPtr& cell = operand.columns[column_index_].expression;
-        if (cell->kind != ExpressionKind::kRow || cell->Has(Expression::kVolatile)) break;
-        rows.push_back(cell);
-      }
-      if (rows.size() == operands.size()) mismatch_ = FindFieldMismatch(resolver, rows);
-      if (mismatch_) break;
-    }
-    if (!mismatch_) return;
-    for (BoundQuery& operand : operands) {
-      std::vector<ExpressionPtr> fields = operand.columns[column_index_].expression->arguments;
-      Value type_id;
-      if (mismatch_->field_index < fields.size()) {
-        type_id = Value::FromInteger(fields[mismatch_->field_index]->type.GetOid());
-        fields.resize(mismatch_->field_index);
-      }
-      operand.columns.push_back(
-          {"earlier_fields", MakeExpression({.kind = ExpressionKind::kRow,
-                                             .type = TypeId::kRecord,
-                                             .arguments = std::move(fields)})});
-      operand.columns.push_back({"field_type", MakeConstant(type_id, TypeId::kInt8)});
-    }
-  }
-
-  // Replaces those two columns of `output`, the UNION, by nodes that fail if two of its rows first
-  // differ in the type.
-  Status AddNodes(ExpressionResolver& resolver, absl::FunctionRef<ExpressionPtr(Type)> add_column,
-                  BoundQuery& output) const {
-    if (!mismatch_) return {};
-    NamedExpressions& columns = output.columns;
-    const ExpressionPtr type_id = columns.back().expression;
-    const ExpressionPtr min_type_id = add_column(TypeId::kInt8);
-    ASSIGN_OR_RETURN(const ResolvedCall call, resolver.ResolveFunction("min", {type_id}));
-    Window window{.partition = {columns[columns.size() - 2].expression},
-                  .calls = {{min_type_id->index, call.function, call.arguments}}};
-    for (const NamedExpression& column : std::span(columns).first(column_index_))
-      window.partition.push_back(column.expression);
-    columns.resize(columns.size() - 2);
-    AddParent(output.plan, std::move(window));
-    const ExpressionPtr failure = MakeFailingCondition(mismatch_->error);
-    AddParent(output.plan,
-              Filter{MakeOr({MakeComparison(Comparison::kEqual, type_id, min_type_id), failure})});
-    return {};
-  }
-
- private:
-  size_t column_index_ = 0;
-  std::optional<FieldMismatch> mismatch_;
-};
 
 }  // namespace
 
@@ -319,12 +231,7 @@ Status StatementBinder::BindSetOperands(Scope& scope, const ast::SetOperation& o
   for (size_t index = 0; index < operand_count; ++index) {
     RETURN_IF_ERROR(BindQuery(&scope, *operation.operands[index], operands[index]));
   }
-  if (operation.kind != ast::SetOperation::Kind::kUnion || operation.is_all)
-    return CombineOperands(scope, operation, operands, output);
-  const auto check = std::make_unique<UnionFieldCheck>(resolver_, operands);
-  RETURN_IF_ERROR(CombineOperands(scope, operation, operands, output));
-  return check->AddNodes(
-      resolver_, [&](Type type) { return AddColumn(scope, "field_type", type); }, output);
+  return CombineOperands(scope, operation, operands, output);
 }
 
 Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& operation,
@@ -346,10 +253,6 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
     RETURN_IF_ERROR(AddPosition(CoerceFromLeft(resolver_, cells, name), position));
     if (operation.kind != ast::SetOperation::Kind::kUnion || !operation.is_all) {
       RETURN_IF_ERROR(PrepareKey(cells[0], false, position).GetStatus());
-    }
-    if (operation.kind != ast::SetOperation::Kind::kUnion) {
-      if (const auto mismatch = FindFieldMismatch(resolver_, cells))
-        return AddPosition(mismatch->error, position);
     }
     Collation& collation = operands[0].columns[column].collation;
     for (size_t index = 0; index < cells.size(); ++index) {

@@ -21,6 +21,10 @@ struct AccessContext {
   bool is_administrator = false;
   // Empty for a stored definition, whose text can have an earlier name of the database.
   std::string database_name;
+  // See portable_definitions.h for these two.
+  bool is_restoring = false;  // check_function_bodies is off, as in the output of pg_dump.
+  bool is_dumping =
+      false;  // row_security is off and search_path is empty, as in pg_dump's session.
 
   bool operator==(const AccessContext&) const = default;
 };

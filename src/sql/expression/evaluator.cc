@@ -8,6 +8,7 @@
 #include "sql/functions/general_functions.h"
 #include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
+#include "sql/types/record_types.h"
 
 namespace snapshard::sql {
 namespace {
@@ -28,12 +29,6 @@ bool IsSatisfied(Comparison comparison, int order) {
   // For each comparison, bit 0 is its result for "less", bit 1 for "equal" and bit 2 for "greater".
   constexpr uint8_t kResults[] = {0b010, 0b101, 0b001, 0b011, 0b100, 0b110};
   return (kResults[static_cast<int>(comparison)] >> ((order >= 0) + (order > 0)) & 1) != 0;
-}
-
-[[gnu::always_inline]] inline Truth Compare(Comparison comparison, const Value& left,
-                                            const Value& right) {
-  if (left.IsNull() || right.IsNull()) return Truth::kNull;
-  return ToTruth(IsSatisfied(comparison, CompareValues(left, right)));
 }
 
 // The three-valued AND, or else OR, of test(item) over `items`. Stops at a decisive one or an
@@ -116,6 +111,19 @@ class Evaluator {
       return &context_.parameters[node.index];
     }
     return nullptr;
+  }
+
+  [[gnu::always_inline]] Truth Compare(Comparison comparison, const Value& left,
+                                       const Value& right) {
+    if (left.IsNull() || right.IsNull()) return Truth::kNull;
+    if (left.GetKind() >= ValueKind::kArray && !CheckTypes(left, right)) [[unlikely]]
+      return Truth::kError;
+    return ToTruth(IsSatisfied(comparison, CompareValues(left, right)));
+  }
+
+  [[gnu::noinline]] bool CheckTypes(const Value& left, const Value& right) {
+    error_ = CheckRecordTypes(left, right);
+    return error_.IsOk();
   }
 
   bool Compute(const Expression& node, Value& result) {
@@ -233,7 +241,10 @@ class Evaluator {
       const Value* right =
           left == nullptr ? nullptr : GetValue(*node.arguments[index + 1], storage[1]);
       if (right == nullptr) return Truth::kError;
-      if (node.kind == kIsDistinct) return ToTruth(CompareValues(*left, *right) != 0);
+      if (node.kind == kIsDistinct) {
+        const Truth differs = Compare(Comparison::kNotEqual, *left, *right);
+        return differs == Truth::kNull ? ToTruth(left->IsNull() != right->IsNull()) : differs;
+      }
       if (index + 2 == node.arguments.size() ||
           Compare(Comparison::kEqual, *left, *right) != Truth::kTrue) {
         return Compare(node.comparison, *left, *right);

@@ -45,7 +45,8 @@ Value SortMembershipArray(const Expression& node) {
   const Comparison membership = node.kind == kAny ? Comparison::kEqual : Comparison::kNotEqual;
   const Expression& array = *node.arguments[1];
   if (node.function.definition != nullptr || node.comparison != membership ||
-      array.kind != kConstant || array.value.GetKind() != ValueKind::kArray ||
+      array.type.id == TypeId::kRecord || array.kind != kConstant ||
+      array.value.GetKind() != ValueKind::kArray ||
       array.value.AsArray().elements.size() < kMinSortedArraySize) {
     return {};
   }

@@ -1,10 +1,12 @@
 #include <algorithm>
 
+#include "common/computation.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
+#include "sql/types/record_types.h"
 #include "sql/types/value_vector.h"
 
 namespace snapshard::sql {
@@ -17,6 +19,16 @@ constexpr Type kAnyArray = Type::ArrayOf(kAnyElement);
 constexpr Type kCompatibleArray = Type::ArrayOf(kAnyCompatible);
 
 bool IsSame(const Value& left, const Value& right) { return CompareValues(left, right) == 0; }
+
+// Fails if `item` is a record that cannot be compared with an element of `array`.
+Status CheckSearchedRecord(const Array& array, const Value& item) {
+  if (item.GetKind() != ValueKind::kRecord) return {};
+  for (const Value& element : array.elements) {
+    AddWork(item.GetMemorySize());
+    RETURN_IF_ERROR(CheckRecordTypes(element, item));
+  }
+  return {};
+}
 
 int64_t GetUpperBound(const Array& array) {
   return array.lower_bound + std::ssize(array.elements) - 1;
@@ -60,7 +72,8 @@ Result<Value> Concatenate(const Value& left, const Value& right) {
 }
 
 // Counts the elements of `items` that are in `array`. NULL is in no array.
-size_t CountMembers(const Array& items, const Array& array) {
+Result<size_t> CountMembers(const Array& items, const Array& array) {
+  for (const Value& item : items.elements) RETURN_IF_ERROR(CheckSearchedRecord(array, item));
   Row sorted = array.elements;
   std::ranges::sort(sorted, ValueLess());
   return std::ranges::count_if(items.elements, [&](const Value& item) {
@@ -68,11 +81,13 @@ size_t CountMembers(const Array& items, const Array& array) {
   });
 }
 
-bool IsSubset(const Array& items, const Array& array) {
-  return CountMembers(items, array) == items.elements.size();
+Result<bool> IsSubset(const Array& items, const Array& array) {
+  ASSIGN_OR_RETURN(const size_t member_count, CountMembers(items, array));
+  return member_count == items.elements.size();
 }
 
-Row FindSubscripts(const Array& array, const Value& element) {
+Result<Row> FindSubscripts(const Array& array, const Value& element) {
+  RETURN_IF_ERROR(CheckSearchedRecord(array, element));
   Row subscripts;
   for (int64_t index = 0; index < std::ssize(array.elements); ++index) {
     if (IsSame(array.elements[index], element))
@@ -82,7 +97,7 @@ Row FindSubscripts(const Array& array, const Value& element) {
 }
 
 Result<Value> FindFirstSubscript(const FunctionCall& call) {
-  const auto subscripts = FindSubscripts(CopyArray(call[0]), call[1]);
+  ASSIGN_OR_RETURN(const Row subscripts, FindSubscripts(CopyArray(call[0]), call[1]));
   // PostgreSQL returns in these cases before it looks at the start.
   if (call[0].IsNull() || call[0].AsArray().elements.empty() ||
       (call[1].IsNull() && subscripts.empty())) {
@@ -99,9 +114,10 @@ Result<Value> FindFirstSubscript(const FunctionCall& call) {
 }
 
 // array_remove with two arguments, and array_replace with three.
-Value ReplaceElements(const FunctionCall& call) {
-  if (call[0].IsNull()) return {};
+Result<Value> ReplaceElements(const FunctionCall& call) {
+  if (call[0].IsNull()) return Value();
   Array array = call[0].AsArray();
+  RETURN_IF_ERROR(CheckSearchedRecord(array, call[1]));
   const auto matches = [&](const Value& element) { return IsSame(element, call[1]); };
   if (call.arguments.size() == 2) {
     std::erase_if(array.elements, matches);
@@ -222,15 +238,19 @@ void AddArrayFunctions(FunctionSet& set) {
   set.Add("@>", {kAnyArray, kAnyArray}, kBool,
           [](const Array& array, const Array& items) { return IsSubset(items, array); });
   set.Add("&&", {kAnyArray, kAnyArray}, kBool,
-          [](const Array& left, const Array& right) { return CountMembers(left, right) > 0; });
+          [](const Array& left, const Array& right) -> Result<bool> {
+            ASSIGN_OR_RETURN(const size_t member_count, CountMembers(left, right));
+            return member_count > 0;
+          });
   set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible}, kInt4)
       .AcceptNulls();
   set.Add<FindFirstSubscript>("array_position", {kCompatibleArray, kAnyCompatible, kInt4}, kInt4)
       .AcceptNulls();
   set.Add("array_positions", {kCompatibleArray, kAnyCompatible}, Type::ArrayOf(kInt4),
-          [](const Value& array, const Value& element) {
-            return array.IsNull() ? Value()
-                                  : Value::FromArray(FindSubscripts(array.AsArray(), element));
+          [](const Value& array, const Value& element) -> Result<Value> {
+            if (array.IsNull()) return Value();
+            ASSIGN_OR_RETURN(Row subscripts, FindSubscripts(array.AsArray(), element));
+            return Value::FromArray(std::move(subscripts));
           })
       .AcceptNulls();
   set.Add<ReplaceElements>("array_remove", {kCompatibleArray, kAnyCompatible}, kCompatibleArray)

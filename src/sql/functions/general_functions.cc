@@ -13,6 +13,7 @@
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
+#include "sql/types/record_types.h"
 
 namespace snapshard::sql {
 namespace {
@@ -94,9 +95,10 @@ void AddComparisonOperators(FunctionSet& set) {
 }
 
 template <int kSign>
-Value SelectExtreme(const FunctionCall& call) {
+Result<Value> SelectExtreme(const FunctionCall& call) {
   const Value* extreme = call.arguments.data();
   for (const Value& value : call.arguments) {
+    if (call.result_type.id == kRecord) RETURN_IF_ERROR(CheckRecordTypes(*extreme, value));
     if (!value.IsNull() && (extreme->IsNull() || CompareValues(value, *extreme) * kSign > 0)) {
       extreme = &value;
     }

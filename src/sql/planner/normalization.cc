@@ -4,6 +4,7 @@
 #include "sql/expression/resolver.h"
 #include "sql/planner/analysis.h"
 #include "sql/planner/late_evaluation.h"
+#include "sql/planner/record_checks.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
@@ -329,7 +330,9 @@ class RenamingRemover {
 Status NormalizeStatement(BoundStatement& statement) {
   RETURN_IF_ERROR(CheckPlanDepth(statement));
   InlineCommonTables(statement);
+  const bool has_dissimilar_records = HasDissimilarRecords(statement);
   VisitAllNodes(statement, [&](PlanNode& node) { SimplifyNode(node, statement); });
+  if (has_dissimilar_records) AddRecordChecks(statement);
   RETURN_IF_ERROR(CheckPlanDepth(statement));
   if (!HasDependentCalls(statement)) ExtractSessionValues(statement);
   DelayEvaluation(statement);

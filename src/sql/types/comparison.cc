@@ -10,6 +10,7 @@
 #include "sql/types/jsonb.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
+#include "sql/types/record_types.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
@@ -118,8 +119,10 @@ int comparison_internal::CompareGeneral(const Value& left, const Value& right) {
       return order != 0 ? order
                         : CompareScalars(left.AsArray().lower_bound, right.AsArray().lower_bound);
     }
-    case ValueKind::kRecord:
-      return CompareRows(left.AsRecord().fields, right.AsRecord().fields);
+    case ValueKind::kRecord: {
+      const int order = CompareRows(left.AsRecord().fields, right.AsRecord().fields);
+      return order != 0 ? order : CompareFieldTypes(left.AsRecord(), right.AsRecord());
+    }
   }
   Panic("invalid ValueKind");
 }

@@ -1,6 +1,5 @@
 """A set operation compares the record columns of subqueries despite different field types, and can drop a row.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1
@@ -18,7 +17,8 @@ def reproduce(is_control):
     field = "0" if is_control else "date '2000-01-01'"
     return sql_support.check_cases("SELECT", [[
         (f"SELECT r FROM (SELECT ROW(0) r) a {operation} SELECT r FROM (SELECT ROW({field}) r) b", rows if is_control else "ERROR 42804")
-        for operation, rows in (("UNION", ["(0)"]), ("INTERSECT", ["(0)"]), ("EXCEPT", []))]])
+        for operation, rows in (("UNION", ["(0)"]), ("INTERSECT", ["(0)"]), ("EXCEPT", []))], [
+        (f"WITH RECURSIVE t (r) AS (SELECT ROW(0) UNION SELECT ROW({field}) FROM t) SELECT count(*) FROM t", ["1" if is_control else "2"])]])
 
 
 support.run_reproduction(reproduce)

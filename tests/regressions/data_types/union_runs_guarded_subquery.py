@@ -1,6 +1,5 @@
 """A UNION of records with dissimilar fields runs a subquery in a CASE branch that is not taken.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: Q1

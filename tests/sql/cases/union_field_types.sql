@@ -22,3 +22,20 @@ table pairs;
 select r from (select (id, whole) r from amounts) a ${operation} select r from (select (1, 1) r) b order by 1;
 select r from amounts left join (select row(1) r) a on false union select r from amounts left join (select row(1.0) r) b on id = 1;
 select r from amounts left join (select (1, 1) r) a on false union select (null::int, 1.0);
+
+-- Each construct that compares records checks their field types, wherever the records come from.
+-- let other: row(1, 0) ; row(1, date '2000-01-01') ; row(1, 0.0) ; row(2, 0.0) ; row(1, null::date) ; row(1, 0, 0) ; row(2, 0, 0)
+-- let query: select r from a union select r from b ; select r from a intersect select r from b ; select r from a except all select r from b
+-- let query: select coalesce(r) from a union select case when r is not distinct from r then r end from b
+-- let query: select a.r = b.r from a, b ; select a.r < b.r from a, b ; select a.r is distinct from b.r from a, b
+-- let query: select * from a join b using (r) ; select * from a where r in (select r from b) ; select r not in (select r from b) from a
+-- let query: select a.r = any (array[b.r]) from a, b ; select array[a.r] = array[b.r] from a, b ; select greatest(a.r, b.r) from a, b
+-- let query: select a = b from a, b ; select nullif(a.r, b.r) from a, b ; select array_position(array[a.r], b.r) from a, b
+-- let query: select array[a.r] @> array[b.r] from a, b ; select distinct r from c ; select distinct on (r) r from c order by r desc
+-- let query: select r from c order by r ; select count(*) from c group by r ; select count(*) from c group by rollup (r)
+-- let query: select count(distinct r) from c ; select count(*) over (partition by r) from c ; select array_agg(1 order by r) from c
+with a as (select row(id, 0) r from amounts where id = 1), b as (select ${other} r from amounts where id = 2),
+  c as (table a union all table b) ${query};
+create view common_rows as select count(*) from (select r from (select row(0) r) a intersect select r from (select row(0.0) r) b) c;
+table common_rows;
+select row(case when whole <> 1 then (select 1 / (a.whole - 1)) end, whole) from amounts a union select row(id, exact) from amounts;
