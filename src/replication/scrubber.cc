@@ -27,6 +27,7 @@ Scrubber::Scrubber(NodeEnvironment& environment, const ScrubOptions& options, co
                    const SegmentIndex& segment_index, ReplicatedStateMachine& state_machine)
     : loop_(environment.loop),
       options_(options),
+      node_hash_(ComputeChecksum(environment.node_id.GetName())),
       raft_(raft),
       segment_index_(segment_index),
       state_machine_(state_machine),
@@ -61,11 +62,11 @@ void Scrubber::RecordLogDamage(const Status& damage) {
   has_new_log_damage_ = true;
 }
 
-// The delays are random, so that the members of one machine do not read at the same time.
+// The delays differ by node, so that the members of one machine do not read at the same time.
 void Scrubber::SchedulePass(Duration max_delay) {
   const Duration delay = std::min(max_delay, options_.interval);
   next_step_ = [this] { StartPass(); };
-  timer_->Start(delay - Duration(loop_.GenerateRandom() % (delay / 2).count()));
+  timer_->Start(delay - Duration(node_hash_ % (delay / 2).count()));
 }
 
 void Scrubber::StartPass() {

@@ -33,6 +33,7 @@ class Scrubber {
 
   EventLoop& loop_;
   const ScrubOptions options_;
+  const uint64_t node_hash_;
   const Raft& raft_;
   const SegmentIndex& segment_index_;
   ReplicatedStateMachine& state_machine_;

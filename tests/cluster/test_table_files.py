@@ -112,6 +112,16 @@ def list_metric_values(cluster, name):
     return [cluster.get_metrics(member)[f"snapshard_{name}"] for member in MEMBERS]
 
 
+def wait_for_scrub(cluster, member):
+    ages_s = [0]
+
+    def has_age_decreased():
+        ages_s.append(cluster.get_metrics(member)["snapshard_replication_scrub_age_seconds"])
+        return ages_s[-1] < ages_s[-2]
+
+    wait_until(has_age_decreased)
+
+
 def test_two_damaged_members_are_repaired_without_a_stop(stopped_cluster):
     cluster, directories, row_count = stopped_cluster
     start_with_damaged_members(cluster, directories[:2])
@@ -125,8 +135,8 @@ def test_two_damaged_members_are_repaired_without_a_stop(stopped_cluster):
                 and not any(list_metric_values(cluster, "replication_is_damaged")))
 
     wait_until(write_and_check_repairs)
-    wait_until(lambda: max(list_metric_values(cluster, "replication_scrub_age_seconds")) < 3)
     for member in MEMBERS:
+        wait_for_scrub(cluster, member)
         cluster.wait_until_recovered()
         cluster.run("switchover", member)
         assert connection.execute("SELECT count(body) FROM entries").fetchone()[0] == row_count
