@@ -353,11 +353,12 @@ void GroupMember::ApplyEntries() {
 
 void GroupMember::ApplyEntry(const EntryView& entry) {
   state_machine_.Apply(++applied_index_, entry.payload);
-  if (promoted_term_ || !raft_.IsPrimary() || entry.term != raft_.GetTerm()) return;
-  promoted_term_ = entry.term;
-  election_counter.Increment();
-  LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
-  state_machine_.HandlePromotion(entry.term);
+  if (!promoted_term_ && raft_.IsPrimary() && entry.term == raft_.GetTerm()) {
+    promoted_term_ = entry.term;
+    election_counter.Increment();
+    LogInfo("{} is the primary of term {}", environment_.node_id.GetName(), entry.term);
+    state_machine_.HandlePromotion(entry.term);
+  }
 }
 
 bool GroupMember::HasApplicableEntries() const {
