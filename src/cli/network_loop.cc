@@ -29,7 +29,7 @@ NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& polic
 
 void NetworkLoop::AddSocket(AcceptedSocket socket) {
   loop->Post([this, socket = std::move(socket)]() mutable {
-    direct_network.AddStream(loop->Adopt(std::move(socket)));
+    direct_network.AddStream(loop->AdoptLink(std::move(socket)));
   });
 }
 

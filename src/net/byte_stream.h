@@ -44,13 +44,19 @@ class LinkStream {
   virtual std::string GetPeerAddress() const = 0;
 };
 
-// A TCP connection. Destroying it writes what the socket accepts without blocking, then closes it.
-class ByteStream : public LinkStream {
+// A direct connection to another process. Destroying it writes what it can without blocking, then
+// closes it.
+class PausableStream : public LinkStream {
+ public:
+  // While input is paused, HandleInput() is not called, and the peer's output queues up.
+  virtual void SetInputPaused(bool is_paused) = 0;
+};
+
+// A TCP connection.
+class ByteStream : public PausableStream {
  public:
   static constexpr size_t kDrainThreshold = size_t{16} << 10;
 
-  // While input is paused, HandleInput() is not called, and TCP slows the peer down.
-  virtual void SetInputPaused(bool is_paused) = 0;
   virtual bool IsPeerLoopback() const = 0;
   // The payload of a full-sized packet of an established TCP connection, and otherwise 0.
   virtual size_t GetMaxSegmentSize() const { return 0; }

@@ -100,6 +100,7 @@ void EpollEventLoop::Run() {
     PollSockets();
     const TimePoint start_time = GetTime();
     HandleSocketEvents();
+    PollInputs();
     RunPostedCallbacks();
     RunExpiredTimers();
     RunScheduledCalls();
@@ -129,7 +130,8 @@ bool EpollEventLoop::PrepareToSleep() {
   }
   // In this order, a concurrent Post() either is seen here or sees the flag.
   is_sleeping_ = true;
-  return posted_callbacks_.IsEmpty();
+  return posted_callbacks_.IsEmpty() &&
+         std::ranges::all_of(polled_inputs_, &PolledInput::RequestWakeUp);
 }
 
 void EpollEventLoop::PollSockets() {
@@ -137,6 +139,7 @@ void EpollEventLoop::PollSockets() {
   const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
   CHECK(count >= 0 || errno == EINTR);
   is_sleeping_ = false;
+  for (PolledInput& input : polled_inputs_) input.CancelWakeUp();
   pending_events_ = std::span(events_).first(std::max(count, 0));
 }
 
@@ -148,6 +151,17 @@ void EpollEventLoop::HandleSocketEvents() {
     if (socket == nullptr) continue;
     const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
+  }
+}
+
+void EpollEventLoop::PollInputs() {
+  PolledInputList remaining_inputs;
+  remaining_inputs.swap(polled_inputs_);
+  while (!remaining_inputs.empty()) {
+    PolledInput& input = remaining_inputs.front();
+    remaining_inputs.pop_front();
+    polled_inputs_.push_back(input);
+    input.Poll();
   }
 }
 

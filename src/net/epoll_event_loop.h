@@ -50,7 +50,23 @@ class WatchedSocket {
   uint32_t watched_events_ = 0;
 };
 
-// A turn is one epoll_wait(), then socket events, posted callbacks, timers and scheduled calls.
+// Input that the loop checks in every turn, without a system call.
+class PolledInput : public boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                        boost::intrusive::tag<PolledInput>> {
+ public:
+  // Arranges for a socket event on the next input. Returns false if there is work already.
+  virtual bool RequestWakeUp() = 0;
+  virtual void CancelWakeUp() = 0;
+  // May destroy any input.
+  virtual void Poll() = 0;
+
+ protected:
+  ~PolledInput() = default;
+};
+
+// A turn is one epoll_wait(), then socket events, polled inputs, posted callbacks, timers and
+// scheduled calls.
 class EpollEventLoop final : public SystemEventLoop {
  public:
   explicit EpollEventLoop(bool defers_acknowledgements);
@@ -70,11 +86,13 @@ class EpollEventLoop final : public SystemEventLoop {
                                            Function<void(AcceptedSocket)> accept) override;
   Result<std::unique_ptr<Listener>> ListenLocally(const Address& address,
                                                   Function<void(AcceptedSocket)> accept) override;
-  std::unique_ptr<ByteStream> ConnectLocally(const Address& address) override;
+  std::unique_ptr<PausableStream> ConnectLocally(const Address& address) override;
   Function<void(AcceptedSocket)> PeekFirstByte(
       Function<void(AcceptedSocket, uint8_t)> accept) override;
   std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) override;
+  std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) override;
 
+  void AddPolledInput(PolledInput& input) { polled_inputs_.push_back(input); }
   bool DefersAcknowledgements() const { return defers_acknowledgements_; }
   // All streams share these, so that an idle connection holds no input memory.
   std::span<char> GetReadBuffer() { return read_buffer_; }
@@ -85,6 +103,9 @@ class EpollEventLoop final : public SystemEventLoop {
 
  private:
   friend class WatchedSocket;
+  using PolledInputList =
+      boost::intrusive::list<PolledInput, boost::intrusive::base_hook<PolledInput::list_base_hook>,
+                             boost::intrusive::constant_time_size<false>>;
 
   // Protocols restart their timeouts with every message, which only moves a node of this tree.
   class LoopTimer final : public Timer,
@@ -113,6 +134,7 @@ class EpollEventLoop final : public SystemEventLoop {
   bool PrepareToSleep();
   void PollSockets();
   void HandleSocketEvents();
+  void PollInputs();
   void RunPostedCallbacks();
   void RunExpiredTimers();
 
@@ -126,6 +148,7 @@ class EpollEventLoop final : public SystemEventLoop {
   boost::intrusive::multiset<LoopTimer, boost::intrusive::constant_time_size<false>> timers_;
   LoopTimer* expiring_timer_ = nullptr;  // Null once its callback has destroyed it.
   std::deque<Function<void()>> running_callbacks_;
+  PolledInputList polled_inputs_;
   bool is_stopping_ = false;
   std::mt19937_64 random_generator_;
   std::vector<char> read_buffer_;

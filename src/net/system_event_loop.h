@@ -43,15 +43,18 @@ class SystemEventLoop : public EventLoop {
   // Listens on a Unix-domain socket that is named after `address`. GetPort() is not valid for it.
   virtual Result<std::unique_ptr<Listener>> ListenLocally(
       const Address& address, Function<void(AcceptedSocket)> accept) = 0;
-  // Connects to ListenLocally(address), or like Connect() if this network namespace has no such
-  // listener: containers can share a host's address without sharing its Unix-domain sockets.
-  virtual std::unique_ptr<ByteStream> ConnectLocally(const Address& address) = 0;
+  // Connects to ListenLocally(address) through shared memory, or like Connect() if this network
+  // namespace has no such listener: containers can share a host's address without sharing its
+  // Unix-domain sockets.
+  virtual std::unique_ptr<PausableStream> ConnectLocally(const Address& address) = 0;
   // Returns a listener's callback that waits for each socket's first byte, and passes both to
   // `accept` without consuming it. It closes a socket that stays silent.
   virtual Function<void(AcceptedSocket)> PeekFirstByte(
       Function<void(AcceptedSocket, uint8_t)> accept) = 0;
   // `socket` may come from the listener of any loop.
   virtual std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) = 0;
+  // Also takes a socket of ListenLocally().
+  virtual std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) = 0;
 };
 
 // Runs `loop` until `task` has finished, and returns its result.

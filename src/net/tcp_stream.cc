@@ -8,6 +8,7 @@
 
 #include "crypto/tls_session.h"
 #include "net/epoll_event_loop.h"
+#include "net/output_buffer.h"
 #include "net/socket_address.h"
 #include "net/socket_reader.h"
 #include "net/tcp_connector.h"
@@ -17,18 +18,11 @@
 namespace snapshard {
 namespace {
 
-// A larger buffer is freed once it is empty, so that idle connections hold little memory.
-constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
 // Output beyond this size waits in separate parts. So a turn encrypts or moves only about this
 // much, however long the queue is.
 constexpr size_t kMaxOutputPartSize = size_t{1} << 20;
 
 constexpr Duration kDeliveryCheckInterval = std::chrono::seconds(5);
-
-void ClearBuffer(std::string& buffer) {
-  buffer.clear();
-  if (buffer.capacity() > kMaxRetainedCapacity) buffer.shrink_to_fit();
-}
 
 void ConfigureSocket(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -79,15 +73,6 @@ class TcpStream final : public ByteStream,
           socket.IsOk() ? Adopt(*std::move(socket)) : Close(socket.GetStatus().GetError().message);
         });
     connector_->Start();
-  }
-
-  void ConnectLocally(const Address& address) {
-    SocketAddress local = SocketAddress::CreateLocal(address);
-    FileDescriptor socket = local.CreateSocket();
-    // A Unix-domain connection is established or refused at once.
-    if (connect(socket.Get(), local.GetPointer(), local.size) != 0) return Connect(address);
-    peer_address_ = address.ToString();
-    Adopt(std::move(socket));
   }
 
   void Adopt(AcceptedSocket socket) {
@@ -154,16 +139,11 @@ class TcpStream final : public ByteStream,
   void Open() {
     SocketAddress peer;
     if (getpeername(GetSocket(), peer.GetPointer(), &peer.size) != 0) return Close(errno);
-    if (peer.IsLocal()) {
-      if (peer_address_.empty()) peer_address_ = "a local process";
-      is_peer_loopback_ = true;
-    } else {
-      const Address address = peer.ToAddress();
-      if (peer_address_.empty()) peer_address_ = address.ToString();
-      is_peer_loopback_ = IsLoopbackHost(address.host);
-      ConfigureSocket(GetSocket());
-      if (loop_.DefersAcknowledgements() && !is_peer_loopback_) reader_.DeferAcknowledgements();
-    }
+    const Address address = peer.ToAddress();
+    if (peer_address_.empty()) peer_address_ = address.ToString();
+    is_peer_loopback_ = IsLoopbackHost(address.host);
+    ConfigureSocket(GetSocket());
+    if (loop_.DefersAcknowledgements() && !is_peer_loopback_) reader_.DeferAcknowledgements();
     state_ = State::kOpen;
     WatchEvents(IsReading() ? uint32_t{EPOLLIN} : 0);
     ScheduleOutput();
@@ -299,13 +279,8 @@ class TcpStream final : public ByteStream,
         send(GetSocket(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
     const int error = size < 0 ? errno : 0;
     if (error == EAGAIN) return 0;
-    sent_size_ += size;
-    if (error != 0 || sent_size_ == output_.size()) {
-      ClearBuffer(output_);
-      sent_size_ = 0;
-    } else if (sent_size_ > output_.size() / 2) {
-      output_.erase(0, std::exchange(sent_size_, 0));
-    }
+    sent_size_ = error != 0 ? output_.size() : sent_size_ + size;
+    sent_size_ -= DiscardConsumedPrefix(output_, sent_size_);
     return error;
   }
 
@@ -395,12 +370,6 @@ class TcpStream final : public ByteStream,
 std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
   auto stream = std::make_unique<TcpStream>(*this);
   stream->Connect(address);
-  return stream;
-}
-
-std::unique_ptr<ByteStream> EpollEventLoop::ConnectLocally(const Address& address) {
-  auto stream = std::make_unique<TcpStream>(*this);
-  stream->ConnectLocally(address);
   return stream;
 }
 

@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/output_buffer.h"
+
 namespace snapshard::routing {
-namespace {
-
-// A larger buffer is freed once it is empty, so that idle channels hold little memory.
-constexpr size_t kMaxRetainedCapacity = size_t{512} << 10;
-
-}  // namespace
 
 std::optional<Segment> SlidingWindow::TakeSegment(size_t window_size) {
   const uint64_t limit = std::max(acknowledged_size_ + window_size, sent_size_);
@@ -27,11 +23,7 @@ std::optional<std::string_view> SlidingWindow::Receive(const Segment& segment) {
   }
   acknowledged_size_ = std::max(acknowledged_size_, segment.received_size);
   sent_size_ = std::max(sent_size_, acknowledged_size_);
-  if (acknowledged_size_ - output_offset_ > output_.size() / 2) {
-    output_.erase(0, acknowledged_size_ - output_offset_);
-    output_offset_ = acknowledged_size_;
-    if (output_.empty() && output_.capacity() > kMaxRetainedCapacity) output_.shrink_to_fit();
-  }
+  output_offset_ += DiscardConsumedPrefix(output_, acknowledged_size_ - output_offset_);
   const std::string_view bytes =
       segment.bytes.substr(std::min(received_size_ - segment.offset, segment.bytes.size()));
   received_size_ += bytes.size();

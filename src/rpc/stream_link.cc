@@ -95,7 +95,7 @@ void StreamLink::WriteFrame(std::string_view frame) {
 
 // A path that loses only full-sized packets would otherwise pass each handshake and probe.
 void StreamLink::WriteFullSegment() {
-  const ByteStream* const socket = FindSocket();
+  const ByteStream* const socket = FindTcpSocket();
   if (socket == nullptr || socket->IsPeerLoopback() || hello_.service == Service::kAdministration)
     return;
   const size_t segment_size = socket->GetMaxSegmentSize();
@@ -325,8 +325,8 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
 
 Status StreamLink::StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets) {
   if (!hello_.is_encrypted) return {};
-  ByteStream* const socket = FindSocket();
-  if (socket == nullptr) return MakeError(sql_state::kProtocolViolation, "TLS requires a socket");
+  ByteStream* const socket = FindTcpSocket();
+  if (socket == nullptr) return MakeError(sql_state::kProtocolViolation, "TLS requires TCP");
   socket->StartTls(TlsContext::CreateWithSharedKey(role, secrets.tls_key));
   return {};
 }

@@ -70,7 +70,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   // Returns null if the peer is not subject to a policy.
   LinkPolicy* FindPolicy() const;
   // Returns null if the stream is a channel.
-  ByteStream* FindSocket() const { return dynamic_cast<ByteStream*>(stream_.get()); }
+  PausableStream* FindSocket() const { return dynamic_cast<PausableStream*>(stream_.get()); }
+  ByteStream* FindTcpSocket() const { return dynamic_cast<ByteStream*>(stream_.get()); }
   Status CheckPolicy() const;
   // Fails unless the peer is known to listen at its configured address.
   Status CheckAddress(const LinkPolicy& policy) const;

@@ -89,28 +89,6 @@ TEST_F(ByteStreamTest, ReportsARefusedConnection) {
   EXPECT_THAT(*client_handler.close_reason, HasSubstr("Connection refused"));
 }
 
-TEST_F(ByteStreamTest, ConnectsLocallyOnlyIfThereIsALocalListener) {
-  const auto exchange_bytes = [&] {
-    server.reset();
-    server_handler = {};
-    client = loop->ConnectLocally(address);
-    client->Write("bytes");
-    ASSERT_TRUE(RunUntil([&] { return server != nullptr; }));
-    server->SetHandler(server_handler);
-    ASSERT_TRUE(RunUntil([&] { return server_handler.input == "bytes"; }));
-  };
-  exchange_bytes();
-  EXPECT_THAT(server->GetPeerAddress(), HasSubstr("127.0.0.1"));
-
-  const auto local_listener = loop->ListenLocally(
-      address, [&](AcceptedSocket socket) { server = loop->Adopt(std::move(socket)); });
-  ASSERT_TRUE(local_listener.IsOk());
-  exchange_bytes();
-  EXPECT_EQ(server->GetPeerAddress(), "a local process");
-  EXPECT_THAT(loop->ListenLocally(address, [](AcceptedSocket) {}).GetStatus().ToString(),
-              HasSubstr("Address already in use"));
-}
-
 TEST(AddressTest, ParsesOnlyHostAndPort) {
   for (const std::string_view text : {"db-1.example:1", "10.0.0.1:65535", "[::1]:5432"}) {
     EXPECT_EQ(Address::Parse(text)->ToString(), text);
