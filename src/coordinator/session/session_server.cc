@@ -8,6 +8,7 @@
 #include "coordinator/session/views/system_views.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/index_rebuild.h"
+#include "sql/ddl/views.h"
 
 namespace snapshard {
 namespace {
@@ -39,6 +40,8 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
     build_cleanup_task_.Start();
     index_rebuild_task_ = RebuildStaleIndexes();
     index_rebuild_task_.Start();
+    view_conversion_task_ = ConvertTextViews();
+    view_conversion_task_.Start();
   }
 }
 
@@ -166,6 +169,17 @@ Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
     const auto catalog = co_await PollCatalog();
     // A failure is a failover or a conflict with another coordinator; the next round tries again.
     std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
+  }
+}
+
+Task<> SessionServer::ConvertTextViews() {
+  while (true) {
+    const auto catalog = co_await PollCatalog();
+    const auto is_text = [&](ObjectId id) { return catalog->FindRelation(id).view->IsText(); };
+    if (std::ranges::none_of(catalog->ListUnresolvedViews(), is_text)) co_return;
+    // A failure is a failover or a conflict with another coordinator.
+    const Status status = co_await sql::ConvertTextViews(host_.GetTransactionService(), catalog);
+    if (status.IsOk()) co_return;
   }
 }
 

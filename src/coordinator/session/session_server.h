@@ -44,6 +44,7 @@ class SessionServer {
   Task<> EndSessionsAfterPauses();
   Task<> RemoveAbandonedBuildsPeriodically();
   Task<> RebuildStaleIndexes();
+  Task<> ConvertTextViews();
   // Waits for at least a second, and returns the latest catalog that this loop has received.
   Task<std::shared_ptr<const sql::Catalog>> PollCatalog();
 
@@ -59,6 +60,7 @@ class SessionServer {
   Task<> pause_detection_task_;
   Task<> build_cleanup_task_;
   Task<> index_rebuild_task_;
+  Task<> view_conversion_task_;
 };
 
 }  // namespace snapshard

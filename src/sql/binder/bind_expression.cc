@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
@@ -31,6 +32,16 @@ Error MakeMissingColumnError(std::string_view name, std::string_view displayed_n
   return MakeError(sql_state::kUndefinedColumn, "column {} does not exist", displayed_name);
 }
 
+std::optional<size_t> FindField(const Expression& row, const std::string& name) {
+  for (size_t index = 0; index < row.arguments.size(); ++index) {
+    const std::string field_name =
+        row.value.IsNull() ? fmt::format("f{}", index + 1)
+                           : std::string(row.value.AsArray().elements[index].AsString());
+    if (field_name == name) return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 using ExpressionResult = Result<ExpressionPtr>;
@@ -40,8 +51,14 @@ ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expres
   const ScopedValue position(position_, expression.position);
   RETURN_IF_ERROR(CheckDepth());
   const size_t first_collation = collations_.size();
+  const ScopedValue recorded(recorded_expression_,
+                             record_ ? &record_->expressions[&expression] : nullptr);
   ExpressionResult result =
       std::visit([&](const auto& node) { return Bind(scope, node); }, expression.node);
+  if (recorded_expression_ != nullptr) {
+    recorded_expression_->sequence_number = record_->finished_expression_count++;
+    if (result.IsOk()) recorded_expression_->result = *result;
+  }
   if (!result.IsOk()) return AddPosition(result.GetStatus(), expression.position);
   const std::span<Collation> operands = std::span(collations_).subspan(first_collation);
   // These convert their literals to the type of the result.
@@ -98,7 +115,7 @@ ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Literal& nod
   if (node.kind == kInteger || node.kind == kNumber) return MakeNumberLiteral(node.text);
   ExpressionPtr literal =
       MakeConstant(node.kind == kNull ? Value() : Value::FromString(node.text), Type());
-  if (IsInTrackedView()) resolver_.TrackLiteral(literal, position_);
+  if (record_ != nullptr) resolver_.TrackLiteral(literal);
   return literal;
 }
 
@@ -106,47 +123,51 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
   const std::span<const std::string> names = node.names;
   if (node.is_star) {
     if (names.empty()) return MakeError(sql_state::kSyntaxError, "\"*\" is not allowed here");
-    ASSIGN_OR_RETURN(const Range* range, ResolveRange(scope, names, position_));
+    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
     return BindWholeRow(*range);
   }
   const NamedExpression* column = nullptr;
   if (names.size() == 1) {
     ASSIGN_OR_RETURN(column, FindColumn(scope, names[0]));
     if (column == nullptr) {
-      if (const auto range = ResolveRange(scope, names, position_); range.IsOk()) {
+      if (const auto range = FindRange(scope, catalog_, names); range.IsOk()) {
         return BindWholeRow(**range);
       }
       return MakeMissingColumnError(names[0], fmt::format("\"{}\"", names[0]));
     }
   } else {
-    ASSIGN_OR_RETURN(const Range* range,
-                     ResolveRange(scope, names.first(names.size() - 1), position_));
+    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names.first(names.size() - 1)));
     ASSIGN_OR_RETURN(column, FindRangeColumn(*range, names.back()));
     if (column == nullptr) {
       return MakeMissingColumnError(names.back(), fmt::format("{}.{}", range->name, names.back()));
     }
   }
-  RecordUse(column->expression, position_);
-  collations_.push_back(column->GetImplicitCollation());
-  return column->expression;
+  if (record_ != nullptr) {
+    const Range& range = GetRangeOfColumn(scope, *column);
+    recorded_expression_->column = {range.id, range.GetIndex(*column)};
+  }
+  return UseColumn(*column);
 }
 
-Result<const Range*> StatementBinder::ResolveRange(const Scope& scope,
-                                                   std::span<const std::string> names,
-                                                   ast::Position position) {
-  ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
-  if (IsInTrackedView() && range->position != 0) {
-    RangeUses& uses = view_uses_.ranges[range->position - 1];
-    uses.offsets.insert(position - 1);
-    const auto unqualified = FindRange(scope, catalog_, names.last(1));
-    uses.is_shadowed |= !unqualified.IsOk() || *unqualified != range;
-  }
-  return range;
+ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::Constant& node) {
+  return DecodeConstant(catalog_, *access_, node);
+}
+
+ExpressionResult StatementBinder::Bind(Scope& scope, const ast::RangeColumn& node) {
+  const Range& range = GetRangeById(scope, node.range_id);
+  if (node.index == ast::RangeColumn::kWholeRow) return BindWholeRow(range);
+  return UseColumn(range.GetColumn(node.index));
+}
+
+ExpressionPtr StatementBinder::UseColumn(const NamedExpression& column) {
+  RecordUse(column.expression, position_);
+  collations_.push_back(column.GetImplicitCollation());
+  return column.expression;
 }
 
 ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
-  if (IsInTrackedView() && range.position != 0)
-    view_uses_.ranges[range.position - 1].has_whole_row = true;
+  if (record_ != nullptr)
+    recorded_expression_->column = {range.id, range.is_scalar ? 0 : ast::RangeColumn::kWholeRow};
   Expressions fields;
   std::vector<std::string> names;
   const size_t first_reference = references_.size();
@@ -157,12 +178,11 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
     collations_.push_back(column.GetImplicitCollation());
   }
   for (ColumnUse& use : std::span(references_).subspan(first_reference))
-    use.is_in_whole_row = range.position != 0;
+    use.is_in_whole_row = range.relation_id != 0;
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
   PopFieldCollations(row);
-  if (range.row_fields)
-    former_field_names_[row] = {current_view_, range.original_columns, range.columns};
+  if (is_view_definition_) row_relation_ids_[row] = range.relation_id;
   if (!range.is_nullable) return row;
   // The padding of an outer join is a NULL, not a row of NULLs.
   ExpressionPtr has_row = range.row_marker ? range.row_marker : MakeNot(MakeIsNull(row));
@@ -328,17 +348,15 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ArrayComparison&
 
 ExpressionResult StatementBinder::ResolveObjectName(const ExpressionPtr& expression) const {
   ExpressionResult result = FoldObjectName(catalog_, *access_, expression);
-  // A view looks the name up on each use. It does not depend on the object, so a restore must be
-  // able to create it while the object is missing.
+  // A restore can create a view before the object. See StoredQuery::has_unresolved_literal.
   if (!result.IsOk() && is_view_definition_) return expression;
   return result;
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
-  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(node.type.name));
-  ASSIGN_OR_RETURN(const Type type, user_type != nullptr
-                                        ? GetValueType(*user_type, node.type)
-                                        : ResolveTypeName(catalog_, *access_, node.type));
+  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(node.type));
+  ASSIGN_OR_RETURN(const Type type, ResolveType(node.type, user_type));
+  const ScopedValue depth(depth_, depth_ - (node.is_implicit ? 1 : 0));
   const size_t first_collation = collations_.size();
   ExpressionPtr operand;
   if (const auto* array = node.operand->GetIf<ast::ArrayConstructor>(); array && type.is_array) {
@@ -421,13 +439,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Conditional& nod
   if (node.kind == kNullIf) {
     ASSIGN_OR_RETURN(ExpressionPtr left, BindComparedOperand(scope, node.operands[0]));
     ASSIGN_OR_RETURN(ExpressionPtr right, BindExpression(scope, *node.operands[1]));
-    ASSIGN_OR_RETURN(ExpressionPtr result,
-                     resolver_.ResolveNullIf(left, std::move(right), uses_legacy_nullif_));
-    if (IsInTrackedView() && (left->type.Is(TypeId::kDate) || left->type.Is(TypeId::kTimestamp)) &&
-        result->type.id != left->type.id) {
-      view_uses_.nullif_types[position_ - 1] = result->type.ToSql();
-    }
-    return result;
+    return resolver_.ResolveNullIf(std::move(left), std::move(right), uses_legacy_nullif_);
   }
   ASSIGN_OR_RETURN(Expressions operands, BindList(scope, node.operands));
   if (node.kind != kCoalesce) {
@@ -489,13 +501,11 @@ Result<StatementBinder::Expressions> StatementBinder::BindExpandedList(
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node) {
+  if (node.continues_slice)
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a slice with several dimensions is not supported");
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
   ASSIGN_OR_RETURN(ExpressionPtr lower, BindOptional(scope, node.lower));
-  // Views in data directories and backups of format 1 have subscripts of any type.
-  if (!node.is_slice && operand->type.Is(TypeId::kJsonb) &&
-      (is_view_definition_ || current_view_ != nullptr)) {
-    ASSIGN_OR_RETURN(lower, resolver_.Coerce(lower, TypeId::kText, CoercionContext::kAssignment));
-  }
   if (!node.is_slice) return resolver_.ResolveSubscript(std::move(operand), std::move(lower));
   ASSIGN_OR_RETURN(ExpressionPtr upper, BindOptional(scope, node.upper));
   return resolver_.ResolveSlice(std::move(operand), std::move(lower), std::move(upper));
@@ -510,31 +520,6 @@ ExpressionPtr StatementBinder::FindRowStructure(const ExpressionPtr& record) con
                               record->arguments[2]->kind == ExpressionKind::kConstant &&
                               record->arguments[2]->value.IsNull();
   return is_row_or_null ? FindRowStructure(record->arguments[1]) : nullptr;
-}
-
-std::optional<size_t> StatementBinder::FindField(const ExpressionPtr& row,
-                                                 const std::string& name) const {
-  const auto find_among = [&](const NamedExpressions& columns) -> std::optional<size_t> {
-    const auto column = std::ranges::find(columns, name, &NamedExpression::name);
-    if (column == columns.end()) return std::nullopt;
-    const size_t index = FindKey(row->arguments, column->expression);
-    return index < row->arguments.size() ? std::optional(index) : std::nullopt;
-  };
-  const auto entry = former_field_names_.find(row);
-  const FormerFieldNames* former = entry == former_field_names_.end() ? nullptr : &entry->second;
-  if (former != nullptr && former->view == current_view_) {
-    if (const auto index = find_among(former->original_columns)) return index;
-  }
-  for (size_t index = 0; index < row->arguments.size(); ++index) {
-    const std::string field_name =
-        row->value.IsNull() ? fmt::format("f{}", index + 1)
-                            : std::string(row->value.AsArray().elements[index].AsString());
-    if (field_name == name) return index;
-  }
-  // The row is another view's, or format 1 has named its fields by the aliases of the columns.
-  if (former == nullptr || (current_view_ == nullptr && !is_view_definition_)) return std::nullopt;
-  const auto index = find_among(former->original_columns);
-  return index ? index : find_among(former->aliased_columns);
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& node) {
@@ -553,13 +538,13 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      "column notation .{} applied to type {}, which is not a composite type",
                      node.field, record->type.ToString());
   }
-  view_uses_.has_field_selection |= IsInTrackedView();
   const ExpressionPtr row = FindRowStructure(record);
   if (row == nullptr) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "selecting field \"{}\" of a computed record is not supported", node.field);
   }
-  if (const std::optional<size_t> index = FindField(row, node.field)) {
+  if (record_ != nullptr) recorded_expression_->row_relation_id = row_relation_ids_[row];
+  if (const std::optional<size_t> index = FindField(*row, GetFieldName(catalog_, node))) {
     if (const auto entry = field_collations_.find(row); entry != field_collations_.end())
       collations_.push_back({entry->second[*index].id});
     if (row == record) return row->arguments[*index];

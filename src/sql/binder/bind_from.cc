@@ -1,8 +1,9 @@
 #include <algorithm>
 
 #include "common/computation.h"
+#include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
-#include "sql/binder/view_format.h"
+#include "sql/binder/text_views.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/missing_names.h"
@@ -35,7 +36,6 @@ Status ApplyAlias(const ast::Alias& alias, Range& range) {
 
 // A sequence reads as a view of one row.
 std::string GetQueryText(const Relation& relation) {
-  if (relation.view != nullptr) return relation.view->query_text;
   if (relation.virtual_table != nullptr) return relation.virtual_table->query_text;
   return fmt::format(
       "SELECT coalesce(v, \"sequence position\"('{0}')) AS last_value, 0::int8 AS log_cnt, "
@@ -43,53 +43,31 @@ std::string GetQueryText(const Relation& relation) {
       relation.GetId());
 }
 
-const ViewReference* FindViewReference(const ViewDefinition* view, ast::Position position) {
-  if (view == nullptr) return nullptr;
-  const auto reference =
-      std::ranges::find(view->references, position - 1, &ViewReference::text_offset);
-  return reference == view->references.end() ? nullptr : &*reference;
+// In these two, `columns` has one element per position.
+NamedExpressions SelectColumns(const NamedExpressions& columns,
+                               const ast::RelationReference& reference) {
+  NamedExpressions selected;
+  selected.reserve(reference.positions.size());
+  for (const ColumnPosition position : reference.positions) {
+    selected.push_back(position < columns.size()
+                           ? columns[position]
+                           : NamedExpression{"", MakeConstant({}, TypeId::kText)});
+  }
+  return selected;
 }
 
-// Returns null unless `query` has the form that kWholeRowAlias describes.
-const ast::Select* MatchWholeRowSelect(const ast::Query& query) {
-  const auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr || select->from.size() != 1 ||
-      select->from[0]->alias.name != kWholeRowAlias ||
-      std::holds_alternative<ast::Join>(select->from[0]->node)) {
-    return nullptr;
+void RecordRelation(const ast::FromItem& item, ObjectId id, const NamedExpressions& columns,
+                    QueryRecord& record) {
+  QueryRecord::BoundRange& range = record.ranges[&item] = {.relation_id = id};
+  for (ColumnPosition position = 0; position < columns.size(); ++position) {
+    if (columns[position].name.empty()) continue;
+    range.positions.push_back(position);
+    record.relation_columns[columns[position].expression->index] = {id, position};
   }
-  const bool has_other_clause = !query.with.empty() || !query.order_by.empty() || query.limit ||
-                                query.offset || !query.locking.empty() || select->is_distinct ||
-                                select->where || select->has_group_by || select->having ||
-                                !select->windows.empty();
-  const auto is_column = [](const ast::SelectItem& item) {
-    if (const auto* literal = item.expression->GetIf<ast::Literal>())  // For a dropped column.
-      return literal->kind == ast::Literal::Kind::kNull && !item.alias.empty();
-    const auto* column = item.expression->GetIf<ast::ColumnReference>();
-    return column != nullptr && !column->is_star && column->names.size() == 1;
-  };
-  return !has_other_clause && std::ranges::all_of(select->items, is_column) ? select : nullptr;
 }
 
-// Restricts the columns of `range` to those of `select`, a result of MatchWholeRowSelect().
-Status SelectRangeColumns(const ast::Select& select, Range& range) {
-  NamedExpressions columns;
-  for (const ast::SelectItem& item : select.items) {
-    if (item.expression->GetIf<ast::Literal>() != nullptr) {
-      columns.push_back({item.alias, MakeConstant({}, TypeId::kText)});
-      continue;
-    }
-    const std::string& name = item.expression->GetIf<ast::ColumnReference>()->names[0];
-    ASSIGN_OR_RETURN(const NamedExpression* column, FindRangeColumn(range, name));
-    if (column == nullptr) {
-      return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist", name);
-    }
-    columns.push_back({item.alias.empty() ? name : item.alias, column->expression});
-    columns.back().collation = column->collation;
-  }
-  if (!range.row_fields) range.row_fields = range.columns;
-  range.original_columns = range.columns = std::move(columns);
-  return {};
+void RenameColumns(const ast::NameList& names, NamedExpressions& columns) {
+  for (size_t index = 0; index < names.size(); ++index) columns.at(index).name = names[index];
 }
 
 }  // namespace
@@ -117,7 +95,10 @@ Status StatementBinder::BindFromItem(Scope& scope, const ast::FromItem& item, Pl
   RETURN_IF_ERROR(CheckDepth());
   const size_t first_range = scope.ranges.size();
   if (const auto* name = std::get_if<ast::QualifiedName>(&item.node)) {
-    RETURN_IF_ERROR(AddPosition(BindRelation(scope, *name, item.alias, plan), name->position));
+    RETURN_IF_ERROR(AddPosition(BindRelationName(scope, item, plan), name->position));
+  } else if (const auto* reference = std::get_if<ast::RelationReference>(&item.node)) {
+    RETURN_IF_ERROR(BindRelation(scope, item, catalog_.FindRelation(reference->id),
+                                 reference->written_name, plan));
   } else if (const auto* table = std::get_if<ast::DerivedTable>(&item.node)) {
     RETURN_IF_ERROR(BindDerivedTable(scope, *table, plan));
   } else if (const auto* function = std::get_if<ast::TableFunction>(&item.node)) {
@@ -131,66 +112,61 @@ Status StatementBinder::BindFromItem(Scope& scope, const ast::FromItem& item, Pl
       scope.ranges[index].name.clear();
     }
   }
-  return ApplyAlias(item.alias, scope.ranges.back());
+  Range& range = scope.ranges.back();
+  range.id = item.range_id;
+  RETURN_IF_ERROR(ApplyAlias(item.alias, range));
+  RenameColumns(item.column_names, range.columns);
+  if (record_ != nullptr && !range.name.empty()) {
+    ast::NameList& names = record_->ranges[&item].column_names = {};
+    for (const NamedExpression& column : range.columns) names.push_back(column.name);
+  }
+  return {};
 }
 
-Status StatementBinder::BindRelation(Scope& scope, const ast::QualifiedName& name,
-                                     const ast::Alias& alias, PlanNode& plan) {
+Status StatementBinder::BindRelationName(Scope& scope, const ast::FromItem& item, PlanNode& plan) {
+  const auto& name = std::get<ast::QualifiedName>(item.node);
   ASSIGN_OR_RETURN(const bool is_common_table, ScanCommonTable(scope, name, plan));
   if (is_common_table) return {};
-  const ViewReference* reference = FindViewReference(current_view_, name.position);
-  Relation relation;
-  if (reference != nullptr) {
-    relation = catalog_.FindRelation(reference->relation_id);
-  }
-  if (!relation.Exists()) {
-    const Result<Relation> resolved = ResolveRelation(catalog_, *access_, name);
-    if (!resolved.IsOk() && IsMissingSystemRelation(name.schema, name.name)) {
-      return MakeErrorAt(name.position, sql_state::kFeatureNotSupported,
-                         "system relation \"{}\" is not supported", name.ToString());
-    }
-    ASSIGN_OR_RETURN(relation, resolved);
-  }
+  const Result<Relation> relation = ResolveRelation(catalog_, *access_, name);
+  if (relation.IsOk()) return BindRelation(scope, item, *relation, name, plan);
+  if (!IsMissingSystemRelation(name.schema, name.name)) return relation.GetStatus();
+  return MakeErrorAt(name.position, sql_state::kFeatureNotSupported,
+                     "system relation \"{}\" is not supported", name.ToString());
+}
+
+Status StatementBinder::BindRelation(Scope& scope, const ast::FromItem& item,
+                                     const Relation& relation, const ast::QualifiedName& name,
+                                     PlanNode& plan) {
+  if (!relation.Exists())  // DROP ... CASCADE has not reached this view yet.
+    return MakeError(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name.name);
   const auto scan = std::make_unique<BoundQuery>();
-  RETURN_IF_ERROR(
-      ScanRelation(scope, relation, alias.name.empty() ? name.name : alias.name, *scan));
-  std::optional<NamedExpression> system_column;
-  if (relation.virtual_table != nullptr && scan->columns.back().name == kTableOidColumn) {
-    system_column = std::move(scan->columns.back());
-    scan->columns.pop_back();
-  }
-  if (recorded_references_ != nullptr) {
-    recorded_references_->emplace_back(
-        ViewReference{name.position, relation.GetId(), alias.name.empty() ? name.name : ""},
-        scan->columns);
-  }
-  const auto is_dropped = [](const NamedExpression& column) { return column.name.empty(); };
-  std::optional<NamedExpressions> row_fields;
-  if (reference != nullptr || !alias.column_names.empty()) {
-    std::erase_if(row_fields.emplace(scan->columns), is_dropped);
-  }
-  if (reference != nullptr) {
-    scan->columns.resize(std::min(scan->columns.size(), reference->column_names.size()));
-    for (size_t index = 0; index < scan->columns.size(); ++index) {
-      // A column that was dropped since keeps its name: the view cannot have used it.
-      scan->columns[index].name = reference->column_names[index];
-    }
-  }
-  std::erase_if(scan->columns, is_dropped);
-  scope.ranges.push_back(
-      {.name = name.name,
-       .schema_id = relation.GetOwnedObject().schema_id,
-       .written_schema = reference != nullptr ? name.schema : "",
-       .position = name.position,
-       .columns = std::move(scan->columns),
-       .row_fields = std::move(row_fields),
-       .system_column = std::move(system_column),
-       .has_not_null_column =
-           relation.IsTable() &&
-           std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null),
-       .lock_info = std::move(scan->lock_info)});
-  if (reference != nullptr) scope.ranges.back().original_columns = scope.ranges.back().columns;
+  RETURN_IF_ERROR(ScanRelation(
+      scope, relation, item.alias.name.empty() ? relation.GetName() : item.alias.name, *scan));
+  Range& range = scope.ranges.emplace_back();
+  range.name = name.name;
+  range.schema_id = relation.GetOwnedObject().schema_id;
+  range.relation_id = relation.GetId();
+  range.has_not_null_column =
+      relation.IsTable() &&
+      std::ranges::any_of(relation.table->columns, &ColumnDefinition::is_not_null);
+  range.lock_info = std::move(scan->lock_info);
   plan = std::move(scan->plan);
+  NamedExpressions& columns = scan->columns;
+  if (relation.virtual_table != nullptr && columns.back().name == kTableOidColumn) {
+    range.system_column = std::move(columns.back());
+    columns.pop_back();
+  }
+  if (record_ != nullptr) RecordRelation(item, range.relation_id, columns, *record_);
+
+  const auto* reference = std::get_if<ast::RelationReference>(&item.node);
+  if (reference != nullptr) {
+    range.written_schema = name.schema;
+    range.columns = SelectColumns(columns, *reference);
+    RenameColumns(reference->former_column_names, range.columns);
+  }
+  std::erase_if(columns, [](const NamedExpression& column) { return column.name.empty(); });
+  if (reference != nullptr || !item.alias.column_names.empty()) range.row_fields = columns;
+  if (reference == nullptr) range.columns = std::move(columns);
   return {};
 }
 
@@ -239,15 +215,38 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
   return {};
 }
 
-Result<const UserTypeDefinition*> StatementBinder::FindUserType(const ast::QualifiedName& name) {
-  if (const ViewReference* reference = FindViewReference(current_view_, name.position)) {
-    return catalog_.Find<UserTypeDefinition>(reference->relation_id);
+Result<const UserTypeDefinition*> StatementBinder::FindUserType(const ast::TypeName& name) const {
+  if (name.oid != 0) return catalog_.Find<UserTypeDefinition>(name.oid);
+  return LookUpUserType(catalog_, *access_, name.name);
+}
+
+Result<Type> StatementBinder::ResolveType(const ast::TypeName& name,
+                                          const UserTypeDefinition* user_type) const {
+  if (name.oid != 0) return ResolveTypeOid(catalog_, name.oid, name.type_modifier);
+  return user_type != nullptr ? GetValueType(*user_type, name)
+                              : ResolveTypeName(catalog_, *access_, name);
+}
+
+Result<std::shared_ptr<const ast::Query>> StatementBinder::LoadQuery(const Relation& relation) {
+  constexpr int64_t kTreeSizePerByte = 32;
+  const auto decode_query =
+      [&](const StoredQuery& stored) -> Result<std::shared_ptr<const ast::Query>> {
+    binding_scope_.ChargeEstimatedSize(kTreeSizePerByte * std::ssize(stored.tree));
+    ASSIGN_OR_RETURN(std::shared_ptr<const ast::Query> query, DecodeQuery(stored));
+    return query;
+  };
+  if (relation.view == nullptr) {
+    const std::string text = GetQueryText(relation);
+    binding_scope_.ChargeEstimatedSize(kTreeSizePerByte * std::ssize(text));
+    ASSIGN_OR_RETURN(const auto statements, ParseStatements(text));
+    return std::shared_ptr<const ast::Query>(statements[0],
+                                             &std::get<ast::Query>(statements[0]->node));
   }
-  ASSIGN_OR_RETURN(const UserTypeDefinition* type, LookUpUserType(catalog_, *access_, name));
-  if (type != nullptr && recorded_references_ != nullptr) {
-    recorded_references_->emplace_back(ViewReference{name.position, type->id}, NamedExpressions());
-  }
-  return type;
+  if (!relation.view->IsText()) return decode_query(relation.view->query);
+  view_nesting_.depth = depth_;
+  ASSIGN_OR_RETURN(const BoundView converted,
+                   ConvertTextView(*relation.view, catalog_, view_nesting_));
+  return decode_query(converted.query);
 }
 
 Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, BoundQuery& output) {
@@ -257,26 +256,18 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   }
   const ViewDefinition* view = relation.view;
   if (view != nullptr) view_ids_.push_back(view->id);
-  constexpr int64_t kTreeSizePerTextByte = 32;
-  binding_scope_.ChargeEstimatedSize(kTreeSizePerTextByte * std::ssize(GetQueryText(relation)));
-  ASSIGN_OR_RETURN(const auto statements, ParseStatements(GetQueryText(relation)));
-  const auto* query = statements.size() == 1 ? statements[0]->GetIf<ast::Query>() : nullptr;
-  if (query == nullptr) {
-    return MakeError(sql_state::kDataCorrupted, "view \"{}\" has an invalid query",
-                     relation.GetName());
-  }
+  const auto query = LoadQuery(relation);
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
   const std::string& owner = relation.GetOwnedObject().owner;
   const AccessContext owner_access{access_->search_path, owner,
                                    !checks_view_owners_ || catalog_.FindRole(owner) == nullptr};
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
-  const ScopedValue view_flag(resolver_.GetViewFlag(), true);
-  const ScopedValue legacy_nullif(uses_legacy_nullif_, view != nullptr && view->is_legacy);
-  const ScopedValue recording(recorded_references_, nullptr);
+  const ScopedValue recording(record_, nullptr);
   Scope barrier(nullptr);  // The view sees no name of the enclosing query.
   barrier.level = scope.level;
-  if (const Status status = BindQuery(&barrier, *query, output); !status.IsOk()) {
+  if (const Status status = query.IsOk() ? BindQuery(&barrier, **query, output) : query.GetStatus();
+      !status.IsOk()) {
     Error error = status.GetError();
     error.position = 0;  // It refers to the view's text.
     return error;
@@ -319,14 +310,6 @@ Status StatementBinder::BindDerivedTable(Scope& scope, const ast::DerivedTable& 
                                          PlanNode& plan) {
   const ScopedValue visibility(scope.first_visible_range,
                                table.is_lateral ? 0 : scope.ranges.size());
-  const bool is_in_view = current_view_ != nullptr || is_view_definition_;
-  if (const ast::Select* select = is_in_view ? MatchWholeRowSelect(*table.query) : nullptr) {
-    RETURN_IF_ERROR(BindFromItem(scope, *select->from[0], plan));
-    Range& range = scope.ranges.back();
-    if (IsInTrackedView() && range.position != 0)
-      view_uses_.ranges[range.position - 1].is_in_whole_row_select = true;
-    return SelectRangeColumns(*select, range);
-  }
   const auto query = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(BindQuery(&scope, *table.query, *query));
   RETURN_IF_ERROR(Materialize(scope, *query));

@@ -158,7 +158,8 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
   ASSIGN_OR_RETURN(ResolvedCall call,
                    resolver_.ResolveFunction(is_built_in ? node.name.name : node.name.ToString(),
-                                             std::move(arguments)));
+                                             std::move(arguments), node.function_id));
+  if (record_ != nullptr) record_->functions[&node] = call.function.definition;
   RETURN_IF_ERROR(CheckCallSyntax(node, *call.function.definition));
   for (ExpressionPtr& argument : call.arguments) {
     ASSIGN_OR_RETURN(argument, ResolveObjectName(argument));

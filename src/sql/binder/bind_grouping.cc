@@ -260,7 +260,7 @@ Status StatementBinder::CheckGroupedColumn(const Scope& scope, Grouping& groupin
                      "a subquery that reads a key which some grouping sets omit is not supported");
   }
   if (IsFunctionallyDependent(scope, grouping.key_columns, column)) {
-    if (IsInTrackedView()) view_uses_.grouped_table_ids.insert(info.table_id);
+    if (record_ != nullptr) record_->grouped_table_ids.insert(info.table_id);
     grouping.aggregate.keys.push_back({column, statement_.MakeReference(column)});
     grouping.key_columns.insert(column);
     return {};

@@ -15,17 +15,34 @@ ast::NameList GetCommonColumnNames(const Range& left, const Range& right) {
   return names;
 }
 
-Result<NamedExpression> FindUsingColumn(const Range& range, const std::string& name,
-                                        std::string_view side) {
+Result<int32_t> FindUsingColumn(const Range& range, const std::string& name,
+                                std::string_view side) {
   const Result<const NamedExpression*> column = FindRangeColumn(range, name);
   if (!column.IsOk()) {
     return MakeError(sql_state::kAmbiguousColumn,
                      "common column name \"{}\" appears more than once in {} table", name, side);
   }
-  if (*column != nullptr) return **column;
+  if (*column != nullptr) return range.GetIndex(**column);
   return MakeError(sql_state::kUndefinedColumn,
                    "column \"{}\" specified in USING clause does not exist in {} table", name,
                    side);
+}
+
+Result<std::vector<ast::Join::MergedColumn>> ListMergedColumns(const ast::Join& join,
+                                                               const Range& left,
+                                                               const Range& right) {
+  std::vector<ast::Join::MergedColumn> columns = join.merged_columns;
+  for (const std::string& name :
+       join.is_natural ? GetCommonColumnNames(left, right) : join.using_columns) {
+    ASSIGN_OR_RETURN(const int32_t left_index, FindUsingColumn(left, name, "left"));
+    ASSIGN_OR_RETURN(const int32_t right_index, FindUsingColumn(right, name, "right"));
+    if (std::ranges::count(columns, left_index, &ast::Join::MergedColumn::left_index) > 0) {
+      return MakeError(sql_state::kDuplicateColumn,
+                       "column name \"{}\" appears more than once in USING clause", name);
+    }
+    columns.push_back({left_index, right_index});
+  }
+  return columns;
 }
 
 // For an inner join, PostgreSQL prefers the column that has the common `type` without a conversion.
@@ -115,17 +132,12 @@ Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& 
 // Returns the condition of USING or NATURAL, or null.
 Result<ExpressionPtr> StatementBinder::MergeJoinColumns(const ast::Join& join, const Range& left,
                                                         const Range& right, Range& output) {
-  const ast::NameList names =
-      join.is_natural ? GetCommonColumnNames(left, right) : join.using_columns;
+  ASSIGN_OR_RETURN(auto merged_columns, ListMergedColumns(join, left, right));
   Expressions conditions;
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(const NamedExpression left_column, FindUsingColumn(left, name, "left"));
-    ASSIGN_OR_RETURN(const NamedExpression right_column, FindUsingColumn(right, name, "right"));
+  for (ast::Join::MergedColumn& merged_column : merged_columns) {
+    const NamedExpression& left_column = left.GetColumn(merged_column.left_index);
+    const NamedExpression& right_column = right.GetColumn(merged_column.right_index);
     Expressions pair = {left_column.expression, right_column.expression};
-    if (std::ranges::count(output.columns, name, &NamedExpression::name) > 0) {
-      return MakeError(sql_state::kDuplicateColumn,
-                       "column name \"{}\" appears more than once in USING clause", name);
-    }
     const Expressions unconverted = pair;
     for (const ExpressionPtr& column : pair) RecordUse(column, 0);
     ASSIGN_OR_RETURN(const Type type, resolver_.CoerceToCommonType(pair, "JOIN/USING"));
@@ -134,17 +146,23 @@ Result<ExpressionPtr> StatementBinder::MergeJoinColumns(const ast::Join& join, c
     ExpressionPtr merged = pair[join.kind == ast::Join::Kind::kRight ? 1 : 0];
     if (join.kind == ast::Join::Kind::kFull) {
       ASSIGN_OR_RETURN(merged, resolver_.ResolveCoalesce(std::move(pair)));
+    } else if (std::ranges::count(unconverted, merged) == 0) {
+      merged_column.cast_type_oid = type.GetOid();
     }
     output.columns.push_back(
-        {.name = name,
+        {.name = left_column.name,
          .expression = std::move(merged),
          .collation = GetUsingCollation(join.kind, left_column, right_column, type)});
   }
-  for (const Range* side : {&left, &right}) {
+  const auto add_other_columns = [&](const Range& side, int32_t ast::Join::MergedColumn::* index) {
     std::ranges::copy_if(
-        side->columns, std::back_inserter(output.columns),
-        [&](const NamedExpression& column) { return std::ranges::count(names, column.name) == 0; });
-  }
+        side.columns, std::back_inserter(output.columns), [&](const NamedExpression& column) {
+          return std::ranges::count(merged_columns, side.GetIndex(column), index) == 0;
+        });
+  };
+  add_other_columns(left, &ast::Join::MergedColumn::left_index);
+  add_other_columns(right, &ast::Join::MergedColumn::right_index);
+  if (record_ != nullptr) record_->merged_columns[&join] = std::move(merged_columns);
   if (conditions.empty()) return nullptr;
   return MakeAnd(std::move(conditions));
 }

@@ -188,7 +188,7 @@ Status StatementBinder::SortResult(Scope& scope, const ast::Query& query, BoundQ
     return MakeLockRestrictionError(query.locking[0],
                                     is_values ? "VALUES" : output.lock_info.restriction);
   }
-  scope.ranges.push_back({.columns = output.columns});
+  scope.ranges.push_back({.id = query.range_id, .columns = output.columns});
   scope.clause = {};
   SelectClauses clauses;
   RETURN_IF_ERROR(BindOrderBy(scope, query, output.columns, clauses.order));

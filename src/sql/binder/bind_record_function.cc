@@ -65,10 +65,12 @@ Status StatementBinder::BindRecordFunction(Scope& scope, const ast::TableFunctio
 
 Result<ExpressionPtr> StatementBinder::BindRecordColumn(const ExpressionPtr& object,
                                                         const ast::TableFunction::Column& column) {
-  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(column.type.name));
-  ASSIGN_OR_RETURN(const Type type, user_type != nullptr && !user_type->is_domain
-                                        ? GetValueType(*user_type, column.type)
-                                        : ResolveTypeName(catalog_, *access_, column.type));
+  ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, FindUserType(column.type));
+  if (user_type != nullptr && user_type->is_domain) {
+    return MakeErrorAt(column.type.name.position, sql_state::kFeatureNotSupported,
+                       "a domain in a column definition list is not supported");
+  }
+  ASSIGN_OR_RETURN(const Type type, ResolveType(column.type, user_type));
   if (type.is_array) {
     return MakeErrorAt(column.type.name.position, sql_state::kFeatureNotSupported,
                        "an array in a column definition list is not supported");

@@ -42,15 +42,13 @@ void SeparateVolatileOutputs(NamedExpressions& outputs) {
 struct InferredName {
   std::string_view name;
   bool is_strong = false;  // It takes precedence over the name of an enclosing cast or CASE.
-  ast::Position type_position = 0;  // Of the type that has supplied `name`, or 0.
 };
 
 InferredName InferName(const ast::Expression& expression,
                        const std::map<const ast::Subquery*, std::string>& subquery_names) {
-  const auto prefer = [&](const ast::ExpressionPointer& inner, std::string_view fallback,
-                          ast::Position type_position = 0) {
+  const auto prefer = [&](const ast::ExpressionPointer& inner, std::string_view fallback) {
     const InferredName name = inner == nullptr ? InferredName() : InferName(*inner, subquery_names);
-    return name.is_strong ? name : InferredName{fallback, false, type_position};
+    return name.is_strong ? name : InferredName{fallback};
   };
   if (const auto* node = expression.GetIf<ast::ColumnReference>(); node && !node->names.empty()) {
     return {node->names.back(), true};
@@ -59,7 +57,7 @@ InferredName InferName(const ast::Expression& expression,
   if (const auto* node = expression.GetIf<ast::ValueFunction>()) return {node->name, true};
   if (const auto* node = expression.GetIf<ast::FieldSelection>()) return {node->field, true};
   if (const auto* node = expression.GetIf<ast::Cast>())
-    return prefer(node->operand, node->type.name.name, node->type.name.position);
+    return prefer(node->operand, node->type.name.name);
   if (const auto* node = expression.GetIf<ast::Case>()) return prefer(node->else_result, "case");
   if (const auto* node = expression.GetIf<ast::Collate>())
     return InferName(*node->operand, subquery_names);
@@ -205,8 +203,7 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
       ASSIGN_OR_RETURN(const ObjectId domain_id, FindOutputDomain(node, *expression));
       const InferredName name =
           item.alias.empty() ? InferName(node, subquery_names_) : InferredName{item.alias};
-      if (name.type_position != 0 && IsInTrackedView())
-        view_uses_.ranges[name.type_position - 1].column_name = name.name;
+      if (record_ != nullptr) record_->output_names[&item] = name.name;
       output.push_back({std::string(name.name), std::move(expression), node.position, domain_id,
                         collations_.back()});
     }
@@ -224,8 +221,7 @@ Result<ObjectId> StatementBinder::FindOutputDomain(const ast::Expression& node,
   if (node.GetIf<ast::ColumnReference>() != nullptr) return GetDomainId(value);
   const auto* cast = node.GetIf<ast::Cast>();
   if (cast == nullptr) return 0;
-  const ScopedValue recording(recorded_references_, nullptr);  // Binding the cast has recorded it.
-  ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type.name));
+  ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type));
   return type != nullptr && type->is_domain ? type->id : 0;
 }
 
@@ -238,20 +234,18 @@ void StatementBinder::ClearDomainIfNotNull(ObjectId& domain_id) const {
 
 Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& star,
                                    ast::Position position, NamedExpressions& output) {
-  if (IsInTrackedView()) view_uses_.stars[position - 1].clear();
+  if (record_ != nullptr) record_->stars[&star].clear();
   const auto expand = [&](const Range& range) {
     for (const NamedExpression& column : range.columns) {
       RecordUse(column.expression, position);
       output.push_back({column.name, column.expression, position, GetDomainId(*column.expression),
                         column.GetImplicitCollation()});
-      if (!IsInTrackedView()) continue;
-      const std::optional<StarColumn> reference = FindStarColumn(scope, catalog_, range, column);
-      view_uses_.has_unexpandable_star |= !reference;
-      if (reference) view_uses_.stars[position - 1].push_back(*reference);
+      if (record_ != nullptr)
+        record_->stars[&star].push_back({column.name, {range.id, range.GetIndex(column)}});
     }
   };
   if (!star.names.empty()) {
-    ASSIGN_OR_RETURN(const Range* range, ResolveRange(scope, star.names, position));
+    ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, star.names));
     expand(*range);
     return {};
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 
@@ -108,59 +107,45 @@ Result<BindResult> StatementBinder::BindCopy(const ast::Copy& copy) {
   return Finish(scan, CommandKind::kSelect, true);
 }
 
-Result<BoundView> StatementBinder::BindViewDefinition(const ast::CreateView& view) {
-  for (const ast::CommonTableExpression& table : view.query->with) {
-    if (table.query->GetModification() == nullptr) continue;
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "views must not contain data-modifying statements in WITH");
-  }
-  std::vector<std::pair<ViewReference, NamedExpressions>> references;
-  const ScopedValue recording(recorded_references_, &references);
+Status StatementBinder::RecordQuery(const ast::Query& query, const ViewDefinition* view,
+                                    const ViewNesting& nesting, QueryRecord& record) {
+  record_ = &record;
+  current_view_ = view;
+  view_nesting_ = nesting;
+  depth_ = nesting.depth;
   is_view_definition_ = true;
-  resolver_.GetViewFlag() = true;
-  uses_legacy_nullif_ = view.has_legacy_nullif;
   checks_view_owners_ = false;  // Each query of the view does.
-  BoundQuery query;
-  RETURN_IF_ERROR(BindQuery(nullptr, *view.query, query));
-  ASSIGN_OR_RETURN(const BindResult bound, Finish(query, CommandKind::kSelect, true));
+  const auto output = std::make_unique<BoundQuery>();
+  Status status = BindQuery(nullptr, query, *output);
+  if (status.IsOk()) status = Materialize(Scope(nullptr), *output);
+  record.literal_conversions = resolver_.TakeLiteralConversions();
+  RETURN_IF_ERROR(status);
 
-  HashSet<ColumnId> used_columns;
-  for (const ColumnUse& use : references_) used_columns.insert(use.column);
-  BoundView result;
-  for (const ResultColumn& column : bound.columns) {
-    result.columns.push_back({column.name, column.type, column.domain_id});
-  }
-  SetCollations(query.columns, result.columns);
-  for (auto& [reference, columns] : references) {
-    reference.text_offset -= view.query_position;
-    for (ColumnPosition position = 0; position < columns.size(); ++position) {
-      reference.column_names.push_back(columns[position].name);
-      if (used_columns.contains(columns[position].expression->index)) {
-        reference.used_columns.push_back(position);
-      }
+  for (const NamedExpression& column : output->columns)
+    record.output_columns.push_back({column.name, column.expression->type, column.domain_id});
+  SetCollations(output->columns, record.output_columns);
+  for (const ColumnUse& use : references_) {
+    const auto column = record.relation_columns.find(use.column);
+    if (column == record.relation_columns.end()) continue;
+    const auto [relation_id, position] = column->second;
+    if (use.is_in_whole_row) {
+      record.whole_row_relation_ids.insert(relation_id);
+    } else {
+      record.used_columns[relation_id].insert(position);
     }
-    result.references.push_back(std::move(reference));
   }
-  return result;
+  return {};
 }
 
-Result<NamedExpressions> StatementBinder::BindStoredView(const Relation& view) {
+Result<std::vector<NamedColumn>> StatementBinder::BindStoredView(const ViewDefinition& view) {
   is_view_definition_ = true;
   checks_view_owners_ = false;
   Scope scope(nullptr);
   BoundQuery query;
-  RETURN_IF_ERROR(ExpandView(scope, view, query));
-  return std::move(query.columns);
-}
-
-ViewUses StatementBinder::ListRangeUses(const ViewDefinition& view) {
-  tracked_view_ = &view;
-  view_uses_.is_complete = BindStoredView({.view = &view}).IsOk();
-  for (const ColumnUse& use : references_) {
-    const ColumnInfo& info = columns_[use.column];
-    if (!use.is_in_whole_row) view_uses_.named_columns.emplace(info.table_id, info.column_number);
-  }
-  return std::move(view_uses_);
+  RETURN_IF_ERROR(ExpandView(scope, {.view = &view}, query));
+  std::vector<NamedColumn> columns = view.columns;
+  SetCollations(query.columns, columns);
+  return columns;
 }
 
 Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,
@@ -289,66 +274,6 @@ Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context
 
 Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context) {
   return StatementBinder(context).BindCopy(copy);
-}
-
-Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context) {
-  return StatementBinder(context).BindViewDefinition(view);
-}
-
-Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
-                                                           const BindContext& context) {
-  StatementBinder binder(context);
-  binder.TrackLiterals(*view.view);
-  RETURN_IF_ERROR(binder.BindStoredView(view).GetStatus());
-  std::map<uint32_t, ExpressionPtr> literals;
-  for (const auto& [original, literal] : binder.GetResolver().GetTrackedLiterals()) {
-    if (literal.converted != nullptr) literals[literal.position - 1] = literal.converted;
-  }
-  return literals;
-}
-
-std::vector<ObjectId> ListLiteralRelations(const ViewDefinition& view, const BindContext& context) {
-  std::vector<ObjectId> ids;
-  const auto literals = ListViewLiterals({.view = &view}, context);
-  if (!literals.IsOk()) return ids;
-  for (const auto& [offset, literal] : *literals) {
-    if (!literal->type.Is(TypeId::kRegclass) || literal->value.IsNull()) continue;
-    const Result<ExpressionPtr> id =
-        FoldObjectName(context.catalog, context.access,
-                       *ExpressionResolver().Coerce(MakeConstant(literal->value, TypeId::kText),
-                                                    TypeId::kRegclass, CoercionContext::kExplicit));
-    if (id.IsOk()) ids.push_back(static_cast<ObjectId>((*id)->value.AsInteger()));
-  }
-  return ids;
-}
-
-std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindContext& context) {
-  return StatementBinder(context).ListRangeUses(view).grouped_table_ids;
-}
-
-std::vector<NamedColumn> ListCollatedColumns(const ViewDefinition& view,
-                                             const BindContext& context) {
-  std::vector<NamedColumn> columns = view.columns;
-  const auto outputs = StatementBinder(context).BindStoredView({.view = &view});
-  if (outputs.IsOk()) SetCollations(*outputs, columns);
-  return columns;
-}
-
-bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
-                              ColumnPosition position, const BindContext& context) {
-  // Another view can select a field of such a column.
-  const auto is_record = [](const NamedColumn& column) {
-    return column.type.id == TypeId::kRecord;
-  };
-  const ViewUses uses = StatementBinder(context).ListRangeUses(view);
-  return uses.is_complete && !uses.has_field_selection &&
-         !uses.named_columns.contains({table_id, position + 1}) &&
-         std::ranges::none_of(view.columns, is_record);
-}
-
-bool HasUngroupedColumn(const Relation& view, const BindContext& context) {
-  return StatementBinder(context).BindStoredView(view).GetStatus().HasCode(
-      sql_state::kGroupingError);
 }
 
 Result<std::vector<ExpressionPtr>> BindExecuteArguments(const ast::Execute& execute,

@@ -2,7 +2,6 @@
 
 // Binds the expressions and queries that DDL stores in the catalog or runs.
 
-#include <map>
 #include <vector>
 
 #include "sql/binder/binder.h"
@@ -51,26 +50,7 @@ void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
 
 struct BoundView {
   std::vector<NamedColumn> columns;
-  std::vector<ViewReference> references;
+  StoredQuery query;
 };
-
-Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);
-// Whether the query of `view` reads a column that its GROUP BY does not determine, as it does after
-// the removal of a primary key on which it relied.
-bool HasUngroupedColumn(const Relation& view, const BindContext& context);
-// Returns the constants of the string literals in the query of `view`, by offset. The value of a
-// constant of regclass or a similar type is the object's name as text.
-Result<std::map<uint32_t, ExpressionPtr>> ListViewLiterals(const Relation& view,
-                                                           const BindContext& context);
-// The relations that the regclass literals of `view` denote.
-std::vector<ObjectId> ListLiteralRelations(const ViewDefinition& view, const BindContext& context);
-// The tables on whose primary keys a GROUP BY in the query of `view` relies.
-std::set<ObjectId> ListGroupedTables(const ViewDefinition& view, const BindContext& context);
-// The columns of `view` with the collations of its query, which a legacy view does not store.
-std::vector<NamedColumn> ListCollatedColumns(const ViewDefinition& view,
-                                             const BindContext& context);
-// Whether the query of `view` stays valid without that column of a table, or with another type.
-bool UsesColumnOnlyInWholeRow(const ViewDefinition& view, ObjectId table_id,
-                              ColumnPosition position, const BindContext& context);
 
 }  // namespace snapshard::sql

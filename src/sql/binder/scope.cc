@@ -36,6 +36,15 @@ Error MakeMissingRangeError(const Scope& innermost, const std::string& name) {
   return MakeError(sql_state::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
 }
 
+const Range& GetRangeIf(const Scope& innermost, const auto& predicate) {
+  for (const Scope* scope = &innermost;; scope = scope->parent) {
+    CHECK(scope != nullptr);
+    AddPlanningWork(kNodeVisitCost * scope->ranges.size());
+    const auto range = std::ranges::find_if(scope->ranges, predicate);
+    if (range != scope->ranges.end()) return *range;
+  }
+}
+
 }  // namespace
 
 bool MatchesKey(const Scope& scope, const ExpressionPtr& key, const ExpressionPtr& expression) {
@@ -118,23 +127,16 @@ Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
   return MakeMissingRangeError(scope, name);
 }
 
-std::optional<StarColumn> FindStarColumn(const Scope& scope, const Catalog& catalog,
-                                         const Range& star_range, const NamedExpression& column) {
-  const auto is_column = [&](const Result<const NamedExpression*>& match) {
-    return match.IsOk() && *match != nullptr && AreEqual((*match)->expression, column.expression);
-  };
-  const auto is_qualifier = [&](const Range& range) {
-    if (range.name.empty() || !is_column(FindRangeColumn(range, column.name))) return false;
-    const Result<const Range*> match = FindRange(scope, catalog, {&range.name, 1});
-    return match.IsOk() && *match == &range;
-  };
-  if (is_qualifier(star_range))
-    return StarColumn{star_range.position, star_range.name, column.name};
-  if (!star_range.name.empty()) return std::nullopt;
-  const auto input = std::ranges::find_if(scope.ranges, is_qualifier);
-  if (input != scope.ranges.end()) return StarColumn{input->position, input->name, column.name};
-  if (is_column(FindLocalColumn(scope, column.name))) return StarColumn{.name = column.name};
-  return std::nullopt;
+const Range& GetRangeById(const Scope& scope, uint32_t id) {
+  return GetRangeIf(scope, [&](const Range& range) { return range.id == id; });
+}
+
+const Range& GetRangeOfColumn(const Scope& scope, const NamedExpression& column) {
+  const auto is_column = [&](const NamedExpression& other) { return &other == &column; };
+  return GetRangeIf(scope, [&](const Range& range) {
+    return std::ranges::any_of(range.columns, is_column) ||
+           (range.system_column && is_column(*range.system_column));
+  });
 }
 
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index) {

@@ -74,13 +74,12 @@ struct Range {
   std::string name;            // Empty if only its columns are visible: a join without an alias.
   ObjectId schema_id = 0;      // Set if the name may be qualified.
   std::string written_schema;  // Within a view: the qualifier, which may have been renamed since.
-  ast::Position position = 0;  // Of the name of a table or a view.
+  uint32_t id = 0;             // In a resolved tree: ast::FromItem::range_id.
+  ObjectId relation_id = 0;
   NamedExpressions columns;
   // For a table or a view, the fields of a whole-row reference: its current columns under their own
   // names, whatever the column aliases are and whenever an enclosing view was created.
   std::optional<NamedExpressions> row_fields;
-  // In a view: `columns` as they were named when it was created, before any aliases.
-  NamedExpressions original_columns;
   std::optional<NamedExpression> system_column;  // Only its name finds it.
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.
@@ -90,36 +89,15 @@ struct Range {
   ExpressionPtr row_marker;
   bool is_lateral_forbidden = false;
   LockInfo lock_info;
-};
 
-// The column and row references of a view's query that name one Range.
-struct RangeUses {
-  std::set<uint32_t> offsets;
-  bool is_shadowed = false;  // Without its schema, one of them would not find that Range.
-  std::string column_name;  // For a type in a cast instead: the select item that is named after it.
-  bool has_whole_row = false;
-  // See kWholeRowAlias. That select list can name a dropped column, which no alias can supply.
-  bool is_in_whole_row_select = false;
-};
-
-// A reference that denotes one column of a star.
-struct StarColumn {
-  ast::Position range_position = 0;  // Range::position.
-  std::string range_name;            // Empty for a column that USING has merged.
-  std::string name;
-};
-
-struct ViewUses {
-  std::map<uint32_t, RangeUses> ranges;               // By ViewReference::text_offset.
-  std::map<uint32_t, std::vector<StarColumn>> stars;  // By offset.
-  // By the offset of a legacy NULLIF: the type to which it widens its first operand.
-  std::map<uint32_t, std::string> nullif_types;
-  bool has_unexpandable_star = false;  // No references denote its columns.
-  bool has_field_selection = false;    // From a record, rather than from a Range.
-  // The relation and number of each column that has a use outside a whole-row reference.
-  std::set<std::pair<ObjectId, int>> named_columns;
-  std::set<ObjectId> grouped_table_ids;  // GROUP BY relies on their primary keys.
-  bool is_complete = false;              // False if the query is invalid.
+  // These convert between a column and its ast::RangeColumn::index.
+  const NamedExpression& GetColumn(int32_t index) const {
+    return index == ast::RangeColumn::kSystemColumn ? system_column.value() : columns.at(index);
+  }
+  int32_t GetIndex(const NamedExpression& column) const {
+    if (system_column && &column == &*system_column) return ast::RangeColumn::kSystemColumn;
+    return static_cast<int32_t>(&column - columns.data());
+  }
 };
 
 struct CommonTableEntry {
@@ -192,9 +170,9 @@ Result<const NamedExpression*> FindRangeColumn(const Range& range, std::string_v
 // `names` is [schema,] name. Fails with 42P01.
 Result<const Range*> FindRange(const Scope& scope, const Catalog& catalog,
                                std::span<const std::string> names);
-// Returns nothing if no name denotes `column`, which a star has taken from `star_range`.
-std::optional<StarColumn> FindStarColumn(const Scope& scope, const Catalog& catalog,
-                                         const Range& star_range, const NamedExpression& column);
+// These search `scope` and its ancestors, one of which must have the range.
+const Range& GetRangeById(const Scope& scope, uint32_t id);
+const Range& GetRangeOfColumn(const Scope& scope, const NamedExpression& column);
 // Fails with 42712 if a range from `first_new_index` on repeats the name of one before it.
 Status CheckRangeNames(std::span<const Range> ranges, size_t first_new_index);
 

@@ -9,6 +9,7 @@
 #include "common/hash_map.h"
 #include "common/planning_work.h"
 #include "sql/binder/definition_binder.h"
+#include "sql/binder/query_record.h"
 #include "sql/binder/scope.h"
 #include "sql/expression/resolver.h"
 
@@ -28,17 +29,16 @@ class StatementBinder {
     return has_reordered_clauses_ && has_reused_untyped_parameter_;
   }
   Result<BindResult> BindCopy(const ast::Copy& copy);
-  Result<BoundView> BindViewDefinition(const ast::CreateView& view);
-  // Returns its columns.
-  Result<NamedExpressions> BindStoredView(const Relation& view);
-  ViewUses ListRangeUses(const ViewDefinition& view);
+  // Binds the query of a new view, or of `view` if that is not null, only to fill `record`.
+  Status RecordQuery(const ast::Query& query, const ViewDefinition* view,
+                     const ViewNesting& nesting, QueryRecord& record);
+  // Returns its columns, with the collations of its query.
+  Result<std::vector<NamedColumn>> BindStoredView(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
   ExpressionResolver& GetResolver() { return resolver_; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
-  // Makes the resolver track the untyped literals in the query of `view`.
-  void TrackLiterals(const ViewDefinition& view) { tracked_view_ = &view; }
 
  private:
   enum class ColumnKind : uint8_t { kPlain, kAggregate, kWindow, kSetCall, kSubquery };
@@ -55,13 +55,6 @@ class StatementBinder {
     int16_t column_number = 0;
     ObjectId domain_id = 0;
     ExpressionPtr row;  // For a record: a kRow that has the names and types of its fields.
-  };
-
-  // A whole row has its relation's current column names, but a view's text has those of its time.
-  struct FormerFieldNames {
-    const ViewDefinition* view = nullptr;  // The one whose query has the whole-row reference.
-    NamedExpressions original_columns;
-    NamedExpressions aliased_columns;
   };
 
   struct ColumnUse {
@@ -99,10 +92,6 @@ class StatementBinder {
   using ExpressionResult = Result<ExpressionPtr>;
   using Expressions = std::vector<ExpressionPtr>;
 
-  bool IsInTrackedView() const {
-    return tracked_view_ != nullptr && current_view_ == tracked_view_;
-  }
-
   // binder.cc
   Result<BindResult> Finish(BoundQuery& query, CommandKind command, bool returns_rows);
   ExpressionPtr AddColumn(const Scope& scope, std::string name, Type type,
@@ -134,6 +123,8 @@ class StatementBinder {
   Result<Expressions> BindExpandedList(Scope& scope, const ast::ExpressionList& list);
   ExpressionResult Bind(Scope& scope, const ast::Literal& node);
   ExpressionResult Bind(Scope& scope, const ast::ColumnReference& node);
+  ExpressionResult Bind(Scope& scope, const ast::Constant& node);
+  ExpressionResult Bind(Scope& scope, const ast::RangeColumn& node);
   ExpressionResult Bind(Scope& scope, const ast::Parameter& node);
   ExpressionResult Bind(Scope& scope, const ast::Operator& node);
   ExpressionResult Bind(Scope& scope, const ast::Logical& node);
@@ -152,15 +143,12 @@ class StatementBinder {
   ExpressionResult Bind(Scope& scope, const ast::Subscript& node);
   ExpressionResult Bind(Scope& scope, const ast::FieldSelection& node);
   ExpressionResult Bind(Scope& scope, const ast::DefaultValue& node);
-  // As FindRange(), for the reference at `position`.
-  Result<const Range*> ResolveRange(const Scope& scope, std::span<const std::string> names,
-                                    ast::Position position);
+  ExpressionPtr UseColumn(const NamedExpression& column);
   ExpressionResult BindWholeRow(const Range& range);
   // Pops the collations of the fields of `row`, a kRow, and keeps them for a field selection.
   void PopFieldCollations(const ExpressionPtr& row);
   // Returns a kRow with the fields of `record`, or null if they are unknown.
   ExpressionPtr FindRowStructure(const ExpressionPtr& record) const;
-  std::optional<size_t> FindField(const ExpressionPtr& row, const std::string& name) const;
   // Binds an operand of IN, BETWEEN, CASE or NULLIF. Returns null for a null `expression`.
   ExpressionResult BindComparedOperand(Scope& scope, const ast::ExpressionPointer& expression);
   ExpressionResult MakeRangeTest(const ExpressionPtr& operand, const ExpressionPtr& lower,
@@ -214,8 +202,9 @@ class StatementBinder {
   Status BindFromList(Scope& scope, const ast::FromList& items, PlanNode& plan);
   // These append the item's ranges to `scope`.
   Status BindFromItem(Scope& scope, const ast::FromItem& item, PlanNode& plan);
-  Status BindRelation(Scope& scope, const ast::QualifiedName& name, const ast::Alias& alias,
-                      PlanNode& plan);
+  Status BindRelationName(Scope& scope, const ast::FromItem& item, PlanNode& plan);
+  Status BindRelation(Scope& scope, const ast::FromItem& item, const Relation& relation,
+                      const ast::QualifiedName& name, PlanNode& plan);
   Status BindDerivedTable(Scope& scope, const ast::DerivedTable& table, PlanNode& plan);
   Status BindTableFunction(Scope& scope, const ast::TableFunction& function,
                            const ast::Alias& alias, PlanNode& plan);
@@ -227,7 +216,10 @@ class StatementBinder {
   Status ScanRelation(Scope& scope, const Relation& relation, const std::string& alias,
                       BoundQuery& output);
   // Returns null for a built-in or unknown name.
-  Result<const UserTypeDefinition*> FindUserType(const ast::QualifiedName& name);
+  Result<const UserTypeDefinition*> FindUserType(const ast::TypeName& name) const;
+  // `user_type` is the result of FindUserType().
+  Result<Type> ResolveType(const ast::TypeName& name, const UserTypeDefinition* user_type) const;
+  Result<std::shared_ptr<const ast::Query>> LoadQuery(const Relation& relation);
   Status ExpandView(Scope& scope, const Relation& relation, BoundQuery& output);
   TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
   static NamedExpressions GetTableColumns(const TableDefinition& table,
@@ -366,7 +358,7 @@ class StatementBinder {
   bool has_reused_untyped_parameter_ = false;
   bool has_reordered_clauses_ = false;  // Relative to PostgreSQL's order of analysis.
   bool is_inference_only_ = false;      // See InferParameterTypes().
-  bool uses_legacy_nullif_ = false;     // See ViewDefinition::is_legacy.
+  bool uses_legacy_nullif_ = false;     // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;         // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
@@ -388,13 +380,12 @@ class StatementBinder {
   std::string_view recursion_restriction_;  // "an outer join", if a self-reference is in one.
 
   const ViewDefinition* current_view_ = nullptr;
-  const ViewDefinition* tracked_view_ = nullptr;
-  ViewUses view_uses_;                                            // Of `tracked_view_`.
-  std::map<ExpressionPtr, FormerFieldNames> former_field_names_;  // By kRow.
+  ViewNesting view_nesting_;
+  std::map<ExpressionPtr, ObjectId> row_relation_ids_;  // By kRow, if `is_view_definition_`.
   int view_expansion_count_ = 0;
   bool checks_view_owners_ = true;
-  // For CREATE VIEW: its references, each with the IDs of the relation's columns.
-  std::vector<std::pair<ViewReference, NamedExpressions>>* recorded_references_ = nullptr;
+  QueryRecord* record_ = nullptr;                                // Null while a view is expanded.
+  QueryRecord::BoundExpression* recorded_expression_ = nullptr;  // The innermost one.
   bool is_view_definition_ = false;  // Also while the views that it reads are expanded.
 };
 

@@ -36,7 +36,7 @@ const std::map<ObjectId, std::string>& GetBuiltInDefinitions() {
 std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   std::vector<ObjectId> ids = ListUsedTypeIds(object);
   if (const auto* view = std::get_if<ViewDefinition>(&object)) {
-    for (const ViewReference& reference : view->references) ids.push_back(reference.relation_id);
+    for (const auto& dependency : view->query.dependencies) ids.push_back(dependency.object_id);
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
@@ -45,6 +45,15 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
     }
   }
   return ids;
+}
+
+void PrepareTextView(ViewDefinition& view) {
+  UpgradeSystemViewIds(view);
+  view.query.dependencies.clear();
+  for (const ViewReference& reference : view.references) {
+    view.query.dependencies.push_back(
+        {reference.relation_id, {reference.used_columns.begin(), reference.used_columns.end()}});
+  }
 }
 
 }  // namespace
@@ -68,6 +77,21 @@ const OwnedObject& Relation::GetOwnedObject() const {
   if (sequence != nullptr) return *sequence;
   CHECK(virtual_table != nullptr);
   return *virtual_table;
+}
+
+const std::string* Relation::FindColumnName(ColumnPosition position) const {
+  if (view != nullptr && position < view->columns.size()) return &view->columns[position].name;
+  if (!IsTable() || position >= table->columns.size() || table->columns[position].is_dropped)
+    return nullptr;
+  return &table->columns[position].name;
+}
+
+std::optional<ColumnPosition> Relation::FindColumn(std::string_view name) const {
+  if (IsTable()) return table->FindColumn(name);
+  for (size_t position = 0; view != nullptr && position < view->columns.size(); ++position) {
+    if (view->columns[position].name == name) return position;
+  }
+  return std::nullopt;
 }
 
 Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image,
@@ -219,7 +243,7 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
           (!old.is_cyclic || old.minimum != sequence->minimum || old.maximum != sequence->maximum);
     }
   } else if (auto* view = std::get_if<ViewDefinition>(&object)) {
-    UpgradeSystemViewIds(*view);
+    if (view->IsText()) PrepareTextView(*view);
   } else if (auto* table = std::get_if<TableDefinition>(&object)) {
     UpgradeSystemViewIds(*table);
     for (IndexDefinition& index : table->indexes) {
@@ -268,7 +292,11 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [&](const UserTypeDefinition& type) {
             update(types_, std::pair(type.schema_id, std::string_view(type.name)), &type);
           },
-          [&](const ViewDefinition& view) { update_relation({.view = &view}); },
+          [&](const ViewDefinition& view) {
+            update_relation({.view = &view});
+            if (view.IsText() || view.query.has_unresolved_literal)
+              update(unresolved_view_ids_, id);
+          },
           [&](const SequenceDefinition& sequence) { update_relation({.sequence = &sequence}); },
           [&](const TableDefinition& table) {
             update_relation({.table = &table});

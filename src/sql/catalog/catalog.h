@@ -46,6 +46,9 @@ struct Relation {
   const char* GetKindName() const;  // "table", "index", "view" or "sequence".
   // The object that has the schema, the owner and the grants: for an index, its table.
   const OwnedObject& GetOwnedObject() const;
+  // Returns null unless this is a user's table or view that has a column at `position`.
+  const std::string* FindColumnName(ColumnPosition position) const;
+  std::optional<ColumnPosition> FindColumn(std::string_view name) const;
 };
 
 // Calls `visit` on each index, check and foreign key of `table`.
@@ -134,6 +137,8 @@ class Catalog {
   // The tables of which an index or a constraint has a `builder_id`, in order of ID.
   std::vector<const TableDefinition*> ListTablesWithBuilds() const;
   std::vector<ObjectId> ListIndexesToRebuild() const { return rebuild_index_ids_.ListKeys(); }
+  // The views that are text, or have an unresolved literal.
+  std::vector<ObjectId> ListUnresolvedViews() const { return unresolved_view_ids_.ListKeys(); }
 
  private:
   struct Entry {
@@ -164,6 +169,7 @@ class Catalog {
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;
+  PersistentSet<ObjectId> unresolved_view_ids_;
 };
 
 }  // namespace snapshard::sql

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -267,8 +268,27 @@ struct NamedColumn {
   SNAPSHARD_ADDED_FIELDS(domain_id, collation)
 };
 
-// What a relation name in a view's query meant when the view was created. It keeps the meaning of
-// the text fixed when relations and columns are later added or renamed.
+// A relation or a user type that a StoredQuery names.
+struct QueryDependency {
+  ObjectId object_id = 0;
+  std::set<ColumnPosition> used_columns;  // A whole-row reference uses none.
+
+  SNAPSHARD_FIELDS(object_id, used_columns)
+};
+
+// A query whose meaning depends on no name and on no session. See binder/query_resolution.h.
+struct StoredQuery {
+  // An encoded ast::Query. Each use decodes it, since the tree takes many times more memory.
+  std::string tree;
+  std::vector<QueryDependency> dependencies;
+  std::set<ObjectId> grouped_table_ids;  // Its GROUP BY may rely on their primary keys.
+  // A literal of regclass or a similar type denotes no object yet, so each use looks it up.
+  bool has_unresolved_literal = false;
+
+  SNAPSHARD_FIELDS(tree, dependencies, grouped_table_ids, has_unresolved_literal)
+};
+
+// What a name in ViewDefinition::query_text meant when the view was created.
 struct ViewReference {
   uint32_t text_offset = 0;               // Of the name in ViewDefinition::query_text.
   ObjectId relation_id = 0;               // Or the ID of a type in a cast.
@@ -281,14 +301,17 @@ struct ViewReference {
 
 struct ViewDefinition : OwnedObject {
   std::vector<NamedColumn> columns;
+  StoredQuery query;
+  // Data formats 1 to 3 stored these instead of `query`. See binder/text_views.h.
   std::string query_text;
   std::vector<ViewReference> references;
-  // Data format 1 or 2 stored it. In its text, NULLIF widens a date or a timestamp to the type of
-  // the second operand. Its `columns` have no collations.
-  bool is_legacy = true;
+  bool has_legacy_nullif = true;  // Format 1 or 2 stored the text.
+
+  // If it is true, `query` has only its dependencies.
+  bool IsText() const { return query.tree.empty(); }
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
-  SNAPSHARD_ADDED_FIELDS(is_legacy)
+  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query)
 };
 
 struct SequenceDefinition : OwnedObject {

@@ -80,6 +80,15 @@ std::optional<Type> FindValueType(const Catalog& catalog, ObjectId oid) {
   return Type::ArrayOf(element->type);
 }
 
+Result<Type> ResolveTypeOid(const Catalog& catalog, ObjectId oid, int32_t modifier) {
+  if (std::optional<Type> type = Type::FromOid(oid)) {
+    type->modifier = modifier;
+    return *type;
+  }
+  if (const std::optional<Type> type = FindValueType(catalog, oid)) return *type;
+  return MakeError(sql_state::kUndefinedObject, "type with OID {} does not exist", oid);
+}
+
 std::string FormatUserTypeName(const Catalog& catalog, const AccessContext& access,
                                const UserTypeDefinition& definition) {
   std::string name = QuoteIdentifier(definition.name);

@@ -15,6 +15,9 @@ Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
 Result<Type> GetValueType(const UserTypeDefinition& definition, const ast::TypeName& name);
 // The same for the OID of a user type or of its array type.
 std::optional<Type> FindValueType(const Catalog& catalog, ObjectId oid);
+// The same for the OID of any type. A domain has its own modifier. Fails with 42704.
+Result<Type> ResolveTypeOid(const Catalog& catalog, ObjectId oid,
+                            int32_t modifier = Type::kNoModifier);
 
 // Qualifies the name unless the search path finds it.
 std::string FormatUserTypeName(const Catalog& catalog, const AccessContext& access,

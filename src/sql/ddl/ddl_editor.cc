@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "common/computation.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/ddl/views.h"
 #include "sql/types/text.h"
 
 namespace snapshard::sql {
@@ -37,8 +38,12 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
     return MakeError(sql_state::kUndefinedObject, R"(the current role "{}" was dropped)",
                      access.role);
   }
+  // A text view would not follow the changes of the statement.
+  ApplyChange(PlanViewResolution(*catalog_).change);
   const size_t max_size = std::max(kMaxCatalogSize, catalog_->GetEncodedSize());
   const Status status = std::visit([&](const auto& node) { return Apply(node); }, statement.node);
+  // The statement may have created the object of a literal.
+  if (status.IsOk()) ApplyChange(PlanViewResolution(*catalog_).change);
   // A release after the computation would not lower the share of its transaction.
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);

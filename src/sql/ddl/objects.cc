@@ -1,56 +1,14 @@
-// Schemas, views, and the names and comments of all objects.
+// Schemas, and the names and comments of all objects.
 
 #include <algorithm>
 
 #include "sql/ddl/ddl_editor.h"
-#include "sql/ddl/restorable_definition.h"
 #include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
 
 using ast::ObjectKind;
-
-Status CheckViewReplacement(const ViewDefinition& view, const std::vector<NamedColumn>& columns) {
-  if (columns.size() < view.columns.size()) {
-    return MakeError(sql_state::kInvalidTableDefinition, "cannot drop columns from view");
-  }
-  for (size_t index = 0; index < view.columns.size(); ++index) {
-    const NamedColumn& column = view.columns[index];
-    if (column.name != columns[index].name) {
-      return MakeError(sql_state::kInvalidTableDefinition,
-                       "cannot change name of view column \"{}\" to \"{}\"", column.name,
-                       columns[index].name);
-    }
-    if (column.type != columns[index].type) {
-      return MakeError(sql_state::kInvalidTableDefinition,
-                       "cannot change data type of view column \"{}\" from {} to {}", column.name,
-                       column.type.ToString(), columns[index].type.ToString());
-    }
-  }
-  return {};
-}
-
-bool HasOtherCollation(const ViewDefinition& view, const std::vector<NamedColumn>& columns) {
-  return !std::ranges::equal(view.columns, std::span(columns).first(view.columns.size()), {},
-                             &NamedColumn::collation, &NamedColumn::collation);
-}
-
-// Returns new definitions for the views whose stored collations came from a replaced view.
-std::vector<ViewDefinition> UpdateViewCollations(const Catalog& catalog) {
-  const AccessContext access{.is_administrator = true};
-  const auto is_view = [&](const ViewReference& reference) {
-    return catalog.FindRelation(reference.relation_id).view != nullptr;
-  };
-  std::vector<ViewDefinition> updated_views;
-  for (const auto* view : catalog.List<ViewDefinition>()) {
-    if (view->is_legacy || std::ranges::none_of(view->references, is_view)) continue;
-    std::vector<NamedColumn> columns = ListCollatedColumns(*view, {catalog, access});
-    if (HasOtherCollation(*view, columns))
-      updated_views.emplace_back(*view).columns = std::move(columns);
-  }
-  return updated_views;
-}
 
 // The kind that the relation of `object` must have. ALTER TABLE accepts any.
 std::optional<ObjectKind> GetRequiredKind(const ast::ObjectName& object) {
@@ -99,74 +57,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
   return {};
 }
 
-Status DdlEditor::Apply(const ast::CreateView& statement) {
-  ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
-  if (statement.column_names.size() > bound.columns.size()) {
-    return MakeError(sql_state::kSyntaxError,
-                     "CREATE VIEW specifies more column names than columns");
-  }
-  std::set<std::string_view> names;
-  for (size_t index = 0; index < bound.columns.size(); ++index) {
-    std::string& name = bound.columns[index].name;
-    if (index < statement.column_names.size()) name = statement.column_names[index];
-    if (names.insert(name).second) continue;
-    return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
-  }
-  ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(statement.name));
-  std::optional<OwnedObject> header;
-  bool may_change_collation = false;
-  if (statement.has_or_replace &&
-      catalog_->FindRelation(schema->id, statement.name.name).Exists()) {
-    ASSIGN_OR_RETURN(const Relation existing,
-                     OpenRelation({schema->name, statement.name.name}, ObjectKind::kView));
-    RETURN_IF_ERROR(CheckViewReplacement(*existing.view, bound.columns));
-    header = *existing.view;
-    may_change_collation =
-        existing.view->is_legacy || HasOtherCollation(*existing.view, bound.columns);
-  } else {
-    ASSIGN_OR_RETURN(header, PrepareRelation(statement.name, false));
-  }
-  // With the schema in the text, `schema.name.column` still matches after the relation has moved.
-  ASSIGN_OR_RETURN(const ViewDefinition view,
-                   RebindView({*header, std::move(bound.columns), statement.query_text,
-                               std::move(bound.references), statement.has_legacy_nullif},
-                              GetBindContext()));
-  // Qualified names in literals are independent of the search path of the view's readers.
-  Store(view.id,
-        UpdateObjectLiterals(view, {*catalog_, options_.access}, {*catalog_, {.search_path = {}}})
-            .value_or(view));
-  if (!may_change_collation) return {};
-  for (const ViewDefinition& updated : UpdateViewCollations(*catalog_)) Store(updated.id, updated);
-  return {};
-}
-
-void DdlEditor::UpdateObjectNamesInViews(const Catalog& old_catalog) {
-  for (const auto* view : old_catalog.List<ViewDefinition>()) {
-    const auto updated =
-        UpdateObjectLiterals(*view, {old_catalog, options_.access}, {*catalog_, options_.access});
-    if (!updated) continue;
-    ViewDefinition current = *catalog_->Find<ViewDefinition>(view->id);  // It may be renamed too.
-    current.query_text = updated->query_text;
-    current.references = updated->references;
-    Store(current.id, current);
-  }
-}
-
 Status DdlEditor::Apply(const ast::Rename& statement) {
-  const Catalog old_catalog = *catalog_;
-  RETURN_IF_ERROR(RenameObject(statement));
-  if (statement.object.kind != ObjectKind::kColumn) UpdateObjectNamesInViews(old_catalog);
-  return {};
-}
-
-Status DdlEditor::Apply(const ast::SetSchema& statement) {
-  const Catalog old_catalog = *catalog_;
-  RETURN_IF_ERROR(MoveObject(statement));
-  UpdateObjectNamesInViews(old_catalog);
-  return {};
-}
-
-Status DdlEditor::RenameObject(const ast::Rename& statement) {
   const ast::ObjectName& object = statement.object;
   if (ast::IsTypeKind(object.kind)) return RenameType(object, "", statement.new_name);
   if (object.kind == ObjectKind::kSchema) {
@@ -253,7 +144,7 @@ Status DdlEditor::RenameConstraint(TableDefinition table, const ast::Rename& sta
   return {};
 }
 
-Status DdlEditor::MoveObject(const ast::SetSchema& statement) {
+Status DdlEditor::Apply(const ast::SetSchema& statement) {
   if (ast::IsTypeKind(statement.object.kind))
     return RenameType(statement.object, statement.schema, "");
   const ast::QualifiedName& name = statement.object.relation;

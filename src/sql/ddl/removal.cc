@@ -1,11 +1,10 @@
 // DROP, and the dependencies between objects.
 
-#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
-#include "common/computation.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
@@ -35,26 +34,6 @@ Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
                .message = fmt::format("cannot drop {} {} because {} requires it",
                                       relation.GetKindName(), relation.GetName(), owner),
                .hint = fmt::format("You can drop {} instead.", owner)};
-}
-
-// The views that name `relation` in a regclass literal. Only data format 1 has literals without a
-// schema, for which the search path of `session_access` decides.
-std::vector<ObjectId> ListViewsWithLiteral(const Catalog& catalog,
-                                           const AccessContext& session_access,
-                                           const Relation& relation) {
-  const AccessContext access{session_access.search_path, session_access.role,
-                             /*is_administrator=*/true};
-  // Only a view whose text has the name is bound. Quoting leaves this prefix unchanged.
-  const std::string prefix = absl::AsciiStrToLower(
-      relation.GetName().substr(0, relation.GetName().find_first_of(R"("'\)")));
-  std::vector<ObjectId> ids;
-  for (const auto* view : catalog.List<ViewDefinition>()) {
-    AddWork(view->query_text.size());
-    if (absl::AsciiStrToLower(view->query_text).find(prefix) == std::string::npos) continue;
-    if (std::ranges::count(ListLiteralRelations(*view, {catalog, access}), relation.GetId()) > 0)
-      ids.push_back(view->id);
-  }
-  return ids;
 }
 
 }  // namespace
@@ -152,9 +131,6 @@ void DdlEditor::RemoveObject(ObjectId id) {
   }
   const Relation relation = catalog_->FindRelation(id);
   if (!relation.Exists()) return;  // It was a dependent of an earlier object.
-  for (const ObjectId view_id : ListViewsWithLiteral(*catalog_, options_.access, relation)) {
-    if (removed_ids_.insert(view_id).second) RemoveDependent(view_id);
-  }
   if (relation.index != nullptr) return RemoveIndex(id);
   if (relation.table != nullptr) RemoveTable(id);
   if (relation.sequence != nullptr) RemoveSequence(id);
@@ -211,6 +187,7 @@ void DdlEditor::RemoveSequence(ObjectId id) {
 }
 
 void DdlEditor::RemoveIndex(ObjectId id) {
+  for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   const ObjectId table_id = catalog_->FindRelation(id).table->id;
   RemoveForeignKeysIf(table_id, [&](const auto& key) { return key.referenced_index_id == id; });
   TableDefinition table = CopyTable(table_id);
@@ -251,15 +228,13 @@ std::vector<ObjectId> DdlEditor::ListOwnedSequences(ObjectId table_id,
 
 std::vector<ObjectId> DdlEditor::ListDependentViews(ObjectId relation_id,
                                                     std::optional<ColumnPosition> position) const {
-  const auto is_use = [&](const ViewReference& reference) {
-    return reference.relation_id == relation_id &&
-           (!position || std::ranges::count(reference.used_columns, *position) > 0);
+  const auto is_use = [&](const QueryDependency& dependency) {
+    return dependency.object_id == relation_id &&
+           (!position || dependency.used_columns.contains(*position));
   };
   std::vector<ObjectId> ids;
   for (const ViewDefinition* view : catalog_->ListDependents<ViewDefinition>(relation_id)) {
-    if (std::ranges::none_of(view->references, is_use)) continue;
-    if (!position || !UsesColumnOnlyInWholeRow(*view, relation_id, *position, GetBindContext()))
-      ids.push_back(view->id);
+    if (std::ranges::any_of(view->query.dependencies, is_use)) ids.push_back(view->id);
   }
   return ids;
 }
@@ -332,7 +307,8 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
   if (index->constraint == IndexConstraint::kPrimaryKey) {
     for (const ObjectId view_id : ListDependentViews(table_id)) {
       const Relation view = catalog_->FindRelation(view_id);
-      if (view.Exists() && HasUngroupedColumn(view, GetBindContext())) RemoveDependent(view_id);
+      if (view.Exists() && HasUngroupedColumn(*view.view, GetBindContext()))
+        RemoveDependent(view_id);
     }
   }
   return CheckDependents(fmt::format("constraint {} on table {}", action.name, table.name),

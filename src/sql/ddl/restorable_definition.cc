@@ -1,15 +1,9 @@
 #include "sql/ddl/restorable_definition.h"
 
-#include <ranges>
-
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
-#include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
-#include "sql/parser/tokens.h"
-#include "sql/types/enum_type.h"
-#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -50,43 +44,6 @@ Status CheckPrintedText(ExpressionPtr expression, StoredExpressionKind kind,
                      BindStoredExpression(GetReparsedExpression(*statement), kind, table, context));
   }
   return {};
-}
-
-// `get_new_text` maps a result of ListViewLiterals() to its new text, or to nothing to keep it.
-std::optional<ViewDefinition> ReplaceLiterals(ViewDefinition view, const Catalog& catalog,
-                                              const auto& get_new_text) {
-  const auto literals = ListViewLiterals({.view = &view}, {catalog, {.search_path = {}}});
-  if (!literals.IsOk()) return std::nullopt;
-  bool is_changed = false;
-  for (const auto& [offset, literal] : std::views::reverse(*literals)) {
-    const std::optional<std::string> text = get_new_text(offset, *literal);
-    if (!text) continue;
-    std::string replacement = QuoteLiteral(*text);
-    if (replacement.starts_with('E')) replacement.insert(0, " ");  // A keyword can precede it.
-    const size_t old_size = GetLiteralSize(view.query_text, offset);
-    view.query_text.replace(offset, old_size, replacement);
-    for (ViewReference& reference : view.references) {
-      if (reference.text_offset > offset) reference.text_offset += replacement.size() - old_size;
-    }
-    is_changed = true;
-  }
-  if (!is_changed) return std::nullopt;
-  return view;
-}
-
-ViewDefinition FixSessionLiterals(const ViewDefinition& view, const BindContext& context) {
-  const auto values = ListViewLiterals({.view = &view}, context);
-  if (!values.IsOk()) return view;
-  const auto get_new_text = [&](uint32_t offset,
-                                const Expression& literal) -> std::optional<std::string> {
-    // Without settings, a literal that depends on them remains text.
-    const auto value = values->find(offset);
-    if (value == values->end() || !literal.type.Is(TypeId::kText) ||
-        value->second->type.Is(TypeId::kText))
-      return {};
-    return FormatValue(value->second->type, value->second->value);
-  };
-  return ReplaceLiterals(view, context.catalog, get_new_text).value_or(view);
 }
 
 }  // namespace
@@ -141,65 +98,19 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
                    GetClauseName(kind), status.GetError().message);
 }
 
-Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context) {
-  ASSIGN_OR_RETURN(
-      const auto statement,
-      ParsePrintedStatement("CREATE VIEW v AS " +
-                            FormatViewQuery(context.catalog, {.search_path = {}}, view)));
-  const auto& creation = std::get<ast::CreateView>(statement->GetIf<ast::Ddl>()->node);
-  Result<BoundView> bound = BindView(creation, context);
-  if (!bound.IsOk()) return RemovePosition(bound.GetStatus().GetError());
-  view.query_text = creation.query_text;
-  view.references = std::move(bound->references);
-  view.is_legacy = false;
-  return FixSessionLiterals(view, context);
-}
-
-Result<std::optional<ViewDefinition>> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
-                                                         const Catalog& catalog) {
-  const auto get_new_label = [&](const Expression& literal) -> std::optional<std::string> {
-    Type type = literal.type;
-    if (type.id != TypeId::kEnum || type.enum_type->oid != enum_type.enum_type->oid) return {};
-    type.enum_type = enum_type.enum_type;
-    std::string text = FormatValue(type, UpdateEnumLabels(type, literal.value));
-    if (text == FormatValue(literal.type, literal.value)) return {};
-    return text;
-  };
-  bool is_ambiguous = false;
-  const auto get_new_text = [&](uint32_t /*offset*/, const Expression& literal) {
-    for (const ExpressionPtr& value : literal.arguments)
-      is_ambiguous |= get_new_label(*value).has_value();
-    return get_new_label(literal);
-  };
-  const std::string name = view.name;
-  std::optional<ViewDefinition> updated = ReplaceLiterals(std::move(view), catalog, get_new_text);
-  if (!is_ambiguous) return updated;
-  return MakeError(sql_state::kFeatureNotSupported,
-                   "renaming a label that view \"{}\" compares with several types is not supported",
-                   name);
-}
-
-std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
-                                                   const NameContext& target) {
-  const auto get_new_text = [&](uint32_t /*offset*/,
-                                const Expression& literal) -> std::optional<std::string> {
-    if (!literal.type.IsObjectReference()) return {};
-    std::vector<Value> names =
-        literal.type.is_array ? literal.value.AsArray().elements : std::vector{literal.value};
-    bool is_changed = false;
-    for (Value& name : names) {
-      if (name.IsNull()) continue;
-      if (const auto text = TranslateObjectName(literal.type.id, name.AsString(), source, target)) {
-        name = Value::FromString(*text);
-        is_changed = true;
-      }
-    }
-    if (!is_changed) return {};
-    if (!literal.type.is_array) return std::string(names[0].AsString());
-    return FormatValue(Type::ArrayOf(TypeId::kText),
-                       Value::FromArray(std::move(names), literal.value.AsArray().lower_bound));
-  };
-  return ReplaceLiterals(std::move(view), source.catalog, get_new_text);
+Status CheckViewIsRestorable(const ViewDefinition& view, const BindContext& context) {
+  const AccessContext access{.search_path = {}, .is_administrator = true};
+  const auto statement =
+      ParsePrintedStatement("CREATE VIEW v AS " + FormatViewQuery(context.catalog, access, view));
+  const Status status =
+      !statement.IsOk() ? statement.GetStatus()
+                        : BindView(std::get<ast::CreateView>((*statement)->GetIf<ast::Ddl>()->node),
+                                   {context.catalog, access})
+                              .GetStatus();
+  if (status.IsOk()) return {};
+  return MakeError(status.GetError().code,
+                   "cannot store a view whose text, with explicit casts, is invalid: {}",
+                   status.GetError().message);
 }
 
 }  // namespace snapshard::sql

@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "sql/binder/definition_binder.h"
-#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 
@@ -38,19 +37,7 @@ const ast::Expression& GetReparsedExpression(const ast::Statement& statement);
 Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpressionKind kind,
                                    const TableDefinition& table, const BindContext& context);
 
-// Returns `view` as a restore would create it: each relation name in its query has a schema, and
-// each date or time literal has its value under `context.settings`.
-Result<ViewDefinition> RebindView(ViewDefinition view, const BindContext& context);
-
-// Returns `view`, which is in `catalog`, with the labels of `enum_type` in its literals of that
-// enum. Returns nothing if no literal changes, or if the view's query is invalid. Fails with 0A000
-// if a literal that changes also has another type.
-Result<std::optional<ViewDefinition>> UpdateEnumLiterals(ViewDefinition view, Type enum_type,
-                                                         const Catalog& catalog);
-
-// Returns `view` with literals of regclass and similar types that denote in `target` the objects
-// that they denote in `source`. Returns nothing if no literal changes, or if the query is invalid.
-std::optional<ViewDefinition> UpdateObjectLiterals(ViewDefinition view, const NameContext& source,
-                                                   const NameContext& target);
+// Fails if CREATE VIEW would refuse the printed query of `view`, as it does past kMaxNestingDepth.
+Status CheckViewIsRestorable(const ViewDefinition& view, const BindContext& context);
 
 }  // namespace snapshard::sql

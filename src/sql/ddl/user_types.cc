@@ -118,14 +118,6 @@ Status DdlEditor::Apply(const ast::AlterEnum& statement) {
   }
   if (statement.old_label) {
     type.labels[index].text = statement.label;
-    // All views are bound under the old labels before any is stored, since they can read each
-    // other.
-    std::vector<ViewDefinition> updated_views;
-    for (const auto* view : catalog_->List<ViewDefinition>()) {
-      ASSIGN_OR_RETURN(auto updated, UpdateEnumLiterals(*view, type.ToType(), *catalog_));
-      if (updated) updated_views.push_back(*std::move(updated));
-    }
-    for (const ViewDefinition& view : updated_views) Store(view.id, view);
   } else {
     RETURN_IF_ERROR(InsertLabel(type, index, statement.label));
   }

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
@@ -141,8 +141,8 @@ class SchemaDumper {
   // CREATE OR REPLACE can make a view depend on a later one.
   void AddView(const ViewDefinition& view) {
     if (!dumped_view_ids_.insert(view.id).second) return;
-    for (const ViewReference& reference : view.references) {
-      if (const auto* other = catalog_.Find<ViewDefinition>(reference.relation_id)) AddView(*other);
+    for (const QueryDependency& dependency : view.query.dependencies) {
+      if (const auto* other = catalog_.Find<ViewDefinition>(dependency.object_id)) AddView(*other);
     }
     std::vector<std::string> names;
     names.reserve(view.columns.size());

@@ -4,7 +4,6 @@
 
 #include "sql/expression/resolver.h"
 #include "sql/functions/registry.h"
-#include "sql/types/date_offset.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 
@@ -29,20 +28,6 @@ std::optional<Value> ParseLocalTime(const Value& literal, Type target, TimeZone 
                  .transaction_timestamp = kAlternativeSettings.transaction_timestamp});
   if (!value.IsOk() || !later_value.IsOk() || *value != *later_value) return std::nullopt;
   return *std::move(value);
-}
-
-Value SeparateDateOffsets(const Value& literal, Type target) {
-  if (target.GetDefinition().category != TypeCategory::kDateTime) return literal;
-  if (!target.is_array) return Value::FromString(SeparateDateOffset(literal.AsString()));
-  const Type text_array = Type::ArrayOf(kText);
-  const Result<Value> array = ParseText(text_array, literal.AsString(), {});
-  if (!array.IsOk()) return literal;
-  std::vector<Value> elements = array->AsArray().elements;
-  for (Value& element : elements) {
-    if (!element.IsNull()) element = Value::FromString(SeparateDateOffset(element.AsString()));
-  }
-  return Value::FromString(
-      FormatValue(text_array, Value::FromArray(std::move(elements), array->AsArray().lower_bound)));
 }
 
 Type ReplaceId(Type type, TypeId id) { return type.is_array ? Type::ArrayOf(id) : Type(id); }
@@ -76,17 +61,6 @@ ExpressionPtr MakeCast(ExpressionPtr operand, Type target, const FunctionDefinit
   if (function != nullptr) cast.function = {function, {operand->type}, target.WithoutModifier()};
   cast.arguments.push_back(std::move(operand));
   return MakeExpression(std::move(cast));
-}
-
-// `converted` is that of a TrackedLiteral.
-void AddConversion(ExpressionPtr& converted, const ExpressionPtr& value) {
-  std::vector<ExpressionPtr> values;
-  if (converted != nullptr)
-    values =
-        converted->kind == ExpressionKind::kRow ? converted->arguments : std::vector{converted};
-  std::erase_if(values, [&](const ExpressionPtr& other) { return other->type == value->type; });
-  values.push_back(value);
-  converted = values.size() == 1 ? value : MakeRow(std::move(values));
 }
 
 }  // namespace
@@ -156,14 +130,13 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
   Type type = target.IsObjectReference() ? ReplaceId(target, kText) : target.WithoutModifier();
   if (operand->kind == ExpressionKind::kConstant) {
     if (operand->value.IsNull()) return MakeConstant({}, target);
-    const Value text = is_in_view_ ? SeparateDateOffsets(operand->value, target) : operand->value;
     // The fields of an interval type determine how its literal is read.
-    ASSIGN_OR_RETURN(ExpressionPtr converted,
-                     CoerceLiteral(text, target.Is(kInterval) ? target : type));
+    Result<ExpressionPtr> converted =
+        CoerceLiteral(operand->value, target.Is(kInterval) ? target : type);
     if (const auto tracked = tracked_literals_.find(operand); tracked != tracked_literals_.end()) {
-      AddConversion(tracked->second.converted, target.IsObjectReference()
-                                                   ? MakeConstant(converted->value, target)
-                                                   : converted);
+      target = target.WithoutModifier();
+      if (std::ranges::count(tracked->second, target, &LiteralConversion::target) == 0)
+        tracked->second.push_back({target, converted.IsOk() ? *converted : nullptr});
     }
     return converted;
   }

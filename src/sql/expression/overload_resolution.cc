@@ -128,8 +128,7 @@ std::optional<std::vector<Type>> AssumeUniformType(Types actual_types) {
 }
 
 // Returns the equally good candidates.
-Candidates SelectCandidates(std::string_view name, Types actual_types, bool is_operator) {
-  Candidates candidates = FindOverloads(name);
+Candidates SelectCandidates(Candidates candidates, Types actual_types, bool is_operator) {
   const auto uniform_types = AssumeUniformType(actual_types);
   const Types exact_types = is_operator && uniform_types ? Types(*uniform_types) : actual_types;
   for (const FunctionDefinition* function : candidates) {
@@ -205,8 +204,13 @@ bool IsByteaLike(std::string_view operator_name, Types operand_types) {
 
 }  // namespace
 
-Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types) {
-  const Candidates candidates = SelectCandidates(name, argument_types, /*is_operator=*/false);
+Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types,
+                                     uint32_t function_id) {
+  Candidates overloads = FindOverloads(name);
+  if (function_id != 0)
+    std::erase_if(overloads, [&](const auto* function) { return function->id != function_id; });
+  const Candidates candidates =
+      SelectCandidates(std::move(overloads), argument_types, /*is_operator=*/false);
   if (candidates.size() == 1) return BindTypes(*candidates[0], argument_types);
   const std::string signature =
       fmt::format("{}({})", name, fmt::join(GetTypeNames(argument_types), ", "));
@@ -219,7 +223,8 @@ Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types
 }
 
 Result<BoundFunction> SelectOperator(std::string_view name, Types operand_types) {
-  const Candidates candidates = SelectCandidates(name, operand_types, /*is_operator=*/true);
+  const Candidates candidates =
+      SelectCandidates(FindOverloads(name), operand_types, /*is_operator=*/true);
   if (candidates.size() == 1) return BindTypes(*candidates[0], operand_types);
   if (IsByteaLike(name, operand_types)) {
     return MakeError(sql_state::kFeatureNotSupported, "LIKE on type bytea is not supported");

@@ -10,8 +10,10 @@
 namespace snapshard::sql {
 
 // These return the overload with the types to which the arguments must be converted. They fail with
-// 42883 if no overload matches, and with 42725 if several match equally well.
-Result<BoundFunction> SelectFunction(std::string_view name, std::span<const Type> argument_types);
+// 42883 if no overload matches, and with 42725 if several match equally well. Unless `function_id`
+// is 0, only that overload is a candidate.
+Result<BoundFunction> SelectFunction(std::string_view name, std::span<const Type> argument_types,
+                                     uint32_t function_id = 0);
 Result<BoundFunction> SelectOperator(std::string_view name, std::span<const Type> operand_types);
 
 }  // namespace snapshard::sql

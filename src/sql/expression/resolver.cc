@@ -160,14 +160,15 @@ Result<ResolvedCall> ExpressionResolver::ResolveTypeNameCall(Type target, Expres
 }
 
 Result<ResolvedCall> ExpressionResolver::ResolveFunction(std::string_view name,
-                                                         std::vector<ExpressionPtr> arguments) {
+                                                         std::vector<ExpressionPtr> arguments,
+                                                         uint32_t function_id) {
   std::optional<Type> common_type;
   if (name == "greatest" || name == "least") {
     ASSIGN_OR_RETURN(common_type,
                      CoerceToCommonType(arguments, name == "least" ? "LEAST" : "GREATEST"));
     RETURN_IF_ERROR(CheckComparable(*common_type));
   }
-  Result<BoundFunction> function = SelectFunction(name, GetTypes(arguments));
+  Result<BoundFunction> function = SelectFunction(name, GetTypes(arguments), function_id);
   if (function.IsOk()) {
     if (common_type) function->result_type = *common_type;
     return CoerceArguments(*std::move(function), std::move(arguments));

@@ -52,19 +52,15 @@ class ExpressionResolver {
   // Whether a literal has been converted with `time_zone`.
   bool UsesTimeZone() const { return uses_time_zone_; }
 
-  // While this flag is set, date and time literals pass through SeparateDateOffset().
-  bool& GetViewFlag() { return is_in_view_; }
-
-  struct TrackedLiteral {
-    uint32_t position = 0;
-    // Null while its type is unknown. A kRow of its values if it is used with several types.
-    ExpressionPtr converted;
+  struct LiteralConversion {
+    Type target;
+    // Null if the literal is invalid. It is text if the conversion must happen at execution.
+    ExpressionPtr constant;
   };
-  // Records the later conversion of `literal`, which is at `position` in the statement's text.
-  void TrackLiteral(const ExpressionPtr& literal, uint32_t position) {
-    tracked_literals_[literal].position = position;
-  }
-  const auto& GetTrackedLiterals() const { return tracked_literals_; }
+  using LiteralConversions = std::map<ExpressionPtr, std::vector<LiteralConversion>>;
+  // Records the later conversions of `literal`, one for each target type.
+  void TrackLiteral(const ExpressionPtr& literal) { tracked_literals_.try_emplace(literal); }
+  LiteralConversions TakeLiteralConversions() { return std::move(tracked_literals_); }
 
   // Converts to `target` and applies its modifier. Fails with 42846 if CanCoerce() is false.
   Result<ExpressionPtr> Coerce(ExpressionPtr operand, Type target, CoercionContext context);
@@ -78,7 +74,9 @@ class ExpressionResolver {
 
   // count(*) is "count" without arguments. Pass a scalar function's result to MakeCall().
   // GREATEST and LEAST are the functions "greatest" and "least".
-  Result<ResolvedCall> ResolveFunction(std::string_view name, std::vector<ExpressionPtr> arguments);
+  // Unless `function_id` is 0, only that overload is a candidate.
+  Result<ResolvedCall> ResolveFunction(std::string_view name, std::vector<ExpressionPtr> arguments,
+                                       uint32_t function_id = 0);
   // Requires: every overload of `name` is a scalar function.
   Result<ExpressionPtr> ResolveScalarCall(std::string_view name,
                                           std::vector<ExpressionPtr> arguments);
@@ -130,8 +128,7 @@ class ExpressionResolver {
   const SessionSettings* settings_;
   std::optional<TimeZone> time_zone_;
   bool uses_time_zone_ = false;
-  bool is_in_view_ = false;
-  std::map<ExpressionPtr, TrackedLiteral> tracked_literals_;
+  LiteralConversions tracked_literals_;
 };
 
 }  // namespace snapshard::sql

@@ -1,6 +1,8 @@
 #pragma once
 
-// Expressions as written. Names are case-folded but not resolved.
+// Expressions as written. Names are case-folded but not resolved. The binder turns such a tree into
+// a resolved one (see binder/query_resolution.h), which the catalog stores. So the fields, the
+// enumerators and the variant alternatives here are a stored format: see docs/formats.md.
 
 #include <cstdint>
 #include <memory>
@@ -8,6 +10,8 @@
 #include <string>
 #include <variant>
 #include <vector>
+
+#include "common/fields.h"
 
 namespace snapshard::sql::ast {
 
@@ -27,18 +31,27 @@ struct QualifiedName {
   Position position = 0;
 
   std::string ToString() const { return schema.empty() ? name : schema + "." + name; }
+
+  SNAPSHARD_FIELDS(schema, name)
 };
 
 struct TypeName {
   QualifiedName name;  // SQL spellings are normalized: `integer` is pg_catalog.int4.
   std::vector<int32_t> modifiers;
   bool is_array = false;
+  // In a resolved tree, these replace the members above.
+  uint32_t oid = 0;
+  int32_t type_modifier = -1;
+
+  SNAPSHARD_FIELDS(oid, type_modifier, name, modifiers, is_array)
 };
 
 struct SortItem {
   ExpressionPointer expression;
   bool is_descending = false;
   bool is_nulls_first = false;
+
+  SNAPSHARD_FIELDS(expression, is_descending, is_nulls_first)
 };
 
 struct FrameBound {
@@ -51,6 +64,8 @@ struct FrameBound {
   };
   Kind kind = Kind::kCurrentRow;
   ExpressionPointer offset;
+
+  SNAPSHARD_FIELDS(kind, offset)
 };
 
 struct WindowDefinition {
@@ -67,6 +82,8 @@ struct WindowDefinition {
   FrameBound end;
   FrameExclusion exclusion = FrameExclusion::kNoOthers;
   Position position = 0;
+
+  SNAPSHARD_FIELDS(name, base_name, partition_by, order_by, has_frame, unit, start, end, exclusion)
 };
 
 struct Literal {
@@ -74,16 +91,41 @@ struct Literal {
   enum class Kind : uint8_t { kNull, kBoolean, kInteger, kNumber, kString };
   Kind kind = Kind::kNull;
   std::string text;
+
+  SNAPSHARD_FIELDS(kind, text)
 };
 
 // `a`, `t.a`, `s.t.a`; with `is_star`, `*`, `t.*`, `s.t.*`.
 struct ColumnReference {
   NameList names;
   bool is_star = false;
+
+  SNAPSHARD_FIELDS(names, is_star)
+};
+
+// In a resolved tree: the value of a string literal.
+struct Constant {
+  uint32_t type_oid = 0;
+  std::string encoded_value;
+
+  SNAPSHARD_FIELDS(type_oid, encoded_value)
+};
+
+// In a resolved tree: a column of the FROM item or the query that has `range_id`.
+struct RangeColumn {
+  static constexpr int32_t kWholeRow = -1;
+  static constexpr int32_t kSystemColumn = -2;
+
+  uint32_t range_id = 0;
+  int32_t index = 0;
+
+  SNAPSHARD_FIELDS(range_id, index)
 };
 
 struct Parameter {
   uint32_t number = 0;  // 1 for $1.
+
+  SNAPSHARD_FIELDS(number)
 };
 
 // Also LIKE (`~~`), ILIKE (`~~*`) and SIMILAR TO (`~`).
@@ -91,12 +133,16 @@ struct Operator {
   std::string name;
   ExpressionPointer left;  // Null for a prefix operator.
   ExpressionPointer right;
+
+  SNAPSHARD_FIELDS(name, left, right)
 };
 
 struct Logical {
   enum class Kind : uint8_t { kAnd, kOr, kNot };
   Kind kind = Kind::kAnd;
   ExpressionList operands;
+
+  SNAPSHARD_FIELDS(kind, operands)
 };
 
 // `operand IS [NOT] NULL`, and so on.
@@ -105,12 +151,16 @@ struct IsTest {
   Kind kind = Kind::kNull;
   bool is_negated = false;
   ExpressionPointer operand;
+
+  SNAPSHARD_FIELDS(kind, is_negated, operand)
 };
 
 struct IsDistinct {
   bool is_negated = false;
   ExpressionPointer left;
   ExpressionPointer right;
+
+  SNAPSHARD_FIELDS(is_negated, left, right)
 };
 
 struct Between {
@@ -119,12 +169,16 @@ struct Between {
   ExpressionPointer operand;
   ExpressionPointer lower;
   ExpressionPointer upper;
+
+  SNAPSHARD_FIELDS(is_negated, is_symmetric, operand, lower, upper)
 };
 
 struct InList {
   bool is_negated = false;
   ExpressionPointer operand;
   ExpressionList elements;
+
+  SNAPSHARD_FIELDS(is_negated, operand, elements)
 };
 
 // `operand operator_name ANY (array)`, or ALL.
@@ -133,16 +187,23 @@ struct ArrayComparison {
   bool is_all = false;
   ExpressionPointer operand;
   ExpressionPointer array;
+
+  SNAPSHARD_FIELDS(operator_name, is_all, operand, array)
 };
 
 struct Cast {
   ExpressionPointer operand;
   TypeName type;
+  bool is_implicit = false;  // The resolution has added it.
+
+  SNAPSHARD_FIELDS(operand, type, is_implicit)
 };
 
 struct Collate {
   ExpressionPointer operand;
   std::string collation;
+
+  SNAPSHARD_FIELDS(operand, collation)
 };
 
 struct FunctionCall {
@@ -155,36 +216,52 @@ struct FunctionCall {
   std::vector<SortItem> order_by;
   ExpressionPointer filter;
   std::unique_ptr<WindowDefinition> window;
+  uint32_t function_id = 0;  // In a resolved tree: the overload.
+
+  SNAPSHARD_FIELDS(function_id, name, arguments, argument_names, is_star, is_distinct,
+                   is_within_group, order_by, filter, window)
 };
 
 // A function without parentheses, in lower case: current_timestamp, current_user.
 struct ValueFunction {
   std::string name;
   std::optional<int32_t> precision;
+
+  SNAPSHARD_FIELDS(name, precision)
 };
 
 struct Conditional {
   enum class Kind : uint8_t { kCoalesce, kNullIf, kGreatest, kLeast };
   Kind kind = Kind::kCoalesce;
   ExpressionList operands;
+
+  SNAPSHARD_FIELDS(kind, operands)
 };
 
 struct Case {
   struct Branch {
     ExpressionPointer condition;
     ExpressionPointer result;
+
+    SNAPSHARD_FIELDS(condition, result)
   };
   ExpressionPointer operand;  // Null in the searched form.
   std::vector<Branch> branches;
   ExpressionPointer else_result;  // May be null.
+
+  SNAPSHARD_FIELDS(operand, branches, else_result)
 };
 
 struct ArrayConstructor {
   ExpressionList elements;
+
+  SNAPSHARD_FIELDS(elements)
 };
 
 struct RowConstructor {
   ExpressionList fields;
+
+  SNAPSHARD_FIELDS(fields)
 };
 
 // `operand[lower]`, or the slice `operand[lower:upper]`, in which either bound may be null.
@@ -193,12 +270,20 @@ struct Subscript {
   bool is_slice = false;
   ExpressionPointer lower;
   ExpressionPointer upper;
+  bool continues_slice = false;  // `operand` is a slice without parentheses.
+
+  SNAPSHARD_FIELDS(operand, is_slice, lower, upper, continues_slice)
 };
 
 // `(operand).field`.
 struct FieldSelection {
   ExpressionPointer operand;
   std::string field;
+  // In a resolved tree, if `operand` is the whole row of a table or a view: the field's column.
+  uint32_t relation_id = 0;
+  uint32_t column_position = 0;
+
+  SNAPSHARD_FIELDS(operand, field, relation_id, column_position)
 };
 
 struct Subquery {
@@ -207,11 +292,15 @@ struct Subquery {
   ExpressionPointer operand;  // For kAny and kAll. IN is `= ANY`.
   std::string operator_name;
   QueryPointer query;
+
+  SNAPSHARD_FIELDS(kind, operand, operator_name, query)
 };
 
 // GROUPING(keys).
 struct GroupingMask {
   ExpressionList keys;
+
+  SNAPSHARD_FIELDS(keys)
 };
 
 // The keyword DEFAULT in VALUES or SET.
@@ -221,7 +310,7 @@ struct Expression {
   std::variant<Literal, ColumnReference, Parameter, Operator, Logical, IsTest, IsDistinct, Between,
                InList, ArrayComparison, Cast, Collate, FunctionCall, ValueFunction, Conditional,
                Case, ArrayConstructor, RowConstructor, Subscript, FieldSelection, Subquery,
-               GroupingMask, DefaultValue>
+               GroupingMask, DefaultValue, Constant, RangeColumn>
       node;
   Position position = 0;
 
@@ -230,6 +319,8 @@ struct Expression {
   const Node* GetIf() const {
     return std::get_if<Node>(&node);
   }
+
+  SNAPSHARD_FIELDS(node)
 };
 
 }  // namespace snapshard::sql::ast

@@ -1,6 +1,7 @@
 #pragma once
 
-// SELECT, VALUES, INSERT, UPDATE and DELETE as written.
+// SELECT, VALUES, INSERT, UPDATE and DELETE as written, or resolved. These types are a stored
+// format, as those of ast_expression.h are.
 
 #include <memory>
 #include <string>
@@ -14,11 +15,15 @@ namespace snapshard::sql::ast {
 struct Identifier {
   std::string name;
   Position position = 0;
+
+  SNAPSHARD_FIELDS(name)
 };
 
 struct Alias {
   std::string name;  // Empty if there is no alias.
   NameList column_names;
+
+  SNAPSHARD_FIELDS(name, column_names)
 };
 
 struct FromItem;
@@ -28,36 +33,81 @@ using FromList = std::vector<FromItemPointer>;
 struct DerivedTable {
   QueryPointer query;
   bool is_lateral = false;
+
+  SNAPSHARD_FIELDS(query, is_lateral)
 };
 
 struct TableFunction {
   struct Column {
     std::string name;
     TypeName type;
+
+    SNAPSHARD_FIELDS(name, type)
   };
   ExpressionList calls;         // Several for ROWS FROM.
   std::vector<Column> columns;  // The column definition list of the only call.
   bool has_ordinality = false;
+
+  SNAPSHARD_FIELDS(calls, columns, has_ordinality)
 };
 
 struct Join {
   enum class Kind : uint8_t { kInner, kLeft, kRight, kFull };
+  // A column of USING or NATURAL.
+  struct MergedColumn {
+    int32_t left_index = 0;  // As RangeColumn::index.
+    int32_t right_index = 0;
+    uint32_t cast_type_oid = 0;  // 0 unless its value is that of one side with a conversion.
+
+    SNAPSHARD_FIELDS(left_index, right_index, cast_type_oid)
+  };
   Kind kind = Kind::kInner;
   FromItemPointer left;
   FromItemPointer right;
   bool is_natural = false;
   NameList using_columns;
-  ExpressionPointer condition;  // Null for CROSS, NATURAL and USING.
+  ExpressionPointer condition;               // Null for CROSS, NATURAL and USING.
+  std::vector<MergedColumn> merged_columns;  // In a resolved tree, it replaces NATURAL and USING.
+
+  SNAPSHARD_FIELDS(kind, left, right, is_natural, using_columns, condition, merged_columns)
+};
+
+// In a resolved tree: a table, a view or a sequence. The name of a WITH query stays a name.
+struct RelationReference {
+  uint32_t id = 0;
+  QualifiedName written_name;
+  // The columns that the query sees. Some may have been dropped since, but it reads none of those.
+  std::vector<uint32_t> positions;
+  NameList former_column_names;  // Not encoded. If it is set, it names `positions`.
+
+  SNAPSHARD_FIELDS(id, written_name, positions)
 };
 
 struct FromItem {
-  std::variant<QualifiedName, DerivedTable, TableFunction, Join> node;
+  std::variant<QualifiedName, DerivedTable, TableFunction, Join, RelationReference> node;
   Alias alias;
+  // These are set in a resolved tree. A user's table or view, and a join without an alias, have no
+  // `column_names`.
+  uint32_t range_id = 0;
+  NameList column_names;
+
+  SNAPSHARD_FIELDS(range_id, node, alias, column_names)
 };
 
 struct SelectItem {
   ExpressionPointer expression;
   std::string alias;
+
+  SNAPSHARD_FIELDS(expression, alias)
+};
+
+// An element of GROUP BY.
+struct GroupingElement {
+  enum class Kind : uint8_t { kKey, kList, kRollup, kCube, kSets };
+  Kind kind = Kind::kKey;  // Each kKey is the next element of Select::group_by.
+  std::vector<GroupingElement> elements;
+
+  SNAPSHARD_FIELDS(kind, elements)
 };
 
 struct Select {
@@ -69,13 +119,19 @@ struct Select {
   ExpressionList group_by;
   // With ROLLUP, CUBE or GROUPING SETS: each set, as indexes into `group_by`.
   std::vector<std::vector<size_t>> grouping_sets;
-  bool has_group_by = false;  // Also set for `GROUP BY ()`.
+  std::vector<GroupingElement> grouping_elements;  // The written form of `grouping_sets`.
+  bool has_group_by = false;                       // Also set for `GROUP BY ()`.
   ExpressionPointer having;
   std::vector<WindowDefinition> windows;
+
+  SNAPSHARD_FIELDS(is_distinct, distinct_on, items, from, where, group_by, grouping_sets,
+                   grouping_elements, has_group_by, having, windows)
 };
 
 struct Values {
   std::vector<ExpressionList> rows;
+
+  SNAPSHARD_FIELDS(rows)
 };
 
 // A left-associative chain of one operator: `a UNION b UNION c` has three operands.
@@ -84,6 +140,8 @@ struct SetOperation {
   Kind kind = Kind::kUnion;
   bool is_all = false;
   std::vector<QueryPointer> operands;
+
+  SNAPSHARD_FIELDS(kind, is_all, operands)
 };
 
 // `column = value`, or `(column, ...) = value` if `is_multiple`.
@@ -91,6 +149,8 @@ struct Assignment {
   std::vector<Identifier> columns;
   bool is_multiple = false;
   ExpressionPointer value;
+
+  SNAPSHARD_FIELDS(columns, is_multiple, value)
 };
 
 // A column or an expression of an index or of a conflict target.
@@ -99,6 +159,8 @@ struct IndexElement {
   ExpressionPointer expression;
   bool is_descending = false;
   bool is_nulls_first = false;
+
+  SNAPSHARD_FIELDS(column, expression, is_descending, is_nulls_first)
 };
 
 struct OnConflict {
@@ -108,6 +170,8 @@ struct OnConflict {
   std::vector<Assignment> assignments;  // Empty for DO NOTHING.
   ExpressionPointer where;
   Position position = 0;
+
+  SNAPSHARD_FIELDS(target, target_predicate, constraint_name, assignments, where)
 };
 
 // What INSERT, UPDATE and DELETE have in common.
@@ -123,17 +187,23 @@ struct Insert : Modification {
   QueryPointer source;  // Null for DEFAULT VALUES.
   Overriding overriding = Overriding::kNone;
   std::unique_ptr<OnConflict> on_conflict;
+
+  SNAPSHARD_FIELDS(table, alias, returning, columns, source, overriding, on_conflict)
 };
 
 struct Update : Modification {
   std::vector<Assignment> assignments;
   FromList from;
   ExpressionPointer where;
+
+  SNAPSHARD_FIELDS(table, alias, returning, assignments, from, where)
 };
 
 struct Delete : Modification {
   FromList from;  // USING.
   ExpressionPointer where;
+
+  SNAPSHARD_FIELDS(table, alias, returning, from, where)
 };
 
 struct CommonTableExpression {
@@ -142,6 +212,8 @@ struct CommonTableExpression {
   NameList column_names;
   Materialization materialization = Materialization::kDefault;
   QueryPointer query;
+
+  SNAPSHARD_FIELDS(name, column_names, materialization, query)
 };
 
 struct LockingClause {
@@ -150,6 +222,8 @@ struct LockingClause {
   Strength strength = Strength::kUpdate;
   WaitPolicy wait_policy = WaitPolicy::kWait;
   std::vector<QualifiedName> tables;  // Empty for all tables.
+
+  SNAPSHARD_FIELDS(strength, wait_policy, tables)
 };
 
 struct Query {
@@ -163,6 +237,7 @@ struct Query {
   std::vector<LockingClause> locking;
   // If not 0, it is shared by the equal subquery expressions of a SELECT with GROUP BY or DISTINCT.
   size_t equivalence_id = 0;
+  uint32_t range_id = 0;  // In a resolved tree: of the result of VALUES or of a set operation.
 
   // Returns null unless the body is an INSERT, an UPDATE or a DELETE.
   const Modification* GetModification() const {
@@ -170,6 +245,9 @@ struct Query {
     if (const auto* update = std::get_if<Update>(&body)) return update;
     return std::get_if<Delete>(&body);
   }
+
+  SNAPSHARD_FIELDS(with, is_recursive, body, order_by, limit, offset, is_with_ties, locking,
+                   equivalence_id, range_id)
 };
 
 }  // namespace snapshard::sql::ast

@@ -9,6 +9,29 @@ namespace {
 constexpr size_t kMaxGroupingSetCount = 4096;
 constexpr size_t kMaxGroupingKeyCount = 1664;
 
+// Whether `node` is `(a, b)`, which GROUP BY takes for its fields.
+bool IsKeyList(const Node* node) {
+  return node->type == T_RowExpr && CastNode<RowExpr>(node).row_format == COERCE_IMPLICIT_CAST;
+}
+
+// Requires: the depth of `nodes` has been checked.
+std::vector<ast::GroupingElement> ConvertGroupingSyntax(const List* nodes) {
+  using enum ast::GroupingElement::Kind;
+  std::vector<ast::GroupingElement> elements;
+  for (const Node* node : GetElements(nodes)) {
+    ast::GroupingElement& element = elements.emplace_back();
+    if (IsKeyList(node)) element = {kList, ConvertGroupingSyntax(CastNode<RowExpr>(node).args)};
+    if (node->type != T_GroupingSet) continue;
+    const auto& set = CastNode<GroupingSet>(node);
+    element = {set.kind == GROUPING_SET_ROLLUP ? kRollup
+               : set.kind == GROUPING_SET_CUBE ? kCube
+               : set.kind == GROUPING_SET_SETS ? kSets
+                                               : kList,
+               ConvertGroupingSyntax(set.content)};
+  }
+  return elements;
+}
+
 }  // namespace
 
 void TreeConverter::ConvertGroupBy(const SelectStmt& node, ast::Select& output) {
@@ -17,9 +40,10 @@ void TreeConverter::ConvertGroupBy(const SelectStmt& node, ast::Select& output) 
     sets = MultiplyGroupingSets(std::move(sets),
                                 ConvertGroupingElement(node, element, output.group_by));
   }
-  if (sets.size() == 1) return;
+  if (sets.size() == 1 || HasFailed()) return;
   RefuseIf(node.groupDistinct, "GROUP BY DISTINCT");
   output.grouping_sets = std::move(sets);
+  output.grouping_elements = ConvertGroupingSyntax(node.groupClause);
 }
 
 bool TreeConverter::CheckGroupingSetCount(size_t set_count) {
@@ -55,7 +79,7 @@ TreeConverter::GroupingSets TreeConverter::ConvertGroupingElement(const SelectSt
          fmt::format("GROUP BY can have at most {} entries", kMaxGroupingKeyCount));
   }
   if (HasFailed()) return sets;
-  if (node->type == T_RowExpr && CastNode<RowExpr>(node).row_format == COERCE_IMPLICIT_CAST) {
+  if (IsKeyList(node)) {
     for (const Node* field : GetElements(CastNode<RowExpr>(node).args)) {
       sets = MultiplyGroupingSets(std::move(sets), ConvertGroupingElement(select, field, keys));
     }

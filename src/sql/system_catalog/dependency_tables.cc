@@ -1,9 +1,6 @@
 // pg_depend, by which pg_dump orders its statements, and pg_rewrite, through which a view has its
 // dependencies.
 
-#include <boost/algorithm/string/predicate.hpp>
-
-#include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
@@ -68,22 +65,15 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
 void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
-  for (const ViewReference& reference : view.references) {
-    const Relation relation = writer.GetCatalog().FindRelation(reference.relation_id);
+  for (const QueryDependency& dependency : view.query.dependencies) {
+    const Relation relation = writer.GetCatalog().FindRelation(dependency.object_id);
     AddDependency(writer, rule,
-                  {relation.Exists() ? kClassTableId : kTypeTableId, reference.relation_id});
+                  {relation.Exists() ? kClassTableId : kTypeTableId, dependency.object_id});
   }
-  // The definition records neither of the following. The tests of its text only avoid binding it.
-  const AccessContext access{.is_administrator = true};
-  const BindContext context{writer.GetCatalog(), access};
-  if (view.query_text.find_first_of("'$") != std::string::npos) {
-    for (const ObjectId id : ListLiteralRelations(view, context))
-      AddDependency(writer, rule, {kClassTableId, id});
-  }
-  if (!boost::icontains(view.query_text, "group")) return;
-  for (const ObjectId id : ListGroupedTables(view, context)) {
-    const IndexDefinition* key = context.catalog.GetTable(id)->FindPrimaryKey();
-    AddDependency(writer, rule, {kConstraintTableId, key->constraint_id});
+  for (const ObjectId id : view.query.grouped_table_ids) {
+    const auto* table = writer.GetCatalog().Find<TableDefinition>(id);
+    const IndexDefinition* key = table == nullptr ? nullptr : table->FindPrimaryKey();
+    if (key != nullptr) AddDependency(writer, rule, {kConstraintTableId, key->constraint_id});
   }
 }
 

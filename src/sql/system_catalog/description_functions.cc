@@ -2,8 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/binder/binder.h"
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
@@ -87,29 +86,11 @@ OptionalText DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
       });
 }
 
-// False after a column list in CREATE VIEW, or RENAME COLUMN, has given a column another name.
-bool HasColumnNamesOfQuery(const Catalog& catalog, const ViewDefinition& view) {
-  const AccessContext access{.search_path = {}, .is_administrator = true};
-  const auto statements = ParseStatements(FormatViewQuery(catalog, access, view));
-  const auto* query = statements.IsOk() ? statements->front()->GetIf<ast::Query>() : nullptr;
-  if (query == nullptr) return false;
-  const Result<BindResult> bound = BindQuery(*query, {.catalog = catalog, .access = access});
-  return bound.IsOk() && std::ranges::equal(bound->columns, view.columns, {}, &ResultColumn::name,
-                                            &NamedColumn::name);
-}
-
 OptionalText DescribeView(int64_t id, std::optional<bool> /*is_pretty*/, const FunctionCall& call) {
   const ViewDefinition* view = FindRelation(call, id).view;
   if (view == nullptr) return std::nullopt;
   const Catalog& catalog = GetHost(call).GetCatalog();
-  std::string query = FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view);
-  if (query.find("--", query.rfind('\n') + 1) != std::string::npos)
-    query += '\n';  // Ends a comment.
-  if (HasColumnNamesOfQuery(catalog, *view)) return fmt::format(" {};", query);
-  std::vector<std::string> names;
-  names.reserve(view->columns.size());
-  for (const NamedColumn& column : view->columns) names.push_back(QuoteIdentifier(column.name));
-  return fmt::format(" SELECT * FROM ({}) query ({});", query, fmt::join(names, ", "));
+  return fmt::format(" {};", FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view));
 }
 
 std::string GetRoleName(int64_t id, const FunctionCall& call) {

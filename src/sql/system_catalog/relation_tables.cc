@@ -1,9 +1,7 @@
 // The system tables that describe tables, indexes, views and sequences.
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/ranges.h>
 
-#include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
@@ -72,21 +70,6 @@ std::vector<ColumnDefinition> ListColumns(const Relation& relation) {
           {.name = name, .type = type, .domain_id = domain_id, .collation = collation});
   }
   return columns;
-}
-
-// Binding a view is slow, and pg_dump declares its columns only if it groups by a primary key.
-void AddLegacyCollations(const Catalog& catalog, const ViewDefinition& view,
-                         std::vector<ColumnDefinition>& columns) {
-  const auto is_table = [&](const ViewReference& reference) {
-    return catalog.FindRelation(reference.relation_id).IsTable();
-  };
-  if (!view.is_legacy || std::ranges::none_of(view.references, is_table) ||
-      !boost::icontains(view.query_text, "group"))
-    return;
-  const AccessContext access{.is_administrator = true};
-  size_t index = 0;
-  for (const NamedColumn& column : ListCollatedColumns(view, {catalog, access}))
-    columns[index++].collation = column.collation;
 }
 
 bool HasDefault(const ColumnDefinition& column) {
@@ -255,7 +238,7 @@ void WriteAttributes(RowWriter& writer) {
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     int number = 0;
     std::vector<ColumnDefinition> columns = ListColumns(relation);
-    if (relation.view != nullptr) AddLegacyCollations(writer.GetCatalog(), *relation.view, columns);
+
     for (const ColumnDefinition& column : columns) {
       ++number;
       writer.AddRow(

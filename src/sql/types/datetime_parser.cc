@@ -9,7 +9,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "sql/types/date_offset.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
 
@@ -70,9 +69,6 @@ class DateTimeParser {
     return MakeTimestamp(local_time - offset * kMicrosecondsPerSecond);
   }
 
-  // The index in `text` of the hyphen for which Parse() failed, if it failed for that reason.
-  std::optional<size_t> GetAmbiguousHyphenIndex() const { return ambiguous_hyphen_index_; }
-
  private:
   Error MakeFormatError() const {
     return MakeError(sql_state::kInvalidDatetimeFormat, "invalid input syntax for type {}: \"{}\"",
@@ -108,10 +104,7 @@ class DateTimeParser {
       rest_.remove_prefix(1);
       return {};
     }
-    if (IsAtAmbiguousHyphen()) {
-      ambiguous_hyphen_index_ = text_.size() - rest_.size();
-      return MakeFormatError();
-    }
+    if (IsAtAmbiguousHyphen()) return MakeFormatError();
     if (rest_[0] == '+' || rest_[0] == '-') return ParseOffset();
     return MakeFormatError();
   }
@@ -281,22 +274,12 @@ class DateTimeParser {
   std::optional<TimeZone> zone_;
   bool is_before_christ_ = false;
   int infinity_sign_ = 0;
-  std::optional<size_t> ambiguous_hyphen_index_;
 };
 
 }  // namespace
 
 Result<int64_t> ParseDateTime(TypeId type, std::string_view text, const SessionSettings& settings) {
   return DateTimeParser(type, text, settings).Parse();
-}
-
-std::string SeparateDateOffset(std::string_view text) {
-  const SessionSettings settings;
-  DateTimeParser parser(TypeId::kTimestamp, text, settings);
-  std::string result(text);
-  if (parser.Parse().IsOk()) return result;
-  if (const auto index = parser.GetAmbiguousHyphenIndex()) result.insert(*index, " ");
-  return result;
 }
 
 }  // namespace snapshard::sql

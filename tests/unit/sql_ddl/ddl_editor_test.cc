@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/parser/parser.h"
 

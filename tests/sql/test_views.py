@@ -1,0 +1,127 @@
+"""Checks that a view of a query, and the view's printed text, have the result of that query."""
+
+import dataclasses
+import itertools
+import os
+import random
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import pq
+
+from case_file import Case, read_cases
+from differential import compare_sessions, describe_difference, execute_case
+from query_generator import QueryGenerator
+from support.cluster import run_cluster
+
+pytestmark = pytest.mark.xdist_group("views")
+
+CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
+SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
+QUERIES_PER_SEED = 200
+# Of the variants that placeholders generate.
+VIEWS_PER_STATEMENT = int(os.environ.get("SNAPSHARD_VIEWS_PER_STATEMENT", 5))
+QUERY = re.compile(r"[\s(]*(select|with|values|table)\b[^;]*;?", re.IGNORECASE)
+# These cannot be in a view, or have another result each time.
+UNREPEATABLE = re.compile(
+    r"\b(insert|update \S+( \w+)* set|delete|into|nextval|setval|set_config|pg_\w*advisory\w*)\b",
+    re.IGNORECASE,
+)
+LITERAL = re.compile(r"'[^']*'")
+
+
+def can_be_view(case, outcome):
+    text = LITERAL.sub("", case.statement)
+    return (QUERY.fullmatch(text) and not UNREPEATABLE.search(text) and case.parameters is None
+            and outcome.sqlstate is None and outcome.transaction_status == pq.TransactionStatus.IDLE)
+
+
+def list_view_mismatches(comparison, case):
+    def run_statement(statement, connection=comparison.connection):
+        # PostgreSQL reports other modifiers for a constant than for its literal.
+        outcome = execute_case(connection, dataclasses.replace(
+            case, statement=statement, compares_modifiers=connection is comparison.connection,
+            is_unordered=not case.is_ordered()))
+        outcome.columns = [column[1:] for column in outcome.columns]
+        return outcome
+
+    def compare_outcomes(label, actual, expected):
+        if actual != expected:
+            mismatches.extend([label, *describe_difference(actual, expected)])
+
+    def print_view(name, query):
+        outcome = run_statement(f"CREATE VIEW {name} AS {query.rstrip(';')}\n; "
+                                f"SELECT pg_get_viewdef('{name.split()[0]}'::regclass)")
+        if outcome.sqlstate is None:
+            return outcome.rows[0][0].decode()
+        mismatches.append(f"CREATE VIEW {name}: {outcome.sqlstate} {outcome.message}")
+
+    mismatches = []
+    names = [f"c{index}" for index in range(len(run_statement(case.statement).columns))]
+    text = print_view(f"of_query ({', '.join(names)})" if names else "of_query", case.statement)
+    if text is None:
+        return mismatches
+    expected = run_statement(case.statement)
+    compare_outcomes(f"text: {text}", run_statement(text), expected)
+    expected.rows.sort(key=repr)
+    compare_outcomes(f"view: {text}", run_statement("TABLE of_query"), expected)
+    reference = comparison.reference_connection
+    compare_outcomes(f"text in PostgreSQL: {text}", run_statement(text, reference),
+                     run_statement(case.statement, reference))
+    if (second_text := print_view("of_text", text)) != text:
+        mismatches += [f"first text: {text}", f"second text: {second_text}"]
+    assert run_statement("DROP VIEW IF EXISTS of_query, of_text").sqlstate is None
+    return mismatches
+
+
+def run_case_with_view(comparison, case):
+    """Also makes a view of the statement if that is possible. Returns whether it was."""
+    if not can_be_view(case, comparison.run_case(case)):
+        return False
+    if mismatches := list_view_mismatches(comparison, case):
+        comparison.mismatches.append(
+            "\n    ".join([f"{case.location}: {case.statement}", *mismatches]))
+    return True
+
+
+@pytest.fixture(scope="module")
+def cluster_url(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), groups=2, coordinators=1) as cluster:
+        yield cluster.get_urls()[0]
+
+
+@pytest.fixture(scope="module")
+def reference_url(postgresql_url):
+    with psycopg.connect(postgresql_url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE views TEMPLATE template0 LC_CTYPE 'C.UTF-8'")
+    return psycopg.conninfo.make_conninfo(postgresql_url, dbname="views")
+
+
+@pytest.mark.parametrize("path", CASE_FILES, ids=lambda path: path.stem)
+def test_views_of_case_file(path, cluster_url, reference_url):
+    with compare_sessions(cluster_url, reference_url, "hashed") as comparison:
+        for _, variants in itertools.groupby(read_cases(path), lambda case: case.location):
+            cases = list(variants)
+            sample = set(random.Random(0).sample(cases, min(len(cases), VIEWS_PER_STATEMENT)))
+            for case in cases:
+                if case in sample:
+                    run_case_with_view(comparison, case)
+                elif not case.statement.lower().startswith("select"):
+                    comparison.run_case(case)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_views_of_random_queries(seed, cluster_url, reference_url):
+    generator = QueryGenerator(seed)
+    with compare_sessions(cluster_url, reference_url, "hashed") as comparison:
+        for statement in generator.generate_setup():
+            assert comparison.run_case(Case("setup", statement)).sqlstate is None
+        view_count = 0
+        while view_count < QUERIES_PER_SEED:
+            statements = generator.generate_statements()
+            if all(map(comparison.is_plannable, statements)):
+                for statement in statements:
+                    case = Case(f"view {view_count}", statement, compares_modifiers=False)
+                    view_count += run_case_with_view(comparison, case)
