@@ -35,7 +35,7 @@ Result<BoundView> BindView(const ast::CreateView& view, const BindContext& conte
   }
   const ast::QueryPointer query = ast::CopyTree(*view.query);
   RemoveWholeRowSubqueries(*query, context);
-  if (view.has_legacy_nullif) return ResolveDumpedQuery(*query, view.has_legacy_nullif, context);
+  if (view.has_legacy_syntax) return ResolveDumpedQuery(*query, view.has_legacy_nullif, context);
   Result<BoundView> result = ResolveQuery(*query, context);
   if (result.IsOk()) return result;
   // Only the original has the position of the error.

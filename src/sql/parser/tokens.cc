@@ -21,8 +21,6 @@ struct Token {
   uint32_t offset = 0;
   std::string_view text;
   int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
-  bool is_word = false;       // An identifier or a keyword.
-  bool can_be_alias = false;
 
   bool Is(std::string_view word) const {
     return std::ranges::equal(text, word, {},
@@ -43,12 +41,7 @@ std::vector<Token> RunLexer(std::string_view text) {
       // The end of a U&"..." token can precede its start.
       const auto spelling = text.substr(token->start, std::max(token->end - token->start, 0));
       if (spelling == ")") --depth;
-      const bool is_word = token->token == PG_QUERY__TOKEN__IDENT ||
-                           token->token == PG_QUERY__TOKEN__UIDENT ||
-                           token->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD;
-      tokens.push_back(
-          {static_cast<uint32_t>(token->start), spelling, depth, is_word,
-           is_word && token->keyword_kind <= PG_QUERY__KEYWORD_KIND__COL_NAME_KEYWORD});
+      tokens.push_back({static_cast<uint32_t>(token->start), spelling, depth});
       if (spelling == "(") ++depth;
     }
     pg_query__scan_result__free_unpacked(result, nullptr);
@@ -176,16 +169,10 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
   return clauses;
 }
 
-std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text) {
+bool IsRecursiveView(std::string_view statement_text) {
   const std::vector<Token> tokens = ScanTokens(statement_text);
-  for (size_t index = 1; index + 1 < tokens.size(); ++index) {
-    if (tokens[index - 1].Is("recursive") && tokens[index].Is("view")) break;
-    if (tokens[index].parenthesis_depth == 0 && tokens[index].Is("as") &&
-        tokens[index - 1].text != ".") {
-      return tokens[index + 1].offset;
-    }
-  }
-  return std::nullopt;
+  const auto view = std::ranges::find_if(tokens, [](const Token& token) { return token.Is("view"); });
+  return view != tokens.begin() && std::prev(view)->Is("recursive");
 }
 
 std::vector<std::string> ReadRelationNames(std::string_view query_text,

@@ -29,8 +29,8 @@ struct DistributionClause {
 // PostgreSQL's grammar accepts the rest at unchanged offsets. Returns the clauses in order.
 Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& text);
 
-// Returns the offset of the query in a CREATE VIEW statement, or nothing for a recursive view.
-std::optional<uint32_t> FindViewQueryOffset(std::string_view statement_text);
+// Whether a CREATE VIEW statement has RECURSIVE, which the grammar turns into a WITH query.
+bool IsRecursiveView(std::string_view statement_text);
 
 // Returns the last part of the possibly qualified name at each of `offsets`.
 std::vector<std::string> ReadRelationNames(std::string_view query_text,
