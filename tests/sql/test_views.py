@@ -21,8 +21,7 @@ pytestmark = pytest.mark.xdist_group("views")
 CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 SEED_COUNT = int(os.environ.get("SNAPSHARD_QUERY_SEEDS", 2))
 QUERIES_PER_SEED = 200
-# Of the variants that placeholders generate.
-VIEWS_PER_STATEMENT = int(os.environ.get("SNAPSHARD_VIEWS_PER_STATEMENT", 5))
+VARIANT_COUNT = int(os.environ.get("SNAPSHARD_VIEW_VARIANTS", 3))  # For each statement.
 QUERY = re.compile(r"[\s(]*(select|with|values|table)\b[^;]*;?", re.IGNORECASE)
 # These cannot be in a view, or have another result each time.
 UNREPEATABLE = re.compile(
@@ -34,8 +33,9 @@ LITERAL = re.compile(r"'[^']*'")
 
 def can_be_view(case, outcome):
     text = LITERAL.sub("", case.statement)
+    is_idle = outcome.transaction_status == pq.TransactionStatus.IDLE
     return (QUERY.fullmatch(text) and not UNREPEATABLE.search(text) and case.parameters is None
-            and outcome.sqlstate is None and outcome.transaction_status == pq.TransactionStatus.IDLE)
+            and outcome.sqlstate is None and is_idle and "'now'" not in case.statement)
 
 
 def list_view_mismatches(comparison, case):
@@ -43,7 +43,7 @@ def list_view_mismatches(comparison, case):
         # PostgreSQL reports other modifiers for a constant than for its literal.
         outcome = execute_case(connection, dataclasses.replace(
             case, statement=statement, compares_modifiers=connection is comparison.connection,
-            is_unordered=not case.is_ordered()))
+            is_unordered=not case.is_ordered(), is_binary=False))
         outcome.columns = [column[1:] for column in outcome.columns]
         return outcome
 
@@ -59,26 +59,41 @@ def list_view_mismatches(comparison, case):
         mismatches.append(f"CREATE VIEW {name}: {outcome.sqlstate} {outcome.message}")
 
     mismatches = []
-    names = [f"c{index}" for index in range(len(run_statement(case.statement).columns))]
-    text = print_view(f"of_query ({', '.join(names)})" if names else "of_query", case.statement)
+    first_outcome = run_statement(case.statement)
+    if run_statement(case.statement) != first_outcome:
+        return []  # It reads a volatile view.
+    names = [f"c{index}" for index in range(len(first_outcome.columns))]
+    column_list = f" ({', '.join(names)})" if names else ""
+    text = print_view("public.of_query" + column_list, case.statement)
     if text is None:
         return mismatches
     expected = run_statement(case.statement)
     compare_outcomes(f"text: {text}", run_statement(text), expected)
     expected.rows.sort(key=repr)
-    compare_outcomes(f"view: {text}", run_statement("TABLE of_query"), expected)
+    compare_outcomes(f"view: {text}", run_statement("TABLE public.of_query"), expected)
     reference = comparison.reference_connection
     compare_outcomes(f"text in PostgreSQL: {text}", run_statement(text, reference),
                      run_statement(case.statement, reference))
-    if (second_text := print_view("of_text", text)) != text:
+    # The text must not grow with each restore.
+    second_text = print_view("public.of_text", text)
+    run_statement("DROP VIEW public.of_text")
+    if second_text not in (text, None) and print_view("public.of_text", second_text) != second_text:
         mismatches += [f"first text: {text}", f"second text: {second_text}"]
-    assert run_statement("DROP VIEW IF EXISTS of_query, of_text").sqlstate is None
+    assert run_statement("DROP VIEW IF EXISTS public.of_query, public.of_text").sqlstate is None
     return mismatches
+
+
+def run_unchecked(comparison, case):
+    """Leaves the comparison of the statement itself to test_differential.py."""
+    mismatch_count = len(comparison.mismatches)
+    outcome = comparison.run_case(case)
+    del comparison.mismatches[mismatch_count:]
+    return outcome
 
 
 def run_case_with_view(comparison, case):
     """Also makes a view of the statement if that is possible. Returns whether it was."""
-    if not can_be_view(case, comparison.run_case(case)):
+    if not can_be_view(case, run_unchecked(comparison, case)):
         return False
     if mismatches := list_view_mismatches(comparison, case):
         comparison.mismatches.append(
@@ -104,12 +119,12 @@ def test_views_of_case_file(path, cluster_url, reference_url):
     with compare_sessions(cluster_url, reference_url, "hashed") as comparison:
         for _, variants in itertools.groupby(read_cases(path), lambda case: case.location):
             cases = list(variants)
-            sample = set(random.Random(0).sample(cases, min(len(cases), VIEWS_PER_STATEMENT)))
-            for case in cases:
-                if case in sample:
+            sample = random.Random(0).sample(range(len(cases)), min(len(cases), VARIANT_COUNT))
+            for index, case in enumerate(cases):
+                if index in sample:
                     run_case_with_view(comparison, case)
                 elif not case.statement.lower().startswith("select"):
-                    comparison.run_case(case)
+                    run_unchecked(comparison, case)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

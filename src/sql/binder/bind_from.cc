@@ -117,6 +117,7 @@ Status StatementBinder::BindFromItem(Scope& scope, const ast::FromItem& item, Pl
   RETURN_IF_ERROR(ApplyAlias(item.alias, range));
   RenameColumns(item.column_names, range.columns);
   if (record_ != nullptr && !range.name.empty()) {
+    record_->ranges[&item].name = range.name;
     ast::NameList& names = record_->ranges[&item].column_names = {};
     for (const NamedExpression& column : range.columns) names.push_back(column.name);
   }

@@ -221,7 +221,8 @@ ObjectId StatementBinder::GetDomainId(const Expression& value) const {
 
 Result<ObjectId> StatementBinder::FindOutputDomain(const ast::Expression& node,
                                                    const Expression& value) {
-  if (node.GetIf<ast::ColumnReference>() != nullptr) return GetDomainId(value);
+  if (node.GetIf<ast::ColumnReference>() || node.GetIf<ast::RangeColumn>())
+    return GetDomainId(value);
   const auto* cast = node.GetIf<ast::Cast>();
   if (cast == nullptr) return 0;
   ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type));

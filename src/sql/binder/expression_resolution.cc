@@ -19,6 +19,7 @@ ast::ExpressionPointer MakeOperator(const ast::Expression& left, const char* nam
   return ast::MakeNode(ast::Operator{name, ast::CopyTree(left), ast::CopyTree(right)});
 }
 
+// These two copy the operand, so that each copy of a literal can get its own type.
 ast::Logical ExpandInList(const ast::InList& node) {
   ast::Logical tests{node.is_negated ? kAnd : kOr};
   for (const ast::ExpressionPointer& element : node.elements)
@@ -96,11 +97,9 @@ void ExpressionResolution::ResolveNode(ast::Expression& node) {
   } else if (const auto* list = node.GetIf<ast::InList>();
              list && HasSeveralTypes(*list->operand)) {
     node.node = ExpandInList(*list);
-    has_new_literal_ = true;
   } else if (const auto* test = node.GetIf<ast::Between>();
              test && HasSeveralTypes(*test->operand)) {
     node.node = ExpandBetween(*test);
-    has_new_literal_ = true;
   } else {
     AddOperandCasts(node, *bound->result);
   }

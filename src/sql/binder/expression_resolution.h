@@ -17,8 +17,6 @@ class ExpressionResolution {
 
   // Requires: the children of `node` are resolved.
   void ResolveNode(ast::Expression& node);
-  // Whether it has copied a literal, so that the query must be bound and resolved again.
-  bool HasNewLiteral() const { return has_new_literal_; }
   // See StoredQuery::has_unresolved_literal.
   bool HasUnresolvedLiteral() const { return has_unresolved_literal_; }
 
@@ -35,7 +33,6 @@ class ExpressionResolution {
   const QueryRecord& record_;
   const BindContext& context_;
   bool has_search_path_;
-  bool has_new_literal_ = false;
   bool has_unresolved_literal_ = false;
 };
 

@@ -27,6 +27,7 @@ struct QueryRecord {
   };
 
   struct BoundRange {
+    std::string name;
     ast::NameList column_names;
     ObjectId relation_id = 0;
     std::vector<ColumnPosition> positions;

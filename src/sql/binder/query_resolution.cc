@@ -21,7 +21,10 @@ void ResolveType(ast::TypeName& name, const BindContext& context) {
   const Result<Type> type = *user_type ? GetValueType(**user_type, name) : ResolveTypeName(name);
   if (!type.IsOk()) return;
   const bool is_domain = *user_type != nullptr && (*user_type)->is_domain;
-  name = {.oid = is_domain ? (*user_type)->id : type->GetOid(), .type_modifier = type->modifier};
+  // The name remains because it can be that of an output.
+  name = {.name = {.name = name.name.name},
+          .oid = is_domain ? (*user_type)->id : type->GetOid(),
+          .type_modifier = type->modifier};
 }
 
 // The binder does not look at a window that no call uses.
@@ -74,6 +77,7 @@ void ResolveFromItem(ast::FromItem& item, const QueryRecord& record, const Catal
   if (!record.ranges.contains(&item)) return;
   const QueryRecord::BoundRange& range = record.ranges.at(&item);
   item.column_names = range.column_names;
+  if (std::holds_alternative<ast::TableFunction>(item.node)) item.alias.name = range.name;
   if (range.relation_id == 0) return;
   if (const auto* name = std::get_if<ast::QualifiedName>(&item.node))
     item.node = ast::RelationReference{range.relation_id, *name, range.positions};
@@ -189,13 +193,15 @@ Result<BoundView> ResolveQuery(ast::Query& query, const BindContext& context,
   ast::VisitTree(query, Overloaded{[&](ast::FromItem& item) { assign_id(item.range_id); },
                                    [&](ast::Query& node) { assign_id(node.range_id); },
                                    [&](ast::TypeName& name) { ResolveType(name, context); }});
-  while (true) {
+  // The last pass changes nothing, so the result describes the tree as its readers will bind it.
+  for (std::string tree;;) {
     ASSIGN_OR_RETURN(const auto record, RecordQuery(query, context, options));
     ExpressionResolution expressions(*record, context, /*has_search_path=*/options.view == nullptr);
     ApplyRecord(query, *record, context.catalog, expressions);
-    if (expressions.HasNewLiteral()) continue;
+    const std::string previous_tree = std::exchange(tree, Encode(query));
+    if (tree != previous_tree) continue;
     return BoundView{std::move(record->output_columns),
-                     {.tree = Encode(query),
+                     {.tree = std::move(tree),
                       .dependencies = ListDependencies(query, *record, context.catalog),
                       .grouped_table_ids = ListGroupedTables(query, *record),
                       .has_unresolved_literal = expressions.HasUnresolvedLiteral()}};

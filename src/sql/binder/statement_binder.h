@@ -364,7 +364,7 @@ class StatementBinder {
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
-  bool uses_legacy_in_ = false;  // See ExpressionResolver::ResolveIn().
+  bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
   BoundStatement statement_;
   ExpressionResolver resolver_;

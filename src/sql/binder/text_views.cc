@@ -97,7 +97,7 @@ void ApplyReferences(ast::Query& query, const ViewDefinition& view, const Catalo
   const auto resolve_type = [&](ast::TypeName& type) {
     // The array type of an enum has the next ID.
     if (const ViewReference* reference = references[type.name.position])
-      type = {.oid = reference->relation_id + (type.is_array ? 1 : 0)};
+      type.oid = reference->relation_id + (type.is_array ? 1 : 0);
   };
   ast::VisitTree(query, Overloaded{resolve_relation, resolve_type});
 }

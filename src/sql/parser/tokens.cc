@@ -171,7 +171,8 @@ Result<std::vector<DistributionClause>> ExtractDistributionClauses(std::string& 
 
 bool IsRecursiveView(std::string_view statement_text) {
   const std::vector<Token> tokens = ScanTokens(statement_text);
-  const auto view = std::ranges::find_if(tokens, [](const Token& token) { return token.Is("view"); });
+  const auto view =
+      std::ranges::find_if(tokens, [](const Token& token) { return token.Is("view"); });
   return view != tokens.begin() && std::prev(view)->Is("recursive");
 }
 
