@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,10 +51,14 @@ struct Config {
   std::string private_key_file = "server.key";
 
   bool require_client_tls = true;
+  std::optional<bool>
+      allow_loopback_plaintext;  // By default, if the coordinator's host is loopback.
   bool encrypt_node_links = true;
-  uint32_t event_loop_count = 0;         // 0 selects it from the machine.
-  uint32_t cache_size_mb = 0;            // 0 selects it from the machine.
-  uint32_t store_flush_mb = 0;           // 0 selects the replicated log's default.
+  uint32_t event_loop_count = 0;  // 0 selects it from the machine.
+  uint32_t cache_size_mb = 0;     // 0 selects it from the machine.
+  uint32_t store_flush_mb = 0;    // 0 selects the replicated log's default.
+  uint32_t scrub_interval_s = 86400;
+  uint32_t scrub_mb_per_s = 8;
   uint32_t query_memory_mb = 0;          // 0 selects it from the machine.
   uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
   uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.
