@@ -68,6 +68,10 @@ std::string RemoveGenerationClauses(std::string_view statement) {
   return result;
 }
 
+void PrintWarning(const Error& notice) {
+  if (notice.code == sql_state::kWarning) fmt::print(stderr, "restore: {}\n", notice.message);
+}
+
 }  // namespace
 
 bool IsRejection(const Status& status) {
@@ -88,7 +92,8 @@ std::string DescribeStatement(std::string_view statement) {
 
 Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statements) {
   const auto run_statement = [&](const std::string& statement) {
-    return RunWithRetries([&] { return client_.Query(statement).GetStatus(); });
+    return RunWithRetries(
+        [&] { return client_.Query(statement, {.handle_notice = PrintWarning}).GetStatus(); });
   };
   for (const std::string& statement : statements) {
     const Status status = run_statement(statement);

@@ -11,6 +11,7 @@ Found by the model-run tests of the area `views`. Line numbers are those of the 
 - Repeats: every run.
 
 Fix: none is possible from the backup: it has the same text for this view and for a written subquery, whose row must not gain columns.
+So the restored view has the meaning of that text, which is also the result that f82de28 gave, and the restore prints a warning that names it.
 Create the view again after the restore, or upgrade before taking the backup. Backups of 45c4b11 mark the subquery.
 
 Test: `tests/regressions/backup/restored_whole_row_differs_from_upgraded.py`.

@@ -10,6 +10,6 @@ Suspected by a model that read the code, and reproduced by a model-run test.
 - Cause: FormatViewQuery() (src/sql/binder/view_format.cc) hides the later columns by a subquery, which has no primary key.
 - Repeats: every run.
 
-Fix: none, and none was implemented. docs/clients.md lists the affected forms, each of which needs its own rewrite. Replace the view before the dump.
+Fix: a view is [stored resolved](../../stored-views.md), and printed without the aliases of joins and without subqueries for tables.
 
 Test: `tests/regressions/pg_dump/dumped_join_alias_returns_nulls.py`.

@@ -14,6 +14,7 @@ Found by the model-run tests of the area `drivers`. Line numbers are those of th
 - Repeats: 3 of 3 runs; control 0 of 2.
 
 Fix: the manager stores `is_called`, and volatile outputs are computed below `OFFSET`. One literal in a view's text cannot stand for
-two values, so `RENAME VALUE` fails with 0A000 if a view compares that label with several types. The script expects that error.
+two values, so `RENAME VALUE` fails with 0A000 if a view compares that label with several types.
+Since views are [stored resolved](../../stored-views.md), each comparison has its own constant, and the rename succeeds.
 
 Test: `tests/regressions/sessions/small_differences_from_postgresql.py`.

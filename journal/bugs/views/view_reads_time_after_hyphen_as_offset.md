@@ -9,7 +9,6 @@ Found by the model that fixed [the other statements](../copy_command/copy_reads_
 - Got: 00:00:00.
 - Cause: CoerceUnknown() (src/sql/expression/coercion.cc) applies SeparateDateOffset() in every view, and not only in those of releases.
 
-Fix: none yet, and none was implemented. A restore creates the views of releases with the same statement, and they must stay valid.
-A fix must mark those statements, as for [NULLIF](../data_types/nullif_converts_date_to_timestamp.md), and print the literal with a space.
+Fix: only the conversion of the views of earlier releases (src/sql/binder/text_views.cc) accepts that literal.
 
 Test: `tests/regressions/views/view_reads_time_after_hyphen_as_offset.py`.

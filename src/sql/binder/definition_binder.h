@@ -51,6 +51,7 @@ void AddParent(PlanNode& left, PlanNode&& right, Operation operation) {
 struct BoundView {
   std::vector<NamedColumn> columns;
   StoredQuery query;
+  std::string warning;  // Unless it is empty, it follows the name of the view in a notice.
 };
 
 }  // namespace snapshard::sql

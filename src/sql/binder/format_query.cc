@@ -85,7 +85,7 @@ std::string QueryFormatter::FormatSelect(const ast::Select& select,
     const ast::SelectItem& item = select.items[index];
     const std::string& name = index < output_names.size() ? output_names[index] : item.alias;
     const auto* column = item.expression->GetIf<ast::RangeColumn>();
-    text += index == 0 ? " " : "," + StartClause("") + "   ";
+    text += index == 0 ? " " : GetOutputSeparator();
     text += FormatField(item.expression);
     if (!name.empty() && (column == nullptr || GetColumn(*column).name != name))
       text += " AS " + QuoteIdentifier(name);
@@ -111,7 +111,13 @@ std::string QueryFormatter::FormatValues(const ast::Query& query,
   const auto format_row = [&](const auto& row) { return "(" + FormatFields(row) + ")"; };
   std::string text = "VALUES " + JoinItems(std::get<ast::Values>(query.body).rows, format_row);
   if (output_names.empty() || output_names == ListOutputNames(query)) return text;
-  return "SELECT * FROM (" + text + ") query" + FormatNames(output_names);
+  const std::string alias = ReserveRangeName("query");
+  const auto qualify_name = [&](const std::string& name) {
+    return alias + "." + QuoteIdentifier(name);
+  };
+  return fmt::format("SELECT {}{}({}) {}{}",
+                     JoinItems(output_names, qualify_name, GetOutputSeparator()),
+                     StartClause("FROM"), text, alias, FormatNames(output_names));
 }
 
 std::string QueryFormatter::FormatSetOperation(const ast::SetOperation& operation,

@@ -50,6 +50,7 @@ class QueryFormatter {
   std::string FormatLocking(const ast::LockingClause& clause, const ast::Query& query);
   // Starts a line on which `keyword` ends in the column of SELECT.
   std::string StartClause(std::string_view keyword) const;
+  std::string GetOutputSeparator() const { return "," + StartClause("") + "   "; }
   static std::string FormatNames(const ast::NameList& names);
 
   // format_from.cc

@@ -20,11 +20,10 @@ constexpr ColumnPosition kMissingPosition = kMaxColumnCount;
 
 const AccessContext kAdministrator{.is_administrator = true};
 
-// Returns null unless `query` has the form that RemoveWholeRowSubqueries() describes.
-ast::Select* MatchWholeRowSelect(ast::Query& query) {
+// Returns null unless `query` is `SELECT ... FROM item alias`, without any other clause.
+ast::Select* MatchPlainSelect(ast::Query& query, std::string_view alias) {
   auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr || select->from.size() != 1 ||
-      select->from[0]->alias.name != kWholeRowAlias)
+  if (select == nullptr || select->from.size() != 1 || select->from[0]->alias.name != alias)
     return nullptr;
   const bool has_other_clause = !query.with.empty() || !query.order_by.empty() || query.limit ||
                                 query.offset || !query.locking.empty() || select->is_distinct ||
@@ -33,11 +32,20 @@ ast::Select* MatchWholeRowSelect(ast::Query& query) {
   return has_other_clause ? nullptr : select;
 }
 
-std::optional<ast::RelationReference> FindRelationReference(const ast::FromItem& item,
-                                                            const BindContext& context) {
+std::set<std::string> ListCommonTableNames(ast::Query& query) {
+  std::set<std::string> names;
+  ast::VisitTree(query,
+                 [&](const ast::CommonTableExpression& table) { names.insert(table.name.name); });
+  return names;
+}
+
+std::optional<ast::RelationReference> FindRelationReference(
+    const ast::FromItem& item, const std::set<std::string>& common_table_names,
+    const BindContext& context) {
   if (const auto* reference = std::get_if<ast::RelationReference>(&item.node)) return *reference;
   const auto* name = std::get_if<ast::QualifiedName>(&item.node);
-  if (name == nullptr || name->schema.empty()) return std::nullopt;  // It may be a WITH query.
+  if (name == nullptr || (name->schema.empty() && common_table_names.contains(name->name)))
+    return std::nullopt;
   const Result<Relation> relation = ResolveRelation(context.catalog, context.access, *name);
   if (!relation.IsOk()) return std::nullopt;
   ast::RelationReference reference{relation->GetId(), *name};
@@ -50,11 +58,14 @@ std::optional<ast::RelationReference> FindRelationReference(const ast::FromItem&
   return reference;
 }
 
-void RemoveWholeRowSubquery(ast::FromItem& item, const BindContext& context) {
+void RemoveWholeRowSubquery(ast::FromItem& item, const std::set<std::string>& common_table_names,
+                            const BindContext& context) {
   const auto* table = std::get_if<ast::DerivedTable>(&item.node);
-  const ast::Select* select = table == nullptr ? nullptr : MatchWholeRowSelect(*table->query);
+  const ast::Select* select =
+      table == nullptr ? nullptr : MatchPlainSelect(*table->query, kWholeRowAlias);
   if (select == nullptr) return;
-  std::optional<ast::RelationReference> source = FindRelationReference(*select->from[0], context);
+  std::optional<ast::RelationReference> source =
+      FindRelationReference(*select->from[0], common_table_names, context);
   const ast::NameList& aliases = select->from[0]->alias.column_names;
   if (!source || aliases.size() > source->former_column_names.size()) return;
   ast::NameList& names = source->former_column_names;
@@ -76,6 +87,23 @@ void RemoveWholeRowSubquery(ast::FromItem& item, const BindContext& context) {
     result.former_column_names.push_back(output.alias.empty() ? *name : output.alias);
   }
   item.node = std::move(result);
+}
+
+// Release 0.1.0 printed a table whose columns had changed as a subquery without kWholeRowAlias,
+// which cannot be told from a written one. Only their whole rows differ. `query` is resolved.
+bool UsesRowOfPlainSubquery(ast::Query& query) {
+  std::set<uint32_t> range_ids;
+  ast::VisitTree(query, [&](const ast::FromItem& item) {
+    const auto* table = std::get_if<ast::DerivedTable>(&item.node);
+    const ast::Select* select = table == nullptr ? nullptr : MatchPlainSelect(*table->query, "");
+    if (select != nullptr && std::holds_alternative<ast::RelationReference>(select->from[0]->node))
+      range_ids.insert(item.range_id);
+  });
+  bool is_used = false;
+  ast::VisitTree(query, [&](const ast::RangeColumn& column) {
+    is_used |= column.index == ast::RangeColumn::kWholeRow && range_ids.contains(column.range_id);
+  });
+  return is_used;
 }
 
 void ApplyReferences(ast::Query& query, const ViewDefinition& view, const Catalog& catalog) {
@@ -301,17 +329,29 @@ Result<BoundView> ConvertTextView(const ViewDefinition& view, const Catalog& cat
 
 Result<BoundView> ResolveDumpedQuery(ast::Query& query, bool has_legacy_nullif,
                                      const BindContext& context) {
+  const std::set<std::string> common_table_names = ListCommonTableNames(query);
   ast::VisitTree(query, [&](ast::FromItem& item) {
-    auto reference = FindRelationReference(item, context);
+    auto reference = FindRelationReference(item, common_table_names, context);
     if (reference && !reference->positions.empty()) item.node = *std::move(reference);
   });
   ViewDefinition view;
   view.has_legacy_nullif = has_legacy_nullif;
-  return ResolveLegacyQuery(query, view, context.catalog, context.access, {});
+  ASSIGN_OR_RETURN(BoundView bound,
+                   ResolveLegacyQuery(query, view, context.catalog, context.access, {}));
+  if (has_legacy_nullif && UsesRowOfPlainSubquery(query)) {
+    bound.warning =
+        "uses the whole row of a subquery. If a backup of release 0.1.0 put that subquery in place "
+        "of a table, the row lacks the table's later columns and names: create the view again from "
+        "its original query";
+  }
+  return bound;
 }
 
 void RemoveWholeRowSubqueries(ast::Query& query, const BindContext& context) {
-  ast::VisitTree(query, [&](ast::FromItem& item) { RemoveWholeRowSubquery(item, context); });
+  const std::set<std::string> common_table_names = ListCommonTableNames(query);
+  ast::VisitTree(query, [&](ast::FromItem& item) {
+    RemoveWholeRowSubquery(item, common_table_names, context);
+  });
 }
 
 }  // namespace snapshard::sql

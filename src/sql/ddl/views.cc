@@ -96,6 +96,8 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   const ViewDefinition view{*header, std::move(bound.columns), std::move(bound.query)};
   RETURN_IF_ERROR(CheckViewIsRestorable(view, GetBindContext()));
   Store(view.id, view);
+  if (!bound.warning.empty())
+    AddNotice(sql_state::kWarning, fmt::format("view \"{}\" {}", view.name, bound.warning));
   if (!may_change_collation) return {};
   for (const ViewDefinition& updated : UpdateViewCollations(*catalog_)) Store(updated.id, updated);
   return {};

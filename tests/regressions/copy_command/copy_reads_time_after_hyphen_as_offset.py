@@ -32,7 +32,8 @@ def check_server(url, is_control):
 def check_released_view(url):
     """A view from a backup of a release must keep its meaning."""
     connection = support.connect(url)
-    connection.execute("""CREATE VIEW released AS SELECT '2024-03-04-05:00' = timestamptz '2024-03-04 05:00+00' AS scalar_matches,
+    connection.execute("""CREATE VIEW released WITH (legacy_syntax) AS
+        SELECT '2024-03-04-05:00' = timestamptz '2024-03-04 05:00+00' AS scalar_matches,
         '{2024-03-04-05,NULL}' = '{2024-03-04 05:00+00,NULL}'::timestamptz[] AS array_matches, 'today-1' <= current_date AS word_matches""")
     row = connection.execute("TABLE released").fetchone()
     return [] if all(row) else [f"the view returns {row}; expected only true"]

@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a dumped view that groups by a primary key and has the alias of a join returns one row of NULLs.
 
-Open: see the known issues in README.md.
 Severity: wrong (psql prints an error)
 Trigger: ADD COLUMN or RENAME COLUMN after CREATE VIEW
 Promise: C3

@@ -4,7 +4,7 @@ independent.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, D17
-Expected: The results of PostgreSQL 15 in build_cases(), or 0A000 for the third case.
+Expected: The results of PostgreSQL 15 in build_cases().
 Got: After setval(start - 1) a sequence reads as unused; rows that OFFSET skips do not call
     nextval(); a view's enum literal does not follow RENAME VALUE.
 Cause: In the order of the cases, below src/sql: catalog/sequence_state.cc:47 (the counter 0 means
@@ -38,8 +38,7 @@ def build_cases(is_control):
           [str(value) for value in range(offset + 1, 6)])],
         [
             (f"CREATE VIEW selected AS SELECT id FROM payments WHERE {condition}", "CREATE VIEW"),
-            ("ALTER TYPE status RENAME VALUE 'a' TO 'z'",
-             "ALTER TYPE" if is_control else "ERROR 0A000"),
+            ("ALTER TYPE status RENAME VALUE 'a' TO 'z'", "ALTER TYPE"),
             ("TABLE selected", ["1"]),
         ],
     ]

@@ -1,6 +1,5 @@
 """A new view returns midnight for the literal 2024-03-04-10:30:15.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use. A hyphen joins the date and the time of a literal in CREATE VIEW.
 Promise: Q1

@@ -205,9 +205,8 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
             R"(nextval('"S"'::regclass))");
   const std::string query =
       FormatViewQuery(*database.catalog, database.access, *database.Find("v").view);
-  EXPECT_EQ(
-      query,
-      R"(SELECT t.*, x.a AS c FROM (SELECT a, "B" AS b FROM t "whole row") t JOIN w x USING (a), w u)");
+  EXPECT_EQ(query,
+            "SELECT t.a,\n    t.\"B\" AS b,\n    x.a AS c\n   FROM (t JOIN w x ON (t.a = x.a)), w");
   EXPECT_EQ(database.Run(query).ToString(), "OK");
 }
 
