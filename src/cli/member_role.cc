@@ -3,6 +3,7 @@
 
 #include "cli/administration_server.h"
 #include "cli/node_role.h"
+#include "cli/time_zone_confirmer.h"
 #include "cluster/data_directory.h"
 #include "cluster/machine_share.h"
 #include "common/logging.h"
@@ -60,6 +61,7 @@ class MemberRole final : public Role {
     RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
+      time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
       ASSIGN_OR_RETURN(data_node_,
                        DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
@@ -79,7 +81,7 @@ class MemberRole final : public Role {
   }
 
   std::vector<std::string_view> GetMetricSubsystems() const override {
-    return {GetRoleName(), "replication"};
+    return {GetRoleName(), "replication", "store"};
   }
 
   void Drain(Function<void()> done) override {
@@ -134,6 +136,7 @@ class MemberRole final : public Role {
   std::unique_ptr<Manager> manager_;
   std::unique_ptr<DataNode> data_node_;
   std::optional<AdministrationServer> administration_server_;
+  std::optional<TimeZoneConfirmer> time_zone_confirmer_;
   Task<> handover_;
   std::unique_ptr<Worker> removal_worker_;
   Task<> store_removal_;
@@ -152,6 +155,8 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
     options.second_standby_wait = std::chrono::milliseconds(config.second_standby_wait_ms);
   }
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
+  options.scrub = {std::chrono::seconds(config.scrub_interval_s),
+                   uint64_t{config.scrub_mb_per_s} << 20};
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;
