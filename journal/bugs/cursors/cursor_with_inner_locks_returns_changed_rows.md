@@ -10,7 +10,9 @@ This is the remainder of [an earlier bug](../cursors/eagerly_locking_cursor_retu
   together with LIMIT or OFFSET above the locks.
 - Cause: DECLARE locks and stores the whole result. StreamsLockedRows() or CanRecheckRows() (src/sql/planner/lock_recheck.cc) excludes the query.
 
-Fix: none yet. The recheck would have to run below operators that read ahead. They could buffer a replacement row whose lock ROLLBACK TO then
+It stayed open at first. The recheck would have to run below operators that read ahead. They could buffer a replacement row whose lock ROLLBACK TO then
 releases, and the step that locks at DECLARE would have to run them a second time. That has not been tried.
+
+Since then, a cursor or portal [locks each row when it is fetched](../../locking-cursors.md). That fixed it.
 
 Test: `tests/regressions/cursors/cursor_with_inner_locks_returns_changed_rows.py`.

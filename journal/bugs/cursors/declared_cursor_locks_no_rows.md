@@ -14,4 +14,6 @@ Found by the model-run tests of the area `fetches`. Line numbers are those of th
 Fix: the plan of a declared cursor never has `can_lock_on_demand`. These two forms lock and store all rows at DECLARE again, and
 so [do not omit changed rows](../cursors/eagerly_locking_cursor_returns_changed_rows.md).
 
+Since then, a cursor or portal [locks each row when it is fetched](../../locking-cursors.md). The test now expects the lock after the FETCH.
+
 Test: `tests/regressions/cursors/declared_cursor_locks_no_rows.py`.

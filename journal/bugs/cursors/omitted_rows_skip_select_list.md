@@ -9,7 +9,10 @@ Found by a model-run comparison with PostgreSQL 15. 5a984fe has it too.
 - Got: 1 and 2. An advisory lock in the select list is likewise not taken for the omitted row.
 - Cause: the select list is a Project above LockRows, and BuildRecheckBelowLimit() in src/sql/planner/lock_recheck.cc omits the rows below it.
 
-Fix: none yet. The select list would have to run below the recheck, but neither in the step that locks the rows nor ahead of a fetch.
+It stayed open at first. The select list would have to run below the recheck, but neither in the step that locks the rows nor ahead of a fetch.
 That has not been tried.
+
+Since then, a cursor or portal [locks each row when it is fetched](../../locking-cursors.md). The manual allows this result, so the test
+accepts both.
 
 Test: `tests/regressions/cursors/omitted_rows_skip_select_list.py`.

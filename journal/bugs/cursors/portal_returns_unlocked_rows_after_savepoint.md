@@ -18,4 +18,7 @@ which returned rows of undone writes, and an on-demand fetch that fails after it
 before the savepoint, and one that locks on demand continue. Cost: PostgreSQL continues such a SELECT and locks each further row. Taking the
 locks again would need the keys of the stored rows, which the portal does not have.
 
+Since then, a cursor or portal [locks each row when it is fetched](../../locking-cursors.md). Only a portal that writes, or that sorts or
+joins above its locks, still gets 55000.
+
 Test: `tests/regressions/cursors/portal_returns_unlocked_rows_after_savepoint.py`.

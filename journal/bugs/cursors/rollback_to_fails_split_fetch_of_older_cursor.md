@@ -13,4 +13,7 @@ Found by the model-run tests of the area `fetches`. Line numbers are those of th
 
 Fix: the extracted rows inherit the cursor's `first_safe_serial_number_`.
 
+Since then, a cursor or portal [locks each row when it is fetched](../../locking-cursors.md). The locks now belong to the FETCH, so the test
+has the savepoint on either side of it.
+
 Test: `tests/regressions/cursors/rollback_to_fails_split_fetch_of_older_cursor.py`.

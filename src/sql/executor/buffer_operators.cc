@@ -5,7 +5,6 @@
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"
-#include "sql/types/row_encoding.h"
 
 namespace snapshard::sql {
 namespace {
@@ -212,77 +211,7 @@ class RecursiveUnionOperator final : public NodeOperator<physical::RecursiveUnio
   RowBatch rows_;
 };
 
-class ContinueAfterLimitOperator final : public NodeOperator<physical::ContinueAfterLimit> {
- public:
-  using NodeOperator::NodeOperator;
-
-  Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
-    if (!input_) input_ = CreateOperator(node_.children[0], state_);
-    if (input_->IsFinished()) CO_RETURN_IF_ERROR(StartContinuation());
-    CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
-    state_.AddWork(batch.GetRowCount());
-    is_finished_ = input_->IsFinished();
-    if (is_continuing_) {
-      RemoveYieldedRows(batch);
-      co_return {};
-    }
-    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-      const Value key = Value::FromString(EncodeKeys(batch.GetRow(index)));
-      CO_RETURN_IF_ERROR(yielded_keys_.AddRow({&key, 1}));
-    }
-    CO_ASSIGN_OR_RETURN(const auto limit, EvaluateLimit(operation_.limit, state_.context));
-    is_finished_ &= yielded_keys_.GetRowCount() < limit.GetEnd();
-    co_return {};
-  }
-
- private:
-  std::string EncodeKeys(RowView row) const {
-    std::string bytes;
-    for (const Position position : operation_.keys) AppendRow({&row[position], 1}, bytes);
-    return bytes;
-  }
-
-  Status StartContinuation() {
-    size_t size_bytes = 0;
-    for (size_t index = 0; index < yielded_keys_.GetRowCount(); ++index) {
-      ASSIGN_OR_RETURN(const RowView key, yielded_keys_.GetRow(index));
-      ++yielded_counts_[std::string(key[0].AsString())];
-      size_bytes += key[0].AsString().size() + 2 * sizeof(std::string);
-      memory_charge_.SetSize(size_bytes);
-      state_.AddWork(1);
-    }
-    input_ = CreateOperator(node_.children[1], state_);
-    is_continuing_ = true;
-    return {};
-  }
-
-  void RemoveYieldedRows(RowBatch& batch) {
-    size_t kept_row_count = 0;
-    for (size_t index = 0; index < batch.GetRowCount(); ++index) {
-      const std::span<Value> row = batch.GetRow(index);
-      const auto entry = yielded_counts_.find(EncodeKeys(row));
-      if (entry != yielded_counts_.end() && entry->second > 0) {
-        --entry->second;
-        continue;
-      }
-      if (kept_row_count != index) std::ranges::move(row, batch.GetRow(kept_row_count).begin());
-      ++kept_row_count;
-    }
-    batch.Resize(kept_row_count);
-  }
-
-  OperatorPtr input_;
-  bool is_continuing_ = false;
-  RowBuffer yielded_keys_{1, state_.memory_budget_bytes};
-  std::map<std::string, size_t> yielded_counts_;  // A join can repeat a key.
-  MemoryCharge memory_charge_;
-};
-
 }  // namespace
-
-OperatorPtr MakeOperator(const physical::ContinueAfterLimit& operation, OperatorSetup& setup) {
-  return std::make_unique<ContinueAfterLimitOperator>(operation, setup);
-}
 
 OperatorPtr CreateBufferOperator(SharedBuffer& buffer, size_t column_count) {
   return std::make_unique<BufferOperator>(buffer, column_count);

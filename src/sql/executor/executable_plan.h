@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -64,22 +63,15 @@ struct ExecutablePlan {
   size_t statement_parameter_count = 0;
   TableAccessSet table_accesses;
   bool acquires_locks = false;
-  // A portal with a row limit locks only the rows that it returns.
-  bool can_lock_on_demand = false;
-  bool may_lock_unread_rows = false;  // A request both finds and locks several rows.
-  // If it is set, it runs instead under a row limit.
+  // Each read locks only the rows that it needs, in a command of its own.
+  bool locks_on_demand = false;
+  // Even so, an operator such as a sort or a join can keep locked rows for a later read.
+  bool buffers_locked_rows = false;
+  // If it is set, it runs instead if another command precedes the first lock, or under a row limit
+  // below `max_row_count`.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;
+  ExpressionPtr max_row_count;          // Of a locking query's result. Null if it is unknown.
   bool has_limited_lock_input = false;  // The input of a locking clause ends at a LIMIT.
-  bool replaces_omitted_rows = false;   // It continues beyond the LIMIT instead.
-  // If it is set, it runs instead with ExecutionArguments::read_command_id.
-  std::shared_ptr<const ExecutablePlan> replacing_variant;
-  // Set if an initial step locks and stores the whole result. While this parameter is true, the
-  // root locks each row again, which omits those that the transaction has written since.
-  std::optional<uint32_t> recheck_parameter;
-  // With `recheck_parameter` under a LIMIT or OFFSET, the buffer of the locked rows. It grows after
-  // the initial steps only to replace omitted rows. The last of those steps yields one empty row
-  // per result row.
-  std::optional<uint32_t> locked_rows_buffer;
   bool reads_system_tables = false;
   bool returns_rows = true;
   // Each row passes all operators on the coordinator before the next one starts.

@@ -44,11 +44,8 @@ class StatementExecution final : public Execution {
       // The commit may send further requests.
       coordinator_.is_last_statement &= pending_checks_ == nullptr;
     }
-    if (arguments.read_command_id) {
-      coordinator_.lock_command_id =
-          std::exchange(coordinator_.command_id, *arguments.read_command_id);
-      if (plan_->replacing_variant) ReplacePlan(plan_->replacing_variant);
-    }
+    if (arguments.read_command_id)
+      LockInLaterCommand(std::exchange(coordinator_.command_id, *arguments.read_command_id));
     const RowView parameters = arguments.context.parameters;
     state_.parameters.resize(plan_->parameter_names.size());
     std::copy_n(parameters.begin(), std::min(parameters.size(), state_.parameters.size()),
@@ -67,26 +64,27 @@ class StatementExecution final : public Execution {
 
   Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) override {
     const bool has_row_limit = needed_row_count <= INT32_MAX;
-    // The last statement needs no recheck, because no write follows it.
-    if (has_row_limit && !is_started_ && plan_->on_demand_variant &&
-        (plan_->can_lock_on_demand || !coordinator_.is_last_statement))
-      ReplacePlan(plan_->on_demand_variant);
-    withholds_rows_ = plan_->acquires_locks && !plan_->recheck_parameter &&
-                      !(plan_->can_lock_on_demand && has_row_limit);
-    if (plan_->can_lock_on_demand) {
-      coordinator_.is_last_statement &= withholds_rows_;
-      if (root_) coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
+    if (needed_row_count > 0 && !root_ && !stored_rows_) {
+      // Other statements can run between DECLARE and the first FETCH.
+      const CommandId command_id = is_started_ ? coordinator_.transaction.StartCommand() : 0;
+      if (command_id > coordinator_.command_id + 1) LockInLaterCommand(command_id);
+      if (has_row_limit && plan_->on_demand_variant && CanExceedRowCount(needed_row_count))
+        ReplacePlan(plan_->on_demand_variant);
     }
-    if (root_ && plan_->recheck_parameter) StartRecheckCommand();
+    withholds_rows_ = plan_->acquires_locks && !(plan_->locks_on_demand && has_row_limit) &&
+                      needed_row_count > 0 && !stored_rows_;
+    if (plan_->locks_on_demand) {
+      coordinator_.is_last_statement &= withholds_rows_;
+      coordinator_.lock_command_id.reset();
+    }
     const size_t row_count_hint =
         withholds_rows_ ? kBatchRowCount : std::min<uint64_t>(needed_row_count, kBatchRowCount);
     return coordinator_.transaction.RunComputation(ComputeBatch(batch, row_count_hint));
   }
 
   bool IsFinished() const override { return is_finished_; }
-  bool HasLockedReplacementRow() const override { return has_locked_replacement_row_; }
-  bool HasReturnedSelectedRows() const override {
-    return produced_row_count_ >= selected_row_count_;
+  bool HasLockedRowsAhead() const override {
+    return withholds_rows_ || (plan_->buffers_locked_rows && coordinator_.lock_command_id);
   }
   uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
   std::optional<uint64_t> GetFailedRowIndex() const override {
@@ -103,17 +101,18 @@ class StatementExecution final : public Execution {
   // not take its rows for locked.
   bool NeedsFinishedHolders() const { return plan_->acquires_locks && HasNonWaitingLock(*plan_); }
 
-  void StartRecheckCommand() {
-    const CommandId previous_id = coordinator_.lock_command_id.value_or(coordinator_.command_id);
-    coordinator_.lock_command_id = coordinator_.transaction.StartCommand();
-    // Only the command of another statement can have written a row.
-    if (*coordinator_.lock_command_id != previous_id + 1)
-      state_.parameters[*plan_->recheck_parameter] = Value::FromBool(true);
+  // The locks then omit the rows that the transaction has written since the execution's own
+  // command.
+  void LockInLaterCommand(CommandId command_id) {
+    coordinator_.lock_command_id = command_id;
+    if (plan_->on_demand_variant) ReplacePlan(plan_->on_demand_variant);
   }
 
-  size_t GetBufferedLockCount() {
-    const std::optional<uint32_t> buffer = plan_->locked_rows_buffer;
-    return buffer ? state_.GetBuffer(*buffer).rows.GetRowCount() : 0;
+  bool CanExceedRowCount(uint64_t row_count) const {
+    if (plan_->max_row_count == nullptr) return true;
+    const Result<Value> max_row_count = Evaluate(*plan_->max_row_count, {}, state_.context);
+    return !max_row_count.IsOk() || max_row_count->IsNull() ||
+           std::cmp_greater(max_row_count->AsInteger(), row_count);
   }
 
   Task<Status> ComputeBatch(RowBatch& batch, size_t row_count_hint) {
@@ -128,24 +127,19 @@ class StatementExecution final : public Execution {
         for (const TableAccess& access : accesses.GetAccesses())
           transaction.RecordTableAccess(access);
       }
-      if (!has_current_snapshot_ && NeedsFinishedHolders())
-        CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
-      if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
-      if (plan_->locked_rows_buffer)
-        selected_row_count_ =
-            state_.GetBuffer(plan_->initial_steps.back().buffer).rows.GetRowCount();
-      root_ = CreateOperator(plan_->root, state_);
-    } else if (root_ && NeedsFinishedHolders()) {
-      CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
     }
+    const bool has_current_snapshot = std::exchange(has_current_snapshot_, false);
     if (stored_rows_) co_return ReadStoredRows(batch);
     if (row_count_hint == 0) co_return {};
+    if (!has_current_snapshot && NeedsFinishedHolders())
+      CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
+    if (!root_) {
+      if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
+      root_ = CreateOperator(plan_->root, state_);
+    }
     do {
       state_.StartSlice();
-      const size_t lock_count = GetBufferedLockCount();
       CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
-      has_locked_replacement_row_ |= GetBufferedLockCount() > lock_count;
-      produced_row_count_ += batch.GetRowCount();
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
       if (withholds_rows_) CO_RETURN_IF_ERROR(StoreRows(batch));
@@ -289,13 +283,10 @@ class StatementExecution final : public Execution {
   ExecutionState state_;
   OperatorPtr root_;
   PendingChecks* pending_checks_ = nullptr;
-  uint64_t selected_row_count_ = UINT64_MAX;
-  uint64_t produced_row_count_ = 0;
   bool is_row_work_;
   bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;
-  bool has_locked_replacement_row_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;
   size_t next_stored_row_ = 0;

@@ -89,20 +89,16 @@ class Execution {
   // Replaces `batch` with the next rows, whose columns are BoundStatement::output_columns. Leaves
   // it empty only if IsFinished() afterwards. Data nodes produce rows only as fast as they are
   // read. A plan that acquires locks does all of its work in the first call, so it can be abandoned
-  // later, unless it has `can_lock_on_demand` and `needed_row_count` is a row limit. Requires:
+  // later, unless it only locks rows and `needed_row_count` is a row limit. Requires:
   // !IsFinished(), and no earlier error. The coordinator evaluates the select list and volatile
   // conditions for at most `needed_row_count` rows. That is positive, except in the first call for
-  // a locking cursor, where 0 asks only for the locks and `batch` starts empty.
+  // a locking cursor, where 0 only waits for its tables and `batch` starts empty.
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
-  // Whether a plan that locks all rows in its first read has locked a further one since, to replace
-  // an omitted row. From then on, each read locks the rows that it returns.
-  virtual bool HasLockedReplacementRow() const = 0;
-  // Whether such a plan, under a LIMIT or OFFSET, has returned as many rows as its first read has
-  // selected. A filter or WITH TIES can leave it unfinished then.
-  virtual bool HasReturnedSelectedRows() const = 0;
+  // Whether the last ReadRows() may have locked or written rows that only a later one returns.
+  virtual bool HasLockedRowsAhead() const = 0;
   // The count for the command tag of INSERT, UPDATE, DELETE and COPY FROM. Requires: IsFinished().
   virtual uint64_t GetAffectedRowCount() const = 0;
 

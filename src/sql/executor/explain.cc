@@ -166,7 +166,6 @@ class NodeDescriber : NodeFormatter {
   }
 
   std::string operator()(const Append&) const { return "Append"; }
-  std::string operator()(const ContinueAfterLimit&) const { return "Continue after Limit"; }
 
   std::string operator()(const physical::Join& join) const {
     constexpr std::string_view kKinds[] = {"", "Left ", "Right ", "Full ", "Semi ", "Anti "};

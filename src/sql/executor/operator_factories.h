@@ -76,7 +76,6 @@ OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& s
 OperatorPtr MakeOperator(const physical::Enqueue& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::RecursiveUnion& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::SplitBatches& operation, OperatorSetup& setup);
-OperatorPtr MakeOperator(const physical::ContinueAfterLimit& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::CollectedScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::SourceScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::VirtualTableScan& operation, OperatorSetup& setup);

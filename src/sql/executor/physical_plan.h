@@ -422,15 +422,6 @@ struct VirtualTableScan : CoordinatorOnly {
   std::string name;
 };
 
-// Yields the rows of its first child, which ends at `limit`. If that reaches the limit and more
-// rows are requested, it runs the second child, the same query without the limit, and yields the
-// rows that it has not yielded yet. `keys` identify a row.
-struct ContinueAfterLimit : CoordinatorOnly {
-  RowLimit limit;
-  std::vector<Position> keys;
-  SNAPSHARD_FIELDS(limit, keys)
-};
-
 }  // namespace physical
 
 struct PhysicalNode {
@@ -443,7 +434,7 @@ struct PhysicalNode {
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan, physical::ContinueAfterLimit>;
+                   physical::SourceScan, physical::VirtualTableScan>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

@@ -93,8 +93,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     statistics.groups.insert(group);
   }
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
-  // A portal's first fetch can follow other statements and savepoints too.
-  if (call.acquires_locks && coordinator.plan->can_lock_on_demand && !coordinator.lock_command_id)
+  // A fetch can follow other statements and savepoints.
+  if (call.acquires_locks && coordinator.plan->locks_on_demand && !coordinator.lock_command_id)
     coordinator.lock_command_id = coordinator.transaction.StartCommand();
   const CommandId command_id = call.acquires_locks
                                    ? coordinator.lock_command_id.value_or(coordinator.command_id)

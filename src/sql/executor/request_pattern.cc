@@ -83,9 +83,10 @@ bool LocksAllReads(const ExecutablePlan& plan) {
 
 bool HasNonWaitingLock(const ExecutablePlan& plan) { return !TestAllRoots(plan, WaitsForAllLocks); }
 
-bool CanLockOnDemand(const ExecutablePlan& plan) { return plan.can_lock_on_demand; }
-
-bool HasOnDemandVariant(const ExecutablePlan& plan) { return plan.on_demand_variant != nullptr; }
+bool HasOnDemandVariant(const ExecutablePlan& plan) {
+  return plan.on_demand_variant != nullptr &&
+         (plan.max_row_count == nullptr || plan.max_row_count->value != Value::FromInteger(1));
+}
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   if (!plan.initial_steps.empty() || !plan.deferred_steps.empty() || HasNonWaitingLock(plan))

@@ -26,10 +26,7 @@ bool LocksAllReads(const ExecutablePlan& plan);
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);
 
-// As ExecutablePlan::can_lock_on_demand.
-bool CanLockOnDemand(const ExecutablePlan& plan);
-
-// Whether another plan runs under a row limit, whose pattern is kOther.
+// Whether another plan can run under a row limit, whose pattern is kOther.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
 
 }  // namespace snapshard::sql

@@ -2,7 +2,7 @@
 
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
-#include "sql/planner/lock_recheck.h"
+#include "sql/planner/on_demand_locks.h"
 #include "sql/planner/row_changes.h"
 
 namespace snapshard::sql {
@@ -463,28 +463,27 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   Request child_request = request;
-  const bool rechecks_rows = builder.GetPlan().locked_rows_buffer.has_value();
+  const bool locks_on_demand = builder.GetPlan().locks_on_demand;
   std::vector<RowImage> rows;
+  rows.reserve(operation.targets.size());
   for (const LockRows::Target& target : operation.targets) {
     rows.push_back(RequestTargetRow(builder, target.table, child_request.columns));
-    if (target.policy == LockWaitPolicy::kSkip) child_request.limit.reset();
   }
-  const bool replaces_rows = builder.GetPlan().replaces_omitted_rows && child_request.limit;
-  builder.GetPlan().has_limited_lock_input |= child_request.limit && !replaces_rows;
-  if (replaces_rows && !CanRepeatInput(builder, node.children[0], child_request.columns))
-    child_request.limit.reset();
-  Subplan plan = replaces_rows && child_request.limit
-                     ? BuildContinuableInput(builder, node, child_request)
-                     : builder.Build(node.children[0], child_request);
+  // Further rows replace those that are skipped, or that the transaction changes before their
+  // fetch.
+  if (operation.SkipsLockedRows() || locks_on_demand) child_request.limit.reset();
+  builder.GetPlan().has_limited_lock_input |= child_request.limit.has_value();
+  Subplan plan = builder.Build(node.children[0], child_request);
+  const bool has_several_rows =
+      locks_on_demand ? !YieldsAtMostOneRow(plan.node) : plan.row_count > 1;
   // If the consumer can stop early, only the coordinator knows which rows are needed.
-  if (rechecks_rows || replaces_rows || (request.preference.has_limit && !plan.IsOnOneNode()) ||
-      ((operation.SkipsLockedRows() || operation.is_partly_read) && plan.row_count > 1)) {
+  if ((request.preference.has_limit && !plan.IsOnOneNode()) ||
+      ((operation.SkipsLockedRows() || operation.is_partly_read) && has_several_rows)) {
     builder.KeepColumns(plan, child_request.columns);
-    if (child_request.limit && !replaces_rows)
+    if (child_request.limit)
       builder.AddNode(plan, physical::Limit{.limit = *child_request.limit, .is_partial = true});
     builder.Gather(plan);
   }
-  builder.GetPlan().may_lock_unread_rows |= plan.site == Site::kDataNodes && plan.row_count > 1;
   for (size_t index = 0; index < rows.size(); ++index) {
     const LockRows::Target& target = operation.targets[index];
     const TableDefinition& table = *target.table.table;
@@ -502,7 +501,6 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
     if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
     AddLock(builder, plan, GetRowRoute(builder, table, rows[index]), lock);
   }
-  if (rechecks_rows) return BuildRecheckBelowLimit(builder, std::move(plan), operation);
   return plan;
 }
 

@@ -6,7 +6,6 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/fragment_builder.h"
-#include "sql/planner/lock_recheck.h"
 #include "sql/planner/subquery_batching.h"
 
 namespace snapshard::sql {
@@ -92,9 +91,7 @@ Result<ExecutablePlan> PlanBuilder::BuildStatement() {
   is_counting_rows_ = true;
   plan.returns_rows = !statement.output_columns.empty() || !ModifiesTable(statement.root);
   plan.returns_rows &= !std::holds_alternative<BuildIndex>(statement.root.operation);
-  if (plan.recheck_parameter) {
-    plan.root = BuildRecheckingRoot(*this);
-  } else if (plan.returns_rows) {
+  if (plan.returns_rows) {
     const std::vector<ColumnId>& columns = statement.output_columns;
     Subplan root = Build(statement.root, {.columns = {columns.begin(), columns.end()}});
     ArrangeColumns(root, columns);

@@ -5,8 +5,8 @@
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
-#include "sql/planner/lock_recheck.h"
 #include "sql/planner/normalization.h"
+#include "sql/planner/on_demand_locks.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
 #include "sql/planner/volatility.h"
@@ -27,46 +27,6 @@ Status CheckSubqueryCount(StatementAnalysis& analysis) {
                    kMaxAppliedSubqueryCount);
 }
 
-bool EvaluatesSubquery(const PlanNode& node, const BoundStatement& statement) {
-  ColumnSet columns;
-  VisitExpressions(node, [&](const ExpressionPtr& expression) {
-    VisitExpression(*expression, [&](const Expression& part) {
-      if (part.kind == ExpressionKind::kColumn) columns.insert(part.index);
-    });
-  });
-  return std::ranges::any_of(statement.subqueries, [&](const Subquery& subquery) {
-    return columns.contains(subquery.result);
-  });
-}
-
-// Whether the only locks are those of the locking clause of the outermost query.
-bool HasOnlyOutermostLocks(const BoundStatement& statement) {
-  const PlanNode* node = FindOutermostLocks(statement.root);
-  if (node == nullptr || ModifiesTable(node->children[0])) return false;
-  bool has_inner_locks = false;
-  VisitNodes(node->children[0], [&](const PlanNode& part) {
-    has_inner_locks |= std::holds_alternative<LockRows>(part.operation);
-  });
-  return !has_inner_locks &&
-         std::ranges::none_of(statement.subqueries, HasSideEffects, &Subquery::plan) &&
-         std::ranges::none_of(statement.common_tables, HasSideEffects, &CommonTable::plan);
-}
-
-bool CanLockOnDemand(const BoundStatement& statement) {
-  if (!HasOnlyOutermostLocks(statement)) return false;
-  const PlanNode* node = FindOutermostLocks(statement.root);
-  const bool skips_locked_rows = std::get<LockRows>(node->operation).SkipsLockedRows();
-  for (const PlanNode* parent = &statement.root; parent != node; parent = &parent->children[0]) {
-    // Without SKIP LOCKED the scan ends at the LIMIT, so it cannot replace a row that is deleted
-    // later.
-    if (std::holds_alternative<Limit>(parent->operation) && !skips_locked_rows) return false;
-    // The operator of a subquery reads ahead, and a ROLLBACK TO would unlock the rows that it
-    // buffers.
-    if (EvaluatesSubquery(*parent, statement)) return false;
-  }
-  return true;
-}
-
 bool LocksWithoutWriting(BoundStatement& statement) {
   bool has_locks = false;
   bool has_writes = false;
@@ -79,12 +39,14 @@ bool LocksWithoutWriting(BoundStatement& statement) {
   return has_locks && !has_writes;
 }
 
-bool IsLimitedToOneRow(const PlanNode& node) {
-  if (std::holds_alternative<Project>(node.operation)) return IsLimitedToOneRow(node.children[0]);
+// Returns the LIMIT of the result if the statement's parameters determine it, or else null.
+ExpressionPtr FindMaxRowCount(const PlanNode& node) {
+  if (std::holds_alternative<Project>(node.operation)) return FindMaxRowCount(node.children[0]);
   const auto* limit = std::get_if<Limit>(&node.operation);
-  return limit != nullptr && limit->tie_keys.empty() && limit->count != nullptr &&
-         limit->count->kind == ExpressionKind::kConstant &&
-         limit->count->value == Value::FromInteger(1);
+  const bool is_known = limit != nullptr && limit->tie_keys.empty() && limit->count != nullptr &&
+                        CanRunOnDataNode(*limit->count) &&
+                        !limit->count->Has(Expression::kUsesColumns);
+  return is_known ? limit->count : nullptr;
 }
 
 // Sets LockRows::is_partly_read within `node`, and adds the WITH queries that it may read in part
@@ -109,7 +71,7 @@ void MarkPartlyReadLocks(BoundStatement& statement, bool has_row_limit) {
 }
 
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog,
-                                 bool rechecks_rows = false) {
+                                 bool locks_on_demand = false) {
   StatementAnalysis analysis(statement);
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
@@ -124,26 +86,27 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   for (Subquery& subquery : statement.subqueries) optimize(subquery.plan);
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
-  // The pushdown may have turned a condition into a join.
-  const bool streams_rows = rechecks_rows && StreamsLockedRows(statement);
-  if (streams_rows) InlineLockingQueries(statement);
   PlanBuilder builder(analysis, catalog);
-  builder.GetPlan().replaces_omitted_rows = rechecks_rows;
-  if (streams_rows && CanRecheckRows(analysis))
-    builder.GetPlan().recheck_parameter = builder.AddParameter("needs_recheck");
+  builder.GetPlan().locks_on_demand = locks_on_demand;
   ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
-  plan.can_lock_on_demand = !rechecks_rows && CanLockOnDemand(statement);
   return plan;
 }
 
-Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog,
-                                             bool rechecks_rows) {
+Result<std::shared_ptr<const ExecutablePlan>> BuildOnDemandPlan(BoundStatement& statement,
+                                                                const Catalog& catalog) {
+  MarkPartlyReadLocks(statement, /*has_row_limit=*/true);
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, /*locks_on_demand=*/true));
+  PreventReadAhead(plan);
+  return std::make_shared<const ExecutablePlan>(std::move(plan));
+}
+
+Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog) {
   std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, rechecks_rows));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog));
   if (variant) {
     auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
-    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog, rechecks_rows));
+    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
     plan.fallback = std::move(fallback);
   }
   return plan;
@@ -152,27 +115,18 @@ Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Ca
 }  // namespace
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog,
-                                                            bool is_cursor) {
+                                                            const Catalog& catalog) {
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
-  std::optional<BoundStatement> limited_statement;
-  const bool can_recheck_rows = StreamsLockedRows(statement);
-  const bool can_suspend = can_recheck_rows && !IsLimitedToOneRow(statement.root);
-  if (!is_cursor && LocksWithoutWriting(statement)) limited_statement = statement;
-  ASSIGN_OR_RETURN(ExecutablePlan plan,
-                   BuildPlanWithFallback(statement, catalog, is_cursor && can_recheck_rows));
-  if (is_cursor) plan.can_lock_on_demand = false;  // DECLARE locks all rows.
-  if (limited_statement && plan.can_lock_on_demand && plan.may_lock_unread_rows) {
-    MarkPartlyReadLocks(*limited_statement, /*has_row_limit=*/true);
-    ASSIGN_OR_RETURN(ExecutablePlan variant, BuildPlan(*limited_statement, catalog));
-    plan.on_demand_variant = std::make_shared<const ExecutablePlan>(std::move(variant));
-  } else if (limited_statement && !plan.can_lock_on_demand &&
-             (can_suspend || plan.has_limited_lock_input)) {
-    ASSIGN_OR_RETURN(ExecutablePlan variant,
-                     BuildPlanWithFallback(*limited_statement, catalog, /*rechecks_rows=*/true));
-    plan.replacing_variant = std::make_shared<const ExecutablePlan>(std::move(variant));
-    if (can_suspend) plan.on_demand_variant = plan.replacing_variant;
+  std::optional<BoundStatement> locking_query;
+  if (LocksWithoutWriting(statement)) locking_query = statement;
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog));
+  if (locking_query) {
+    const bool is_single_row = YieldsAtMostOneRow(plan.root);
+    plan.max_row_count = is_single_row ? MakeBigint(1) : FindMaxRowCount(locking_query->root);
+    if (!is_single_row || plan.has_limited_lock_input) {
+      ASSIGN_OR_RETURN(plan.on_demand_variant, BuildOnDemandPlan(*locking_query, catalog));
+    }
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }

@@ -11,10 +11,9 @@ namespace snapshard::sql {
 
 // Chooses access paths and splits `statement` between the coordinator and the data nodes. The plan
 // holds for all parameter values and bucket maps, until `catalog` changes. It does not refer to
-// `catalog` afterwards. `is_cursor` is set for the query of DECLARE.
+// `catalog` afterwards.
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog,
-                                                            bool is_cursor = false);
+                                                            const Catalog& catalog);
 
 // Plans a check of `key` that was deferred. The execution's RowSource yields its input rows.
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,

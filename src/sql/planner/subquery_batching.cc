@@ -77,9 +77,7 @@ bool SendsRequestsInEachRun(const PhysicalNode& node) {
 }
 
 bool ForbidsReadAhead(const PhysicalNode& node, const ExecutablePlan& plan) {
-  if (const auto* scan = std::get_if<physical::BufferScan>(&node.operation))
-    return scan->buffer == plan.locked_rows_buffer;
-  return std::holds_alternative<physical::SplitBatches>(node.operation) ||
+  return plan.locks_on_demand || std::holds_alternative<physical::SplitBatches>(node.operation) ||
          (!node.children.empty() && ForbidsReadAhead(node.children[0], plan));
 }
 

@@ -1,6 +1,5 @@
 """A cursor that joins, sorts or otherwise combines the rows of a locking subquery or WITH query returns rows that its transaction has changed since.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

@@ -26,23 +26,25 @@ PAYOUT_STATEMENT = "INSERT INTO payouts VALUES ($1)"
 
 QUEUE_QUERY = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED"
 # These lock or write all rows at the first Execute.
-EAGER_QUERIES = QUERIES + [
+EAGER_QUERIES = ["SELECT id FROM (TABLE jobs FOR UPDATE) locked ORDER BY -id LIMIT 10", "DELETE FROM jobs RETURNING id"]
+ON_DEMAND_QUERIES = QUERIES + [
+    QUEUE_QUERY,
+    "SELECT id FROM jobs FOR UPDATE",
     "SELECT id FROM jobs ORDER BY id OFFSET 1 FOR SHARE",
+    "SELECT id FROM jobs ORDER BY id LIMIT 9 OFFSET 1 FOR UPDATE SKIP LOCKED",
     "WITH claimed AS MATERIALIZED (SELECT id FROM jobs FOR UPDATE) SELECT id FROM claimed",
-    "DELETE FROM jobs RETURNING id",
 ]
-ON_DEMAND_QUERIES = [QUEUE_QUERY, "SELECT id FROM jobs FOR UPDATE", "SELECT id FROM jobs ORDER BY id LIMIT 9 OFFSET 1 FOR UPDATE SKIP LOCKED"]
 # (query of the portal, steps, expected results). The step "execute" is an Execute with a row limit of 1.
 PORTAL_CASES = [
     *[(query, "SAVEPOINT a; execute; ROLLBACK TO a; execute; ROLLBACK TO a; execute", "locked 55000 55000") for query in EAGER_QUERIES],
     *[(query, "execute; SAVEPOINT a; execute; ROLLBACK TO a; execute", "locked locked locked") for query in EAGER_QUERIES],
     *[(query, "SAVEPOINT a; execute; ROLLBACK TO a; execute; ROLLBACK TO a; execute", "locked locked locked") for query in ON_DEMAND_QUERIES],
-    (QUERIES[1], "SAVEPOINT a; execute; SAVEPOINT b; ROLLBACK TO b; execute; ROLLBACK TO a; execute", "locked locked 55000"),
-    (QUERIES[1], "SAVEPOINT a; execute; RELEASE a; SAVEPOINT a; ROLLBACK TO a; execute", "locked locked"),
-    (QUERIES[1], "SAVEPOINT a; ROLLBACK TO a; execute", "locked"),
-    (QUERIES[1], "SAVEPOINT a; FETCH {portal}; SELECT 1 / 0; ROLLBACK TO a; FETCH {portal}", "locked 22012 55000"),
-    (QUERIES[1], "SAVEPOINT a; MOVE {portal}; ROLLBACK TO a; execute", "55000"),
-    (QUERIES[1], "SAVEPOINT a; MOVE 10 {portal}; ROLLBACK TO a; execute", ""),
+    (EAGER_QUERIES[0], "SAVEPOINT a; execute; SAVEPOINT b; ROLLBACK TO b; execute; ROLLBACK TO a; execute", "locked locked 55000"),
+    (EAGER_QUERIES[0], "SAVEPOINT a; execute; RELEASE a; SAVEPOINT a; ROLLBACK TO a; execute", "locked locked"),
+    (EAGER_QUERIES[0], "SAVEPOINT a; ROLLBACK TO a; execute", "locked"),
+    (EAGER_QUERIES[0], "SAVEPOINT a; FETCH {portal}; SELECT 1 / 0; ROLLBACK TO a; FETCH {portal}", "locked 22012 55000"),
+    (EAGER_QUERIES[0], "SAVEPOINT a; MOVE {portal}; ROLLBACK TO a; execute", "55000"),
+    (EAGER_QUERIES[0], "SAVEPOINT a; MOVE 10 {portal}; ROLLBACK TO a; execute", ""),
     (QUEUE_QUERY, f"DECLARE jobs CURSOR FOR {QUERIES[0]}; SAVEPOINT a; FETCH jobs; ROLLBACK TO a; FETCH jobs", "locked locked"),
     ("SELECT id FROM jobs", "SAVEPOINT a; execute; ROLLBACK TO a; execute", "unlocked unlocked"),
 ]

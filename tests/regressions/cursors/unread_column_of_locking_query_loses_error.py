@@ -1,6 +1,5 @@
 """A cursor or portal does not evaluate the unread columns of a locking WITH query.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1

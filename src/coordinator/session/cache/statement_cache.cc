@@ -171,9 +171,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .command = bound.command,
       .benefits_from_literals = BenefitsFromLiterals(bound.statement),
       .view_ids = std::move(bound.view_ids)});
-  ASSIGN_OR_RETURN(planned->plan,
-                   sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
-                                      node_->GetIf<sql::ast::DeclareCursor>() != nullptr));
+  ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);

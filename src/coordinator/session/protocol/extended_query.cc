@@ -73,12 +73,11 @@ bool IsExecuteNext(MessageQueue& messages, std::string_view portal_name) {
 }
 
 // A portal can stay open beside other statements, and must not see their writes.
-bool StartsAtBind(const TransactionBlock& block, const sql::ExecutablePlan& plan,
-                  std::string_view portal_name, MessageQueue& messages) {
-  if (sql::AcquiresLocks(plan))
-    return !block.IsReadCommitted() && sql::CanLockOnDemand(plan) &&
-           !IsExecuteNext(messages, portal_name);
-  return !portal_name.empty() || !IsExecuteNext(messages, portal_name);
+// One that acquires locks starts at its Execute, with Portal::bind_visibility.
+bool StartsAtBind(const sql::ExecutablePlan& plan, std::string_view portal_name,
+                  MessageQueue& messages) {
+  return !sql::AcquiresLocks(plan) &&
+         (!portal_name.empty() || !IsExecuteNext(messages, portal_name));
 }
 
 void WriteResultDescription(const ResultDescription* result,
@@ -209,10 +208,9 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   }
   if (message.portal == nullptr) RETURN_IF_ERROR(CreatePortal(message, std::move(prepared)));
   std::shared_ptr<Portal> portal = std::move(message.portal);
-  const bool starts_now = statement != nullptr &&
-                          statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
-                          StartsAtBind(state_.block, *portal->prepared->plan->plan,
-                                       message.bind.portal_name, messages_);
+  const bool starts_now =
+      statement != nullptr && statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
+      StartsAtBind(*portal->prepared->plan->plan, message.bind.portal_name, messages_);
   RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
   if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
@@ -229,7 +227,7 @@ Task<Result<std::shared_ptr<Portal>>> Session::HandleLargeBind(ClientMessage& me
 }
 
 Task<Status> Session::StartBoundPortal(Portal& portal) {
-  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {.is_deferred = true}));
+  CO_RETURN_IF_ERROR(co_await StartPortal(state_, portal, {}));
   state_.block.ExpireStatementSnapshot();
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
   co_return Status();

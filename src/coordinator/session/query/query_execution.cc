@@ -23,12 +23,6 @@ std::string_view GetCommandName(sql::CommandKind command) {
   return kNames[static_cast<size_t>(command)];
 }
 
-PortalRows::LockTiming GetLockTiming(const sql::ExecutablePlan& plan) {
-  using enum PortalRows::LockTiming;
-  if (!plan.acquires_locks) return kNever;
-  return plan.can_lock_on_demand ? kOnDemand : kAtStart;
-}
-
 Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
     SessionState& session, std::shared_ptr<const ParsedStatement> statement,
     const PlanningInputs& inputs) {
@@ -351,8 +345,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   // A view or a function such as to_regclass() reads the catalog without any table.
   if (!plan.acquires_locks && sql::GetTableAccesses(*plan.plan).GetAccesses().empty())
     transaction.RecordCatalogRead();
-  const bool has_current_snapshot = session.block.UsesStatementSnapshots() ||
-                                    (!session.block.HasRunQueryOrDdl() && !options.is_deferred);
+  const bool has_current_snapshot =
+      session.block.UsesStatementSnapshots() || !session.block.HasRunQueryOrDdl();
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   if (!IsRepeatable(session.block, plan))
     co_return StartRun(session, plan, options, has_current_snapshot);
@@ -403,10 +397,8 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
   options.read_command_id = FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
   options.is_last_statement &= !options.read_command_id;
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
-  portal.rows = std::make_shared<PortalRows>(
-      std::move(execution),
-      is_repeatable ? PortalRows::LockTiming::kAtStart : GetLockTiming(*prepared.plan->plan),
-      std::move(virtual_tables));
+  portal.rows = std::make_shared<PortalRows>(std::move(execution), prepared.plan->acquires_locks,
+                                             std::move(virtual_tables));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows

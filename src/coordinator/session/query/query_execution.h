@@ -21,8 +21,6 @@ struct StatementPosition {
   bool has_other_statements = false;
   // The client waits for its result, so no later statement can overlap it.
   bool is_awaited = false;
-  // It starts at its Bind, and runs at an Execute that may arrive much later.
-  bool is_deferred = false;
   // Its rows may be fetched in parts, between other statements.
   bool has_row_limit = false;
 };
@@ -54,7 +52,6 @@ struct ExecutionOptions {
   bool collects_statistics = false;
   sql::RowSource* row_source = nullptr;
   std::optional<GroupId> only_group;
-  bool is_deferred = false;                           // As in StatementPosition.
   sql::VirtualTableSource* virtual_tables = nullptr;  // Null for the session itself.
   std::optional<CommandId> read_command_id;           // As in sql::ExecutionArguments.
 };

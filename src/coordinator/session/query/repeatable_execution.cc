@@ -23,8 +23,7 @@ class RepeatableExecution final : public sql::Execution {
         [this] { return StartNextRun(); });
   }
   bool IsFinished() const override { return run_->IsFinished(); }
-  bool HasLockedReplacementRow() const override { return run_->HasLockedReplacementRow(); }
-  bool HasReturnedSelectedRows() const override { return run_->HasReturnedSelectedRows(); }
+  bool HasLockedRowsAhead() const override { return run_->HasLockedRowsAhead(); }
   uint64_t GetAffectedRowCount() const override { return run_->GetAffectedRowCount(); }
   std::optional<uint64_t> GetFailedRowIndex() const override { return failed_row_index_; }
   std::vector<std::string> Explain() override { return run_->Explain(); }

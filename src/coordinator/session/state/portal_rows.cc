@@ -9,7 +9,6 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
                         "portal cannot be run, because {}", failure_reason_);
   }
-  RecordRequestedRows(needed_row_count);
   next_row_index_ = 0;
   if (started_refill_ != nullptr) {
     while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
@@ -23,7 +22,6 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
 }
 
 void PortalRows::StartRefill(EventLoop& loop) {
-  RecordRequestedRows(UINT64_MAX);
   started_refill_ = std::make_unique<StartedRefill>(loop);
   started_refill_->task = RunStartedRefill();
   started_refill_->task.Start();
@@ -75,8 +73,7 @@ Task<Status> PortalRows::Materialize(size_t column_count, size_t memory_budget_b
 Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_count,
                                                                   size_t column_count,
                                                                   size_t memory_budget_bytes) {
-  auto result = std::make_shared<PortalRows>(
-      nullptr, acquires_locks_ ? LockTiming::kAtStart : LockTiming::kNever, nullptr);
+  auto result = std::make_shared<PortalRows>(nullptr, acquires_locks_, nullptr);
   result->stored_rows_ = std::make_unique<sql::RowBuffer>(column_count, memory_budget_bytes);
   while (row_count > 0 && (HasBufferedRow() || CanRefill())) {
     if (HasBufferedRow()) {
@@ -87,16 +84,8 @@ Task<Result<std::shared_ptr<PortalRows>>> PortalRows::ExtractRows(uint64_t row_c
       CO_RETURN_IF_ERROR(co_await Refill(row_count));
     }
   }
-  if (!has_locked_replacement_row_) result->first_safe_serial_number_ = first_safe_serial_number_;
+  if (acquires_locks_) result->first_safe_serial_number_ = UINT64_MAX;
   co_return result;
-}
-
-void PortalRows::RecordRequestedRows(uint64_t row_count) {
-  const uint64_t total_count =
-      taken_row_count_ + std::min(row_count, UINT64_MAX - taken_row_count_);
-  if (total_count <= locked_row_count_) return;
-  locked_row_count_ = total_count;
-  first_safe_serial_number_ = UINT64_MAX;
 }
 
 void PortalRows::RecordSavepoint(uint64_t serial_number) {
@@ -104,12 +93,10 @@ void PortalRows::RecordSavepoint(uint64_t serial_number) {
 }
 
 void PortalRows::RollBackTo(uint64_t serial_number) {
-  if (!acquires_locks_ || serial_number >= first_safe_serial_number_) return;
+  if (serial_number >= first_safe_serial_number_) return;
   const bool has_stored_row =
       stored_rows_ != nullptr && next_stored_row_index_ < stored_rows_->GetRowCount();
-  if (HasBufferedRow() || has_stored_row ||
-      (execution_ != nullptr && taken_row_count_ < locked_row_count_ &&
-       !execution_->HasReturnedSelectedRows()))
+  if (HasBufferedRow() || has_stored_row || execution_ != nullptr)
     DiscardRows("a rollback to a savepoint has undone the locks or writes of its remaining rows");
 }
 
@@ -127,7 +114,7 @@ Status PortalRows::RecordFailure(Status error) {
 
 Status PortalRows::FinishRead(Status status) {
   if (!status.IsOk()) return RecordFailure(std::move(status));
-  has_locked_replacement_row_ = execution_->HasLockedReplacementRow();
+  if (execution_->HasLockedRowsAhead()) first_safe_serial_number_ = UINT64_MAX;
   if (execution_->IsFinished()) {
     affected_row_count_ = execution_->GetAffectedRowCount();
     execution_.reset();

@@ -12,15 +12,11 @@ namespace snapshard {
 // A forward-only position in the rows of a running execution, or in stored rows.
 class PortalRows {
  public:
-  // When an execution locks or writes the rows that it returns.
-  enum class LockTiming : uint8_t { kNever, kAtStart, kOnDemand };
-
-  PortalRows(std::unique_ptr<sql::Execution> execution, LockTiming lock_timing,
+  PortalRows(std::unique_ptr<sql::Execution> execution, bool acquires_locks,
              std::shared_ptr<sql::VirtualTableSource> virtual_tables)
       : virtual_tables_(std::move(virtual_tables)),
         execution_(std::move(execution)),
-        locked_row_count_(lock_timing == LockTiming::kAtStart ? UINT64_MAX : 0),
-        acquires_locks_(lock_timing != LockTiming::kNever) {}
+        acquires_locks_(acquires_locks) {}
   explicit PortalRows(sql::RowBatch rows) : batch_(std::move(rows)) {}
 
   bool HasBufferedRow() const { return next_row_index_ < batch_.GetRowCount(); }
@@ -66,7 +62,6 @@ class PortalRows {
     Task<Status> task;
   };
 
-  void RecordRequestedRows(uint64_t row_count);
   Task<Status> RunStartedRefill();
   void DiscardRows(const char* failure_reason);
   Status FinishRead(Status status);
@@ -81,13 +76,10 @@ class PortalRows {
   size_t next_row_index_ = 0;
   uint64_t taken_row_count_ = 0;
   uint64_t affected_row_count_ = 0;
-  // The execution has locked no row beyond this count, which includes the taken rows.
-  uint64_t locked_row_count_ = 0;
-  // The serial number of the first savepoint after the last increase of `locked_row_count_`.
-  uint64_t first_safe_serial_number_ = UINT64_MAX;
+  // The serial number of the first savepoint that follows the locks and writes of all unread rows.
+  uint64_t first_safe_serial_number_ = 0;
   const char* failure_reason_ = nullptr;
   bool acquires_locks_ = false;
-  bool has_locked_replacement_row_ = false;  // As in sql::Execution.
 };
 
 }  // namespace snapshard

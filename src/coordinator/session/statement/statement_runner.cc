@@ -168,10 +168,9 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
   if (needs_confirmation || (portal.bind_visibility && session.block.HasUnconfirmedSnapshot())) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
-  co_return co_await StartQuery(session, portal, *portal.prepared,
-                                {.parameters = portal.parameters,
-                                 .is_last_statement = position.is_last,
-                                 .is_deferred = position.is_deferred});
+  co_return co_await StartQuery(
+      session, portal, *portal.prepared,
+      {.parameters = portal.parameters, .is_last_statement = position.is_last});
 }
 
 Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal& portal,

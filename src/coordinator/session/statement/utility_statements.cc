@@ -224,7 +224,7 @@ class UtilityRunner {
         co_return MakeError(sql_state::kFeatureNotSupported,
                             "DECLARE CURSOR WITH HOLD ... FOR UPDATE is not supported");
       }
-      // Locks must be taken under this statement's command ID, not within a later savepoint.
+      // The cursor accesses its tables from now on. At READ COMMITTED, this also locks its rows.
       CO_RETURN_IF_ERROR(co_await cursor->rows->Refill(/*needed_row_count=*/0));
     }
     co_return session_.portals.Add(statement.name, std::move(cursor));
