@@ -71,3 +71,11 @@ Counting the wait for a CPU as busy time was not built: a primary that another p
 
 With the new rule, seeds 1 to 3,000 pass, and 20 real faults of the four kinds moved the primary after 3.4 to 6.5 s at a load average of about 90, with no other handover.
 The cost is that a primary whose round trips stay under 10 ms no longer moves. Contention twice as heavy as that measured can still look like a starved primary.
+
+## Equal loss on all members
+
+"None in 20 seeds" was luck: in 600 seeds of `PrimaryStaysUnlessOnlyItIsDegradedForLong/Loss`, 12 handed over. In the five that were traced, it happened four windows after the loss
+had spread from one standby to all members. The standbys' idle link had stalled at most once in those windows, and the baseline forgives one stall.
+
+Now a window does not count if that link stalls as long in it, or if one standby's link was slow alone in 4 of the last 7 windows. 2 of 1,800 seeds remain (589 and 958).
+If the loss starts on all three members at once, 19 of 600 still hand over. Four windows have too few probes to exclude that, and more would delay every real handover.

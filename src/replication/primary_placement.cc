@@ -58,6 +58,10 @@ bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
   return count > 0 && other.count > 0 && IsMuchSlower(total / count, other.total / other.count);
 }
 
+bool PrimaryPlacement::Samples::HasSlowMean() const {
+  return count > 0 && total >= count * kMinSlowRoundTrip;
+}
+
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
   const std::optional<MemberIndex> previous_index = std::exchange(primary_index_, primary_index);
   if (!previous_index || previous_index == primary_index) return;
@@ -79,7 +83,7 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
   needs_frequent_probes_ = false;
   slow_flushes_ = slow_network_ = slow_first_member_ = {};
-  slow_links_ = {};
+  slow_links_ = slow_standbys_ = {};
   standby_round_trips_.clear();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
 }
@@ -110,7 +114,8 @@ Duration PrimaryPlacement::GetProbeInterval() const {
 }
 
 // Returns the second highest mean and the second highest maximum among the windows of the link
-// between the standbys, or no samples if that link is unsteady.
+// between the standbys, or no samples if that link is unsteady. The maximum is at least this
+// window's.
 PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
   if (window_.standby_round_trips.count == 0) return {};
   if (standby_round_trips_.size() == WindowHistory().size()) standby_round_trips_.pop_front();
@@ -122,7 +127,7 @@ PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
   Samples baseline = windows[rank];
   if (baseline.IsMuchSlowerThan(windows.back())) return {};
   std::ranges::sort(windows, std::greater(), &Samples::max);
-  baseline.max = windows[rank].max;
+  baseline.max = std::max(windows[rank].max, window_.standby_round_trips.max);
   return baseline;
 }
 
@@ -136,16 +141,26 @@ bool PrimaryPlacement::UpdateSlowLinks() {
     const StandbySamples& samples = window_.standbys[standby];
     // A late packet delays those behind it, so the same jitter on all links raises the mean of the
     // primary's busy ones far above that of the standbys' idle one. Their maximums stay alike.
-    const bool is_slow =
-        samples.round_trips.IsMuchSlowerThan(baseline) &&
-        samples.round_trips.total >= samples.round_trips.count * kMinSlowRoundTrip &&
-        IsMuchSlower(samples.max_round_trip, baseline.max);
+    const bool is_slow = samples.round_trips.IsMuchSlowerThan(baseline) &&
+                         samples.round_trips.HasSlowMean() &&
+                         IsMuchSlower(samples.max_round_trip, baseline.max);
     RecordWindow(slow_links_[standby], is_slow);
     is_any_slow |= is_slow;
     are_all_affected &=
         is_slow || Samples{samples.max_round_trip / kStallFactor, 1}.IsMuchSlowerThan(baseline);
   }
   return is_any_slow && are_all_affected;
+}
+
+// A standby whose link has been slow alone is degraded itself, and no evidence against the primary.
+bool PrimaryPlacement::UpdateDegradedStandbys() {
+  bool is_any_degraded = false;
+  for (size_t standby = 0; standby < slow_standbys_.size(); ++standby) {
+    const bool is_slow_alone = window_.standbys[standby].round_trips.HasSlowMean() &&
+                               window_.standbys[1 - standby].max_round_trip < kMinSlowRoundTrip;
+    is_any_degraded |= RecordWindow(slow_standbys_[standby], is_slow_alone) >= kDegradedWindowCount;
+  }
+  return is_any_degraded;
 }
 
 Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
@@ -193,8 +208,10 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
         return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
       }));
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
-  const bool has_slow_links = is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy) &&
-                              slow_links_[0].any() && slow_links_[1].any();
+  const bool has_degraded_standby = UpdateDegradedStandbys();
+  const bool has_slow_links =
+      is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy && !has_degraded_standby) &&
+      slow_links_[0].any() && slow_links_[1].any();
   if (!has_slow_disk && !has_slow_links) {
     if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
     return std::nullopt;

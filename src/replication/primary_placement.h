@@ -66,6 +66,7 @@ class PrimaryPlacement {
     void Add(Duration sum, int64_t sample_count = 1);
     // False unless both have samples.
     bool IsMuchSlowerThan(const Samples& other) const;
+    bool HasSlowMean() const;  // For round trips.
 
     Duration total{};
     int64_t count = 0;
@@ -92,6 +93,8 @@ class PrimaryPlacement {
   Samples UpdateRoundTripBaseline();
   // Returns whether both links were affected in this window.
   bool UpdateSlowLinks();
+  // Returns whether there is one.
+  bool UpdateDegradedStandbys();
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
 
@@ -111,6 +114,7 @@ class PrimaryPlacement {
   WindowHistory slow_flushes_;
   WindowHistory slow_network_;
   std::array<WindowHistory, 2> slow_links_;
+  std::array<WindowHistory, 2> slow_standbys_;
   WindowHistory slow_first_member_;
   Duration first_member_healthy_time_{};
   Duration return_jitter_{};

@@ -106,6 +106,35 @@ INSTANTIATE_TEST_SUITE_P(AllFaults, DegradationTest,
                                          NamedFault{"StarvedCpu", StarveCpu}),
                          [](const auto& info) { return std::string(info.param.name); });
 
+// Each window has the round trips to the two standbys and between them. Returns the index of the
+// first window that ends with a handover.
+std::optional<size_t> FindHandoverWindow(const std::vector<std::array<Duration, 3>>& windows) {
+  PrimaryPlacement placement(0, kPlacementOptions);
+  placement.StartTerm({}, {}, {}, 0);
+  for (size_t index = 0; index < windows.size(); ++index) {
+    for (const size_t standby : {0, 1}) {
+      placement.RecordProbeReply(
+          standby, windows[index][standby],
+          {.standby_round_trip_sum_us = windows[index][2] / 1us, .standby_round_trip_count = 1});
+    }
+    if (placement.EndWindow(static_cast<int>(index + 1) * 1s, {})) return index;
+  }
+  return std::nullopt;
+}
+
+TEST(SlowLinkTest, AWindowDoesNotCountIfTheStandbysLinkStallsToo) {
+  std::vector<std::array<Duration, 3>> windows(10, {100ms, 100ms, 1ms});
+  EXPECT_EQ(FindHandoverWindow(windows), 3);
+  windows[2][2] = 100ms;
+  EXPECT_EQ(FindHandoverWindow(windows), 4);
+}
+
+TEST(SlowLinkTest, AWindowDoesNotCountWhileAStandbyIsKnownToBeDegraded) {
+  std::vector<std::array<Duration, 3>> windows(10, {100ms, 1ms, 1ms});
+  windows.resize(20, {100ms, 100ms, 1ms});
+  EXPECT_EQ(FindHandoverWindow(windows), 16);
+}
+
 TEST(ReturnTest, RoleReturnsOnceTheRestartedMemberHasStayedHealthy) {
   PlacementGroup group;
   group.GetNode(0).Kill();
