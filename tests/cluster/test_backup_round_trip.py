@@ -207,7 +207,8 @@ def test_object_names_that_do_not_resolve_are_restored(start_cluster, tmp_path):
     pytest.param("CREATE VIEW w AS SELECT 1 AS a; CREATE VIEW v AS TABLE w; "
                  "CREATE OR REPLACE VIEW w AS TABLE v", id="cycle"),
     pytest.param(f"CREATE VIEW w AS SELECT true AS a; CREATE VIEW v AS SELECT {'NOT ' * 300}"
-                 f"(TABLE w); CREATE OR REPLACE VIEW w AS SELECT {'NOT ' * 300} true AS a", id="depth"),
+                 f"(TABLE w); CREATE OR REPLACE VIEW w AS SELECT {'NOT ' * 300} true AS a",
+                 id="depth"),
 ])
 def test_a_backup_names_a_view_that_a_restore_could_not_create(start_cluster, tmp_path, statements):
     cluster = start_cluster(groups=1, coordinators=1)
