@@ -25,7 +25,7 @@ operations, and for an operator whose operand needs only a relabeling, such as `
 ## Printing
 
 PostgreSQL keeps USING and the aliases of joins, and so must invent column aliases. Here each column is printed as that of its base item, and USING as ON.
-A whole row of a join, or of a subquery whose duplicate names are referenced, becomes a LATERAL subquery with those names.
+A whole row of a join, or of a subquery whose duplicate names are referenced, becomes a LATERAL subquery with those names, or a scalar one under GROUP BY.
 
 ## Earlier releases
 

@@ -73,6 +73,8 @@ std::string QueryFormatter::FormatJoin(const ast::Join& join, PrintedRange& rang
   const uint32_t right_id = join.right->range_id;
   for (const uint32_t id : {left_id, right_id})
     ranges_[id].has_column_use |= range.has_column_use || range.has_row_use;
+  ranges_[left_id].is_grouped = range.is_grouped && (join.kind == kInner || join.kind == kLeft);
+  ranges_[right_id].is_grouped = range.is_grouped && (join.kind == kInner || join.kind == kRight);
   const std::string left = FormatFromItem(*join.left);
   const std::string right = FormatFromItem(*join.right);
 
@@ -151,7 +153,7 @@ std::string QueryFormatter::FormatAlias(const ast::FromItem& item, PrintedRange&
   }
   range.name = ReserveRangeName(
       item.alias.name.empty() && !own_name.empty() ? own_name : GetWrittenName(item));
-  range.row_name = range.name;
+  range.row_text = range.name + ".*";
   for (const std::string& name : names) {
     range.columns.push_back(
         {name.empty() ? "NULL::text" : range.name + "." + QuoteIdentifier(name), name});
@@ -194,8 +196,14 @@ std::string QueryFormatter::AddRowSubquery(const std::string& text, const ast::F
   const std::string outputs = JoinItems(range.columns, [&](const PrintedColumn& column) {
     return column.text + " AS " + QuoteIdentifier(item.column_names[index++]);
   });
-  range.row_name = ReserveRangeName(GetWrittenName(item));
-  return fmt::format("({} CROSS JOIN LATERAL (SELECT {}) {})", text, outputs, range.row_name);
+  const std::string name = ReserveRangeName(GetWrittenName(item));
+  // Keys that are columns of the item would not determine the columns of another FROM item.
+  if (range.is_grouped && range.has_column_use) {
+    range.row_text = fmt::format("(SELECT ({0}.*)::record FROM (SELECT {1}) {0})", name, outputs);
+    return text;
+  }
+  range.row_text = name + ".*";
+  return fmt::format("({} CROSS JOIN LATERAL (SELECT {}) {})", text, outputs, name);
 }
 
 std::string QueryFormatter::ReserveRangeName(const std::string& name) {
@@ -209,7 +217,7 @@ std::string QueryFormatter::ReserveRangeName(const std::string& name) {
 
 QueryFormatter::PrintedColumn QueryFormatter::GetColumn(const ast::RangeColumn& column) {
   const PrintedRange& range = ranges_[column.range_id];
-  if (column.index == ast::RangeColumn::kWholeRow) return {range.row_name + ".*"};
+  if (column.index == ast::RangeColumn::kWholeRow) return {range.row_text};
   if (column.index == ast::RangeColumn::kSystemColumn)
     return {fmt::format("{}.{}", range.name, kTableOidColumn), std::string(kTableOidColumn)};
   return range.columns.at(column.index);

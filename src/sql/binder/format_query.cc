@@ -76,6 +76,7 @@ std::string QueryFormatter::FormatWith(const ast::Query& query) {
 
 std::string QueryFormatter::FormatSelect(const ast::Select& select,
                                          const ast::NameList& output_names) {
+  for (const auto& item : select.from) ranges_[item->range_id].is_grouped = select.has_group_by;
   // This names the ranges, so it comes first.
   const std::string from =
       JoinItems(select.from, [&](const auto& item) { return FormatFromItem(*item); });

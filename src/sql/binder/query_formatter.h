@@ -28,11 +28,12 @@ class QueryFormatter {
   };
 
   struct PrintedRange {
-    std::string name;      // Quoted, as is the next one.
-    std::string row_name;  // Of the FROM item that has its whole row.
+    std::string name;  // Quoted.
+    std::string row_text;
     std::vector<PrintedColumn> columns;
     bool has_column_use = false;
     bool has_row_use = false;
+    bool is_grouped = false;  // Its query has GROUP BY, and no outer join pads it.
   };
 
   // format_query.cc
@@ -62,7 +63,7 @@ class QueryFormatter {
   std::string FormatAlias(const ast::FromItem& item, PrintedRange& range);
   std::string FormatUnresolvedAlias(const ast::FromItem& item) const;
   std::string FormatColumnList(const ast::FromItem& item, const ast::NameList& names) const;
-  // Joins `text` with a subquery whose whole row has the columns of `item` under their own names.
+  // Makes a subquery supply the whole row of `item`, and returns what replaces `text`, the item.
   std::string AddRowSubquery(const std::string& text, const ast::FromItem& item,
                              PrintedRange& range);
   std::string ReserveRangeName(const std::string& name);

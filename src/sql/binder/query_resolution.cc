@@ -134,13 +134,14 @@ std::vector<QueryDependency> ListDependencies(ast::Query& query, const QueryReco
   const auto add_constant = [&](const ast::Constant& constant) {
     add_type(constant.type_oid);
     const std::optional<Type> type = Type::FromOid(constant.type_oid);
-    if (!type || (type->id != TypeId::kRegclass && type->id != TypeId::kRegtype)) return;
+    if (!type || !type->IsObjectReference()) return;
     const Value value = *Decode<Value>(constant.encoded_value);
     for (const Value& element : type->is_array ? value.AsArray().elements : std::vector{value}) {
       const auto id = static_cast<ObjectId>(element.IsNull() ? 0 : element.AsInteger());
       if (type->id == TypeId::kRegtype) {
         add_type(id);
-      } else if (catalog.FindRelation(id).Exists()) {
+      } else if ((type->id == TypeId::kRegclass && catalog.FindRelation(id).Exists()) ||
+                 (type->id == TypeId::kRegnamespace && catalog.Find<SchemaDefinition>(id))) {
         used_columns.try_emplace(id);
       }
     }

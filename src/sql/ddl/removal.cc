@@ -115,7 +115,7 @@ Status DdlEditor::CheckDependents(const std::string& description, bool is_cascad
 void DdlEditor::RemoveObject(ObjectId id) {
   if (catalog_->Find<UserTypeDefinition>(id) != nullptr) return RemoveType(id);
   if (catalog_->Find<SchemaDefinition>(id) != nullptr) {
-    std::vector<ObjectId> contents;
+    std::vector<ObjectId> contents = ListDependentViews(id);
     const auto add_contents = [&](const auto& objects) {
       for (const OwnedObject* object : objects) {
         if (object->schema_id == id) contents.push_back(object->id);
@@ -156,6 +156,10 @@ void DdlEditor::RemoveDependent(ObjectId id) {
 // Removes everything but the definition itself.
 void DdlEditor::RemoveTable(ObjectId id) {
   drop_targets_.insert(id);
+  for (const auto original = catalog_->GetTable(id);
+       const IndexDefinition& index : original->indexes) {
+    for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
+  }
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
   RemoveOwnedSequences(id, std::nullopt);
   TableDefinition table = CopyTable(id);
@@ -267,6 +271,7 @@ void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
   std::vector<StorageId> storage_ids;
   for (const IndexDefinition& index : table.indexes) {
     if (!is_removed(index)) continue;
+    for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
     needs_rewrite |= index.is_clustered;
     storage_ids.push_back(index.storage_id);
   }

@@ -66,9 +66,11 @@ void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
   for (const QueryDependency& dependency : view.query.dependencies) {
-    const Relation relation = writer.GetCatalog().FindRelation(dependency.object_id);
-    AddDependency(writer, rule,
-                  {relation.Exists() ? kClassTableId : kTypeTableId, dependency.object_id});
+    const ObjectId id = dependency.object_id;
+    const ObjectId class_id = writer.GetCatalog().FindRelation(id).Exists()    ? kClassTableId
+                              : writer.GetCatalog().Find<SchemaDefinition>(id) ? kNamespaceTableId
+                                                                               : kTypeTableId;
+    AddDependency(writer, rule, {class_id, id});
   }
   for (const ObjectId id : view.query.grouped_table_ids) {
     const auto* table = writer.GetCatalog().Find<TableDefinition>(id);

@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_editor.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -208,6 +209,27 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
   EXPECT_EQ(query,
             "SELECT t.a,\n    t.\"B\" AS b,\n    x.a AS c\n   FROM (t JOIN w x ON (t.a = x.a)), w");
   EXPECT_EQ(database.Run(query).ToString(), "OK");
+}
+
+// Never regenerate kStoredTree: catalogs have such bytes.
+TEST(DdlEditorTest, DecodesAViewOfFormat4) {
+  constexpr std::string_view kStoredTree = "@@";
+  Database database;
+  CHECK_OK(database.Run(R"(
+      CREATE TABLE t (a int, b text);
+      CREATE VIEW v AS WITH RECURSIVE w (n) AS MATERIALIZED (VALUES (1) UNION ALL TABLE w)
+      SELECT DISTINCT ON (1) a, GROUPING(a), rank() OVER (x GROUPS 1 PRECEDING EXCLUDE TIES),
+        max(DISTINCT b COLLATE "C") FILTER (WHERE b IS NOT NULL OR a IS DISTINCT FROM 1.5)
+      FROM t LEFT JOIN (SELECT a::int8, u FROM t u FOR SHARE OF u NOWAIT) s USING (a),
+        json_to_record('{}') r (c varchar(3))
+      WHERE CASE WHEN a BETWEEN SYMMETRIC 1 AND 2 THEN (u).b IN ('x', current_user)
+        ELSE least(a, 2) < ALL ((ARRAY[1])[1:]) AND ROW(a) = ANY (TABLE w) END
+      GROUP BY ROLLUP (a) HAVING true WINDOW x AS (ORDER BY a DESC) ORDER BY a OFFSET 1 LIMIT 2)"));
+  ViewDefinition view = *database.Find("v").view;
+  const std::string expected_text = FormatViewQuery(*database.catalog, database.access, view);
+  fmt::print("B64 {}\n", absl::Base64Escape(view.query.tree));
+  ASSERT_TRUE(absl::Base64Unescape(std::string(kStoredTree), &view.query.tree));
+  EXPECT_EQ(FormatViewQuery(*database.catalog, database.access, view), expected_text);
 }
 
 TEST(DdlEditorTest, BoundsTheExpansionOfAStatement) {
