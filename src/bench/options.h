@@ -13,6 +13,7 @@ enum class Profile : uint8_t {
   kB,  // Every transaction is explicit and pauses after its first statement; uniform accounts.
 };
 
+enum class Isolation : uint8_t { kRepeatableRead, kReadCommitted };
 enum class ReportMode : uint8_t { kNone, kRepeat, kHeld };
 
 // What must be equal in runs whose results are merged.
@@ -20,6 +21,7 @@ struct Scenario {
   Dataset dataset;
   Profile profile = Profile::kA;
   bool is_pipelined = false;
+  Isolation isolation = Isolation::kRepeatableRead;  // Not of the reports.
   uint32_t transfer_account_count = 2;
   uint32_t fee_account_count = 0;
   uint32_t shared_account_count = 0;
@@ -31,9 +33,9 @@ struct Scenario {
   int64_t start_time_ms = 0;  // Unix time of the start of the warm-up; 0 for "when connected".
 
   bool operator==(const Scenario&) const = default;
-  SNAPSHARD_FIELDS(dataset, profile, is_pipelined, transfer_account_count, fee_account_count,
-                   shared_account_count, zipf_exponent, hot_set_drift, mean_pause_ms, warmup_s,
-                   duration_s, start_time_ms)
+  SNAPSHARD_FIELDS(dataset, profile, is_pipelined, isolation, transfer_account_count,
+                   fee_account_count, shared_account_count, zipf_exponent, hot_set_drift,
+                   mean_pause_ms, warmup_s, duration_s, start_time_ms)
 };
 
 // command.cc describes each member.

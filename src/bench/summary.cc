@@ -193,6 +193,7 @@ json::object ConvertSettings(const RunResult& result) {
           {"connections", result.connection_count},
           {"rate", result.rate},
           {"pipeline", scenario.is_pipelined},
+          {"read_committed", scenario.isolation == Isolation::kReadCommitted},
           {"warmup_s", scenario.warmup_s},
           {"duration_s", scenario.duration_s},
           {"start_time_ms", scenario.start_time_ms}};

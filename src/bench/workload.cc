@@ -15,6 +15,8 @@ constexpr uint64_t kMaxAmountWithPayouts = kInitialBalance / 100;
 constexpr __uint128_t kRankMultiplier = (uint64_t{1} << 61) - 1;
 
 constexpr Statement kBegin{"begin", "BEGIN ISOLATION LEVEL REPEATABLE READ"};
+constexpr Statement kBeginReadCommitted{"begin_read_committed",
+                                        "BEGIN ISOLATION LEVEL READ COMMITTED"};
 constexpr Statement kCommit{"commit", "COMMIT"};
 constexpr Statement kUpdateBalance{
     "update_balance", "UPDATE accounts SET balance = balance + $1 WHERE id = $2", 2, 1, 1};
@@ -32,11 +34,12 @@ constexpr Statement kReadEntries{"read_entries",
                                  "WHERE account_id = $1 ORDER BY transfer_id DESC LIMIT 10",
                                  1, 0, 10};
 
-void BuildSteps(Transaction& transaction, bool is_explicit) {
+void BuildSteps(Transaction& transaction, bool is_explicit, Isolation isolation) {
   auto& steps = transaction.steps;
   const Transaction::Entry& first = transaction.entries.front();
   steps.clear();
-  if (is_explicit) steps.push_back({&kBegin});
+  if (is_explicit)
+    steps.push_back({isolation == Isolation::kReadCommitted ? &kBeginReadCommitted : &kBegin});
   switch (transaction.type) {
     case TransactionType::kTransfer:
     case TransactionType::kMerchant:
@@ -64,9 +67,9 @@ void BuildSteps(Transaction& transaction, bool is_explicit) {
 }  // namespace
 
 std::span<const Statement* const> GetStatements() {
-  static constexpr std::array kStatements = {&kBegin,       &kCommit,      &kUpdateBalance,
-                                             &kInsertEntry, &kLockAccount, &kInsertHold,
-                                             &kReadBalance, &kReadEntries};
+  static constexpr std::array kStatements = {&kBegin,         &kBeginReadCommitted, &kCommit,
+                                             &kUpdateBalance, &kInsertEntry,        &kLockAccount,
+                                             &kInsertHold,    &kReadBalance,        &kReadEntries};
   return kStatements;
 }
 
@@ -104,7 +107,7 @@ void WorkloadGenerator::Generate(Duration elapsed, Transaction& transaction) {
   }
   const bool has_pause = scenario_.profile == Profile::kB && !is_merchant_;
   transaction.pause = has_pause ? DrawInterval(scenario_.mean_pause_ms / 1000) : Duration(0);
-  BuildSteps(transaction, has_pause || IsWrite(transaction.type));
+  BuildSteps(transaction, has_pause || IsWrite(transaction.type), scenario_.isolation);
 }
 
 Duration WorkloadGenerator::DrawInterval(double mean_s) {
