@@ -18,7 +18,7 @@ from history import History
 from measurements import format_table
 
 WORKLOADS = ["transfer", "payment", "total", "list", "probe", "held_write", "report",
-             "schema_change", "sequence", "merchant"]
+             "schema_change", "sequence", "merchant", "read_committed"]
 PRINTED_VIOLATION_COUNT = 5
 
 
@@ -62,6 +62,7 @@ CHECKS = [
     data_checks.check_payments,
     data_checks.check_balances,
     data_checks.check_totals,
+    data_checks.check_read_committed,
     data_checks.check_reports,
     data_checks.check_counters,
     data_checks.check_schema_changes,

@@ -104,7 +104,8 @@ class Client:
         assert command_tag == "COMMIT", f"{self.record} got the command tag {command_tag}"
 
     async def run_transaction(self, workload, is_interactive, send_statements, *,
-                              fetches_id_first=True, rolls_back=False, **fields):
+                              fetches_id_first=True, rolls_back=False, isolation_level=None,
+                              **fields):
         """Returns the record, which the coroutine function send_statements(record) adds to.
 
         Unless is_interactive, send_statements sends a single request, which also commits.
@@ -114,7 +115,8 @@ class Client:
         self.may_have_committed = not is_interactive
         try:
             if is_interactive:
-                await self.execute(f"BEGIN ISOLATION LEVEL {self.recorder.isolation_level}")
+                await self.execute(
+                    f"BEGIN ISOLATION LEVEL {isolation_level or self.recorder.isolation_level}")
                 if fetches_id_first:
                     await self.fetch_id()
             await send_statements(record)

@@ -18,7 +18,7 @@ def group_entries(history, table="entries"):
 
 def check_transfers(history):
     entries = group_entries(history) | group_entries(history, "merchant_entries")
-    for transfer in history.get_transactions("transfer", "merchant"):
+    for transfer in history.get_transactions("transfer", "merchant", "read_committed"):
         stored_amounts = entries.pop(transfer["transfer_id"], None)
         if stored_amounts is None:
             if transfer["outcome"] == "committed" and transfer["amounts"]:
@@ -65,9 +65,20 @@ def check_balances(history):
 
 def check_totals(history):
     expected_total = [HOT_ACCOUNT_COUNT, HOT_ACCOUNT_COUNT * INITIAL_BALANCE]
-    for transaction in history.get_transactions("total"):
+    for transaction in history.get_transactions("total", "read_committed"):
         if transaction.get("total", expected_total) != expected_total:
             yield f"expected the count and total {expected_total}: {transaction}"
+
+
+def check_read_committed(history):
+    for transfer in history.get_transactions("read_committed"):
+        if transfer.get("other_entry_count", 2) != 2:
+            yield f"a statement missed a commit that was acknowledged before it: {transfer}"
+        if transfer.get("updated_count", 2) != 2:
+            yield f"expected an update of two accounts: {transfer}"
+        if transfer.get("error") == "40001" and not any(
+                fault.overlaps(transfer["start"], transfer["end"]) for fault in history.faults):
+            yield f"a transfer failed with 40001 although no fault was in place: {transfer}"
 
 
 def check_reports(history):

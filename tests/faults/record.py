@@ -21,6 +21,7 @@ from client import RESPONSE_TIMEOUT, Client
 from history import HistoryWriter, get_time
 from merchant_workload import run_merchant_transfer
 from pipeline_client import PipelineClient
+from read_committed_workload import run_read_committed_transfer
 
 SHORT_TIMEOUT = 1  # Clients that give up early, which yields unknown outcomes.
 STATUS_SAMPLE_RATE = 0.02  # Of the known outcomes, which pg_xact_status() must confirm.
@@ -86,6 +87,8 @@ class Recorder:
             yield workloads.run_payment, pause, Client(self, coordinator, timeout)
             yield (workloads.run_locking_list_transaction, pause,
                    Client(self, coordinator, timeout), other_client)
+            yield (run_read_committed_transfer, pause, Client(self, coordinator, timeout),
+                   Client(self, other_client.coordinator, SHORT_TIMEOUT))
         yield workloads.run_sequence_draw, SEQUENCE_PAUSE, Client(self, coordinator)
         yield workloads.run_total, pause, Client(self, coordinator)
         yield workloads.run_report, 0, Client(self, coordinator)
@@ -136,7 +139,7 @@ def parse_options():
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument("--clients", type=int, default=4,
                         help="transfer, merchant and list clients per coordinator; half as many "
-                             "run payments, and locking list transactions")
+                             "run payments, locking list transactions and READ COMMITTED transfers")
     parser.add_argument("--pause", type=float, default=0.02,
                         help="mean seconds between a client's transactions")
     parser.add_argument("--probe-interval", type=float, default=0.02,

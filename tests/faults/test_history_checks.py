@@ -133,6 +133,14 @@ CASES = {
             "total", total=[HOT_ACCOUNT_COUNT, HOT_ACCOUNT_COUNT * INITIAL_BALANCE + difference])])
         for description, difference in [("constant", 0), ("half a transfer", -5)]
     ],
+    "check_read_committed": [
+        ("every statement is current", True,
+         [make_transaction("read_committed", other_entry_count=2, updated_count=2)]),
+        ("a commit is missed", False, [make_transaction("read_committed", other_entry_count=0)]),
+        ("a row is skipped", False, [make_transaction("read_committed", updated_count=1)]),
+        ("a conflict", False, [make_transaction("read_committed", **FAILED)]),
+        ("a failover", True, [make_transaction("read_committed", **FAILED), make_fault()]),
+    ],
     "check_reports": [
         ("stable", True, [make_report([ACCOUNT_COUNT, TOTAL, 1], [ACCOUNT_COUNT, TOTAL, 1])]),
         ("moved", False, [make_report([ACCOUNT_COUNT, TOTAL, 1], [ACCOUNT_COUNT, TOTAL, 2])]),

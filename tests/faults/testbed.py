@@ -22,7 +22,8 @@ RESTART_DELAY = 2  # As RestartSec in the systemd unit.
 MANAGER = "manager"
 PATH_COUNTERS = ["coordinator_early_prepares_total", "coordinator_withdrawn_prepares_total",
                  "coordinator_repeated_first_statements_total", "coordinator_retries_total",
-                 "coordinator_client_retries_total", "data_commit_dependencies_total"]
+                 "coordinator_client_retries_total", "data_commit_dependencies_total",
+                 "coordinator_statement_retries_total"]
 ZONE_COUNT = 3
 
 

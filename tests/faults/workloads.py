@@ -76,13 +76,15 @@ async def run_payment(client):
                 return
 
 
-async def run_total(client):
-    async def read_total(record):
-        (row,) = await client.fetch("SELECT count(*), sum(balance) FROM fault_accounts "
-                                    f"WHERE id < {HOT_ACCOUNT_COUNT}")
-        record["total"] = [row[0], int(row[1] or 0)]
+async def read_total(client, record):
+    (row,) = await client.fetch("SELECT count(*), sum(balance) FROM fault_accounts "
+                                f"WHERE id < {HOT_ACCOUNT_COUNT}")
+    record["total"] = [row[0], int(row[1] or 0)]
 
-    await client.run_transaction("total", random.random() < 0.5, read_total)
+
+async def run_total(client):
+    await client.run_transaction("total", random.random() < 0.5,
+                                 functools.partial(read_total, client))
 
 
 async def read_lists(client, record, keys, locking_clause=""):
