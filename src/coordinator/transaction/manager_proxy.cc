@@ -141,6 +141,7 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::TakeSnapshot(
     const Status* interrupt) {
   const TimePoint start_time = loop_.GetTime();
   std::shared_ptr<const SharedSnapshot> snapshot;
+  has_snapshot_request_ = true;
   if (reader_.IsAvailable()) snapshot = co_await reader_.Read();
   if (snapshot == nullptr) {
     CO_ASSIGN_OR_RETURN(snapshot, co_await BeginThroughLog(interrupt));
@@ -345,7 +346,7 @@ void ManagerProxy::SendOutstandingRequests() {
 void ManagerProxy::Tick() {
   tick_timer_->Start(kTickInterval);
   for (const TransactionId id : ids_.EndInterval()) Abort(id);
-  if (ids_.HasPrefetchedIds()) reader_.Probe();
+  if (std::exchange(has_snapshot_request_, false) || ids_.HasPrefetchedIds()) reader_.Probe();
   is_report_due_ = true;
   RequestBatch();
   for (const auto& batch : outstanding_batches_) batch->answered.NotifyAll();

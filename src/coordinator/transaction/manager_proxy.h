@@ -134,6 +134,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   TransactionId skipped_end_id_ = kInvalidTransactionId;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;
+  bool has_snapshot_request_ = false;  // Of TakeSnapshot(), since the last tick.
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
   DeferredCall send_next_batches_;
