@@ -29,6 +29,12 @@ Only requests inside a run lock first. Whatever bypasses the loop, such as `CREA
 f3ce196b needed no later snapshot after a newer version if the statement used one group. That is wrong for two keys: a deposed primary can learn of a late commit to one, and miss an earlier
 commit of its successor to the other. The exemption now needs a single key.
 
+## Errors that PostgreSQL would not give
+
+- `SELECT ... ORDER BY id FOR UPDATE` locks its groups in parallel. It closed a cycle with a younger transaction that locked the same rows one by one in that order, and the younger one got `40P01`.
+  Now the parallel statement is the victim, and runs again. Its coordinator decides that when a probe returns, so the data nodes needed no change. Each such cycle still costs at least the 10 ms before the first probe.
+- A writer that waited 20 ms for DDL while another waited for its row was aborted as a possible deadlock. At this level it waits 1 s, PostgreSQL's `deadlock_timeout`. Longer DDL still aborts it.
+
 ## Cursors
 
 A cursor that locks at each fetch cannot run again once it has returned a row. It would have to fail with `40001` or mix snapshots, so at this level it locks all rows at `DECLARE`.

@@ -34,8 +34,10 @@ def test_ledger_that_locks_its_accounts_in_order(cluster, connection):
 
     def transfer(client, index):
         ids = random.sample(range(5), 2)
-        balances = dict(client.execute(
-            "SELECT * FROM accounts WHERE id IN (%s, %s) ORDER BY id FOR UPDATE", ids))
+        query = "SELECT * FROM accounts WHERE id = ANY(%s::int[]) ORDER BY id FOR UPDATE"
+        balances = {}
+        for locked_ids in random.choice([[ids], [[id] for id in sorted(ids)]]):
+            balances.update(client.execute(query, [locked_ids]))
         amount = min(balances[ids[0]], index)
         for id, change in zip(ids, (-amount, amount)):
             client.execute("UPDATE accounts SET balance = %s WHERE id = %s",

@@ -31,6 +31,11 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
            .second) {
     return;
   }
+  const bool is_in_cycle = probe.has_found_cycle || probe.initiator.age == age_;
+  if (is_in_cycle && probe.victim.age != age_ && !probe.has_reordered_locks &&
+      attempt_.has_overlapping_requests && break_cycle_ && break_cycle_()) {
+    return;
+  }
   probe.has_reordered_locks |=
       attempt_.has_overlapping_requests || probe.target_id == kInvalidTransactionId;
   if (context_.reserving_client != nullptr) return context_.reserving_client->Send(probe);

@@ -18,6 +18,9 @@ class ProbeForwarder {
   ~ProbeForwarder();
 
   void ForwardProbe(data_protocol::Probe probe, TimePoint now);
+  // Unless it is null, `break_cycle` is called for a cycle that only this transaction's parallel
+  // requests may have caused. If it returns true, the probe ends and fails no other transaction.
+  void SetCycleBreaker(Function<bool()> break_cycle) { break_cycle_ = std::move(break_cycle); }
 
  private:
   ProbeForwarders& forwarders_;
@@ -27,6 +30,7 @@ class ProbeForwarder {
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.
+  Function<bool()> break_cycle_;
 };
 
 }  // namespace snapshard::coordinator

@@ -1,6 +1,7 @@
 #include "coordinator/transaction/read_committed_statement.h"
 
 #include "common/metrics.h"
+#include "coordinator/transaction/probe_forwarder.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -17,7 +18,25 @@ ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Att
       attempt_(attempt),
       context_(context),
       roll_back_(std::move(roll_back)),
-      policy_(/*has_earlier_locks=*/!attempt.participants.empty()) {}
+      policy_(/*has_earlier_locks=*/!attempt.participants.empty()) {
+  SetCycleBreaker([this] { return BreakCycle(); });
+}
+
+ReadCommittedStatement::~ReadCommittedStatement() { SetCycleBreaker(nullptr); }
+
+void ReadCommittedStatement::SetCycleBreaker(Function<bool()> break_cycle) {
+  cluster_.probe_forwarders.at(attempt_.age)->SetCycleBreaker(std::move(break_cycle));
+}
+
+bool ReadCommittedStatement::BreakCycle() {
+  if (!attempt_.HasOutstandingLockingRequest() || !context_.interrupt.IsOk() ||
+      !policy_.TryBreakCycle())
+    return false;
+  has_broken_cycle_ = true;
+  context_.interrupt = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
+  context_.progress.NotifyAll();
+  return true;
+}
 
 void ReadCommittedStatement::StartRun(SnapshotSource source) {
   uses_cached_snapshot_ = source != SnapshotSource::kTransaction;
@@ -31,7 +50,13 @@ void ReadCommittedStatement::StartRun(SnapshotSource source) {
 }
 
 Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
-  const SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  // A cancellation may have replaced that interrupt.
+  if (std::exchange(has_broken_cycle_, false) &&
+      context_.interrupt.HasCode(sql_state::kDeadlockDetected)) {
+    context_.interrupt = {};
+    run.has_reordered_locks = true;
+  }
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   CO_RETURN_IF_ERROR(context_.interrupt);
   RepetitionPolicy::Action action = policy_.ChooseAction(

@@ -14,11 +14,15 @@ class ReadCommittedStatement final : public RepeatableStatement {
   // `roll_back` undoes all runs so far. Its argument is as in data_protocol::RollBackToCommand.
   ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context,
                          Function<Status(uint32_t repetition_number)> roll_back);
+  ~ReadCommittedStatement() override;
 
   void StartRun(SnapshotSource source) override;
   Task<Result<bool>> FinishRun(Status outcome) override;
 
  private:
+  // Ends the run as the victim of a deadlock, unless the policy refuses.
+  bool BreakCycle();
+  void SetCycleBreaker(Function<bool()> break_cycle);
   // A snapshot shows which primaries have been replaced before it was requested.
   void RequestConfirmation();
   Task<> ReceiveConfirmation();
@@ -33,6 +37,7 @@ class ReadCommittedStatement final : public RepeatableStatement {
   std::optional<Status> confirmation_status_;  // Empty while a confirmation is outstanding.
   Task<> confirmation_task_;
   bool uses_cached_snapshot_ = false;
+  bool has_broken_cycle_ = false;
 };
 
 }  // namespace snapshard::coordinator

@@ -11,6 +11,8 @@ class RepetitionPolicy {
  public:
   // A conflict that recurs this often is not caused by the statement's snapshot or its lock order.
   static constexpr uint32_t kMaxConflictCount = 32;
+  // A statement with many locks meets a cycle in every run, and must still finish.
+  static constexpr uint32_t kMaxBrokenCycleCount = 8;
 
   enum class Action : uint8_t { kAccept, kRepeatWithLocks, kRepeatWithoutLocks };
 
@@ -25,6 +27,8 @@ class RepetitionPolicy {
   explicit RepetitionPolicy(bool has_earlier_locks) : has_earlier_locks_(has_earlier_locks) {}
 
   Action ChooseAction(const Status& outcome, const RunReport& report);
+  // Whether the statement becomes the victim of a deadlock in place of a younger transaction.
+  bool TryBreakCycle() { return ++broken_cycle_count_ <= kMaxBrokenCycleCount; }
   // Returns data_protocol::RollBackToCommand::repetition_number.
   uint32_t RecordRepetition(Action action) {
     return action == Action::kRepeatWithLocks ? ++repetition_count_ : 0;
@@ -33,6 +37,7 @@ class RepetitionPolicy {
  private:
   const bool has_earlier_locks_;
   uint32_t conflict_count_ = 0;
+  uint32_t broken_cycle_count_ = 0;
   uint32_t repetition_count_ = 0;  // Of those that keep the locks.
 };
 

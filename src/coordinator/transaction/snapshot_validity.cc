@@ -42,6 +42,7 @@ void SnapshotValidity::EndStatement() {
   CHECK(!is_whole_ && !run_);
   reads_ = {};
   latest_snapshot_.reset();
+  has_ended_statement_ = true;
   if (shared_snapshot_->is_linked()) ImportSnapshot(shared_snapshot_->snapshot);
 }
 

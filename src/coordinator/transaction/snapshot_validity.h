@@ -73,6 +73,7 @@ class SnapshotValidity {
   // READ COMMITTED. The first two are as in Transaction.
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const { return shared_snapshot_; }
   void EndStatement();
+  bool HasEndedStatement() const { return has_ended_statement_; }
   // Unless `cached_snapshot` is null, the run uses it as a provisional snapshot.
   void StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot);
   RunSummary EndRun();
@@ -174,6 +175,7 @@ class SnapshotValidity {
   Reads reads_;
   std::optional<Run> run_;
   bool has_unconfirmed_version_ = false;
+  bool has_ended_statement_ = false;
   uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.
   std::vector<TransactionId> predecessor_ids_;
   size_t committed_predecessor_count_ = 0;  // The first ones are known to have committed.

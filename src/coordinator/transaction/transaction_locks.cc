@@ -537,7 +537,9 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
   const bool is_active = kind != WaitKind::kAfterAbort;
   if (is_active) waiter.attempt = &attempt_;
   // The table's holder may need a row on which many writers queue, which are aborted one by one.
-  if (kind == WaitKind::kImplicitLock) waiter.check_interval = GlobalLockClient::kMinCheckInterval;
+  // A READ COMMITTED client does not retry, so it first waits for longer than most DDL takes.
+  if (kind == WaitKind::kImplicitLock && !attempt_.snapshot.HasEndedStatement())
+    waiter.check_interval = GlobalLockClient::kMinCheckInterval;
   cluster_.locks.AddWaiter(waiter);
   bool is_timed_out = false;
   const auto timer = cluster_.loop.CreateTimer([&] {

@@ -44,6 +44,18 @@ TEST_F(ReadCommittedTest, StatementThatLocksWhatItReadsOverlapsItsConfirmation) 
   EXPECT_EQ(client_->AwaitReplies(), "110;UPDATE 1;Z;");
 }
 
+TEST_F(ReadCommittedTest, StatementsOfAnIdleClusterNeedNoFlushOfTheManagers) {
+  RunSuccessfully(*client_, "SELECT 1; SELECT 2");
+  simulation_.RunFor(500ms);
+  int read_count = 0;
+  simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    read_count +=
+        message.service == Service::kManagerWitness && message.sender == coordinator_.GetId();
+  });
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  EXPECT_EQ(read_count, 1);
+}
+
 TEST_F(ReadCommittedTest, OneConfirmationServesAllStatementsThatHaveArrived) {
   RunSuccessfully(*client_, "SELECT 1");
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
@@ -82,11 +94,13 @@ TEST_F(ReadCommittedTest, CachedSnapshotHidesNeitherARowNorATable) {
 
 TEST_F(ReadCommittedTest, SlowStatementFinishesBesideUpdatesOfNewRows) {
   RunSuccessfully(*client_, "SELECT 1");
-  client_->SendQuery(
-      "UPDATE accounts SET balance = 0 WHERE (SELECT pg_sleep(0.2) IS NOT NULL); COMMIT");
   std::vector<std::unique_ptr<SqlClient>> writers;
   std::string replies;
   for (int id = 3; id < 150 && replies.empty(); ++id) {
+    if (id == 10) {
+      client_->SendQuery(
+          "UPDATE accounts SET balance = 0 WHERE (SELECT pg_sleep(0.2) IS NOT NULL); COMMIT");
+    }
     StartQuery(
         *writers.emplace_back(cluster_.LogIn()),
         fmt::format("INSERT INTO accounts VALUES ({}, 1); COMMIT; SELECT pg_sleep(0.1); COMMIT; {}",
@@ -252,6 +266,26 @@ TEST_F(ReadCommittedTest, StatementsThatLockOnBothGroupsDoNotFailEachOther) {
   const int update_count = RunTraffic(updates, [&] { return simulation_.GetTime() > end_time; });
   EXPECT_EQ(client_->RunQuery("SELECT min(balance), max(balance) FROM accounts"),
             fmt::format("{0} {0};SELECT 1;Z;", 100 + update_count));
+}
+
+TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOrder) {
+  RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
+  RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  StartQuery(*client_, "SELECT balance FROM accounts WHERE id IN (1, 2) ORDER BY id FOR UPDATE");
+  EXPECT_EQ(other_client_->RunQuery(FormatAddition(2, 2) + "; COMMIT"), "102;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(client_->AwaitReplies(), "101;102;SELECT 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, ShortMigrationDoesNotFailTheHolderOfAContendedRow) {
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
+  RunSuccessfully(*migrator, "BEGIN; ALTER TABLE entries ADD amount int");
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  StartQuery(*other_client_, FormatAddition(1, 1));
+  StartQuery(*client_, "INSERT INTO entries VALUES (1); COMMIT");
+  simulation_.RunFor(500ms);
+  RunSuccessfully(*migrator, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "INSERT 0 1;COMMIT;Z;");
 }
 
 TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
