@@ -213,7 +213,17 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
 
 // Never regenerate kStoredTree: catalogs have such bytes.
 TEST(DdlEditorTest, DecodesAViewOfFormat4) {
-  constexpr std::string_view kStoredTree = "@@";
+  constexpr std::string_view kStoredTree =
+      "AQF3AQFuAQEAAAIAAQIBAAABAQEBAAIBMQAAAAAAAAEBAAAAAAABARgCAAFuAQECAAABdwAAAQFuAAAAAAAAAAAAAAAA"
+      "AAMAAAAAAAAEAQABAQEAAgExBAEYCQABYQEVAQEYCQAIZ3JvdXBpbmcBDLb/"
+      "46UHAARyYW5rAAAAAAAAAAEAAXgAAAECAQEAAgExAgADBHJhbmsBDL+"
+      "94rQBAANtYXgBAQsBGAkCAUMAAAEAAAEEAQIBBQABARgJAgEGAAEKARgJAKQNAQAAAAABAQADAzEuNQADbWF4AgEJAwE"
+      "BBQSAgAEAAXQCAAEAAAABCAEBAAAAAAACAQoBGAYAFAEABGludDgAAAABYQEYBgEBdQEBBgSAgAEAAXQCAAEBdQAAAAA"
+      "AAAAAAAAAAAABAQIBAAF1AAcAAXMAAgFhAXUAAAABAAAUAAAAAQoCAQEMAAAOanNvbl90b19yZWNvcmQBARdyBAcCe30"
+      "AAAAAAAAAAQFjkwgOAAd2YXJjaGFyAAAAAXIAAQFjAQ8AAQEHAAEBGAkAAQACATEBAAIBMgEIAAETARgJBAFigIABAQI"
+      "BFxkDBwF4AQoBDQxjdXJyZW50X2RhdGUAGQEABHRleHQAAAABBAACAQkBPAEBDgMCARgJAAEAAgEyARIBEAEBAAIBMQE"
+      "BAAIBMQAAARQCAREBARgJAAE9AQAAAAAAAQEYCwABbgEBCwAAAXcAAAEBbgAAAAAAAAAAAAAAAAYMAQEYCQACAAEAAQI"
+      "BAAABAQABBHRydWUBAXgAAAEBGAkAAQEAAAAAAgAAAQEAAgExAAABAAIBMgEAAgExAAAADQ==";
   Database database;
   CHECK_OK(database.Run(R"(
       CREATE TABLE t (a int, b text);
@@ -222,12 +232,11 @@ TEST(DdlEditorTest, DecodesAViewOfFormat4) {
         max(DISTINCT b COLLATE "C") FILTER (WHERE b IS NOT NULL OR a IS DISTINCT FROM 1.5)
       FROM t LEFT JOIN (SELECT a::int8, u FROM t u FOR SHARE OF u NOWAIT) s USING (a),
         json_to_record('{}') r (c varchar(3))
-      WHERE CASE WHEN a BETWEEN SYMMETRIC 1 AND 2 THEN (u).b IN ('x', current_user)
+      WHERE CASE WHEN a BETWEEN SYMMETRIC 1 AND 2 THEN (u).b IN ('x', current_date::text)
         ELSE least(a, 2) < ALL ((ARRAY[1])[1:]) AND ROW(a) = ANY (TABLE w) END
       GROUP BY ROLLUP (a) HAVING true WINDOW x AS (ORDER BY a DESC) ORDER BY a OFFSET 1 LIMIT 2)"));
   ViewDefinition view = *database.Find("v").view;
   const std::string expected_text = FormatViewQuery(*database.catalog, database.access, view);
-  fmt::print("B64 {}\n", absl::Base64Escape(view.query.tree));
   ASSERT_TRUE(absl::Base64Unescape(std::string(kStoredTree), &view.query.tree));
   EXPECT_EQ(FormatViewQuery(*database.catalog, database.access, view), expected_text);
 }
