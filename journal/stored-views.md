@@ -33,7 +33,15 @@ A whole row of a join, or of a subquery whose duplicate names are referenced, be
 earlier release for views. One node per binding, because a cast for an inner `NULLIF` changes what the outer one needs. `uses_legacy_nullif_` and
 `uses_legacy_in_` remain, but only for the inference of released indexes by ON CONFLICT.
 
+## Measurements
+
+Single runs on a loaded machine. For 250 queries, a view and the same query as a subquery had the same plan nodes. CREATE VIEW with 100,000 literals took
+2.05 s, against 1.92 s in 67159d07. After an upgrade with 3,487 views, among them two chains of about 240, reading the top of a chain took 0.22 s before the conversion
+was stored, and 0.04 s after it. A scan of `pg_views` took 29 s before and 0.05 s after, since each text view converts its whole chain again.
+That concerns only statements that start in a coordinator's first seconds.
+
 ## Mistakes that tests found
 
 - Clearing the name of a resolved type left `SELECT 'a'::t` with an empty column name.
 - The rule for an output's domain knew `ColumnReference` but not `RangeColumn`, so `CREATE TABLE AS` from a view lost domains.
+- A view that named an index in a literal survived the removal of that index with its table or column, and then showed an OID.
