@@ -72,6 +72,7 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
                  [&](const AppendReply& reply) { HandleAppendReply(peer, reply); },
                  [&](const AppendRejection& rejection) { HandleAppendRejection(peer, rejection); },
                  [&](const CampaignRequest& request) { HandleCampaignRequest(request); },
+                 [&](Resignation) { HandlePrimaryLost(); },
                  [&](const Probe& probe) { HandleProbe(peer, probe); },
                  [&](const ProbeReply& reply) { HandleProbeReply(peer, reply); },
              },

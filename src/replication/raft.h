@@ -238,6 +238,7 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
+  void ResignAsPrimary();
   std::optional<Duration> GetNextBatchTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);

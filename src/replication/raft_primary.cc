@@ -74,7 +74,7 @@ void Raft::BecomePrimary() {
 }
 
 void Raft::ProducePrimaryBatch() {
-  if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
+  if (now_ >= contact_time_ + kElectionTimeout) return ResignAsPrimary();
   for (Peer& peer : peers_) peer.lag.HandleTime(now_);
   if (written_index_ <= commit_index_) {
     batch_pacer_.HandleCommit(/*has_waiting_entries=*/written_index_ < log_.GetLast().index);
@@ -90,6 +90,11 @@ void Raft::ProducePrimaryBatch() {
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
+}
+
+void Raft::ResignAsPrimary() {
+  for (const Peer& peer : peers_) Send(peer, Resignation());
+  BecomeStandby();
 }
 
 std::optional<Duration> Raft::GetNextBatchTime() const {
