@@ -44,11 +44,21 @@ Duration GetThreadCpuTime() {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
+  const std::string& host = config.nodes.at({node_id.role, node_id.group, 0}).host;
+  size_t group_count = 0;
+  for (GroupId group = 0; group < node_id.group; ++group) {
+    if (config.nodes.at({NodeRole::kData, group, 0}).host == host) ++group_count;
+  }
+  return group_count;
+}
+
 PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId node_id) {
   if (IsLoopbackHost(config.nodes.at(node_id).host)) return {};
   // There is only one manager primary, so its host does not affect the balance.
   return {.leaves_degraded_member = true,
           .returns_to_first_member = node_id.role == NodeRole::kData,
+          .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
           .get_cpu_time = GetThreadCpuTime};
 }
 

@@ -225,6 +225,8 @@ class Raft {
   void StartFlush();
 
   // raft_election.cc
+  // Members with a lower rank campaign first.
+  int GetRank(MemberIndex member_index) const;
   void ScheduleElection(Duration delay);
   void HandlePrimaryLost();
   void StartCampaign(Role role);
@@ -270,6 +272,7 @@ class Raft {
   const MemberIndex member_index_;
   const Incarnation incarnation_;
   const size_t max_batch_size_;
+  const bool prefers_last_member_;
   const Duration second_standby_wait_;
   Duration (*const get_cpu_time_)();
   PrimaryPlacement placement_;

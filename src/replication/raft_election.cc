@@ -7,8 +7,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Members with a lower index campaign first.
-constexpr Duration kDelayPerMemberIndex = milliseconds(25);
+constexpr Duration kDelayPerRank = milliseconds(25);
 // A failed campaign is repeated after one to two times this delay.
 constexpr Duration kCampaignRetryDelay = milliseconds(80);
 // A standby that has heard from its primary this recently refuses pre-votes.
@@ -20,8 +19,12 @@ Duration GenerateRetryDelay(RaftHost& host) {
 
 }  // namespace
 
+int Raft::GetRank(MemberIndex member_index) const {
+  return prefers_last_member_ && member_index > 0 ? kMemberCount - member_index : member_index;
+}
+
 void Raft::ScheduleElection(Duration delay) {
-  election_deadline_ = now_ + delay + member_index_ * kDelayPerMemberIndex;
+  election_deadline_ = now_ + delay + GetRank(member_index_) * kDelayPerRank;
 }
 
 // If only the link failed, the other standby still hears the primary and refuses the pre-vote.
@@ -81,7 +84,8 @@ void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
         IsPrimary() || (primary_index_ && now_ - contact_time_ < kPrimaryContactTimeout);
     is_granted = is_granted && !has_primary;
     // Of two simultaneous pre-candidates one yields, so that the vote is not split.
-    if (is_granted && role_ == Role::kPreCandidate && peer.index < member_index_) BecomeStandby();
+    if (is_granted && role_ == Role::kPreCandidate && GetRank(peer.index) < GetRank(member_index_))
+      BecomeStandby();
   } else {
     is_granted = is_granted && voted_for_.value_or(peer.index) == peer.index;
     if (is_granted) {

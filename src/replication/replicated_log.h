@@ -69,6 +69,9 @@ struct PlacementOptions {
   bool leaves_degraded_member = false;
   // The configuration spreads the groups' first members evenly over the machines.
   bool returns_to_first_member = false;
+  // Member 2 campaigns before member 1. If half of the groups do that, the primaries of a failed
+  // machine go to two others.
+  bool prefers_last_member = false;
   // Returns the CPU time of the calling thread.
   Duration (*get_cpu_time)() = [] { return Duration::zero(); };
 };
