@@ -225,6 +225,8 @@ class Raft {
   void StartFlush();
 
   // raft_election.cc
+  // Members with a lower rank campaign first.
+  int GetRank(MemberIndex member_index) const;
   void ScheduleElection(Duration delay);
   void HandlePrimaryLost();
   void StartCampaign(Role role);
@@ -238,6 +240,7 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
+  void ResignAsPrimary();
   std::optional<Duration> GetNextBatchTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
@@ -269,6 +272,7 @@ class Raft {
   const MemberIndex member_index_;
   const Incarnation incarnation_;
   const size_t max_batch_size_;
+  const bool prefers_last_member_;
   const Duration second_standby_wait_;
   Duration (*const get_cpu_time_)();
   PrimaryPlacement placement_;
