@@ -27,17 +27,41 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   return std::to_string(id);
 }
 
+// Returns an empty string for the default collation.
+std::string_view GetCollationName(Type type, std::string_view declared_name) {
+  if (declared_name.empty()) return type.id == TypeId::kName ? "C" : "";
+  return declared_name == "default" ? "" : declared_name;
+}
+
+// A stored expression has no COLLATE clauses, without which PostgreSQL could not evaluate this one.
+bool CombinesCollations(const Catalog& catalog, const TableDefinition& table, const Expression& expression) {
+  std::set<std::string_view> names = {""};
+  VisitExpression(expression, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn) {
+      names.insert(GetCollationName(node.type, table.columns[node.index].collation));
+    } else if (IsObjectConstant(node)) {
+      if (const auto* domain = catalog.Find<UserTypeDefinition>(node.value.AsInteger()))
+        names.insert(GetCollationName(domain->type, domain->collation));
+    }
+  });
+  return names.size() > 2;
+}
+
 }  // namespace
 
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression,
                                    const SessionSettings& settings) {
   const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(expression));
+  const bool needs_collate = CombinesCollations(catalog, table, *renamed);
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t position) {
+        const ColumnDefinition& column = table.columns[position];
         // Only UserTypeDefinition::MakeValueTable() has no ID.
-        return table.id == 0 ? "VALUE" : QuoteIdentifier(table.columns[position].name);
+        const std::string name = table.id == 0 ? "VALUE" : QuoteIdentifier(column.name);
+        const bool is_collated = needs_collate && !GetCollationName(column.type, column.collation).empty();
+        return is_collated ? fmt::format("({} COLLATE \"C\")", name) : name;
       },
       settings);
 }

@@ -137,6 +137,7 @@ class DdlEditor {
   // These and AddIndex() leave the new definition in `table`.
   Status AddKey(TableDefinition& table, const ast::Constraint& constraint);
   Status AddKeyUsingIndex(TableDefinition table, const ast::Constraint& constraint);
+  Status RestoreGeneratedColumn(TableDefinition& table, const ast::Constraint& constraint);
   Status AddCheck(TableDefinition& table, const ast::Constraint& constraint);
   Status AddForeignKey(TableDefinition& table, const ast::Constraint& constraint);
   Status AlterConstraint(TableDefinition table, const ast::Constraint& constraint);
@@ -144,9 +145,10 @@ class DdlEditor {
   void AddIndex(TableDefinition& table, IndexDefinition index);
   Result<IndexKey> BindIndexKey(const TableDefinition& table,
                                 const ast::IndexElement& element) const;
+  // `was_stable`: `expression` replaces one for which IsStableInPostgresql() holds.
   Result<ExpressionPtr> BindRowExpression(const TableDefinition& table,
                                           const ast::Expression& expression,
-                                          StoredExpressionKind kind) const;
+                                          StoredExpressionKind kind, bool was_stable = false) const;
   Result<std::string> GetConstraintName(const TableDefinition& table,
                                         const ast::Constraint& constraint, std::string_view detail,
                                         std::string_view suffix) const;

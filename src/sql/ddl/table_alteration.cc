@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
@@ -427,7 +428,7 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
     if (!UsesRetypedColumn(expression, table)) return {};
     ASSIGN_OR_RETURN(const auto statement,
                      ReparseExpression(expression, old_table, GetBindContext()));
-    ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind));
+    ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind, IsStableInPostgresql(expression)));
     return {};
   };
   const auto rebind_all = [&]() -> Status {

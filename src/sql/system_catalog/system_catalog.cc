@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "common/computation.h"
+#include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/string_functions.h"
 #include "sql/system_catalog/description_functions.h"
@@ -97,7 +98,11 @@ Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, const SessionS
                                          std::string_view name) {
   for (const TableLayout& layout : GetLayouts()) {
     if (layout.table->name != name) continue;
-    RowWriter writer(host, settings, layout.columns, layout.defaults);
+    std::optional<Catalog> dump_catalog;
+    if (host.GetAccessContext().is_dumping) {
+      ASSIGN_OR_RETURN(dump_catalog, MakeDumpCatalog(host.GetCatalog()));
+    }
+    RowWriter writer(host, dump_catalog ? *dump_catalog : host.GetCatalog(), settings, layout.columns, layout.defaults);
     if (layout.table->write_rows != nullptr) layout.table->write_rows(writer);
     return writer.TakeRows();
   }

@@ -43,13 +43,13 @@ struct Cell {
 // Collects the rows of one system table.
 class RowWriter {
  public:
-  RowWriter(SystemCatalogHost& host, const SessionSettings& settings,
+  RowWriter(SystemCatalogHost& host, const Catalog& catalog, const SessionSettings& settings,
             std::span<const NamedColumn> columns, const Row& defaults)
-      : host_(host), settings_(settings), columns_(columns), defaults_(defaults) {}
+      : host_(host), catalog_(catalog), settings_(settings), columns_(columns), defaults_(defaults) {}
 
   SystemCatalogHost& GetHost() const { return host_; }
   const SessionSettings& GetSettings() const { return settings_; }
-  const Catalog& GetCatalog() const { return host_.GetCatalog(); }
+  const Catalog& GetCatalog() const { return catalog_; }
 
   // The other columns get their defaults. Requires: the table has each named column.
   void AddRow(std::initializer_list<Cell> cells);
@@ -57,6 +57,7 @@ class RowWriter {
 
  private:
   SystemCatalogHost& host_;
+  const Catalog& catalog_;
   const SessionSettings& settings_;
   std::span<const NamedColumn> columns_;
   const Row& defaults_;
