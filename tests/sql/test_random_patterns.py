@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 
 import pytest
 from case_file import Case
@@ -75,9 +76,17 @@ def test_patterns_match_or_are_refused(generate_case, cluster, postgresql_url):
             b"CREATE DOMAIN subject AS text COLLATE unicode")
         for index in range(PATTERN_COUNT):
             call, alphabet = generate_case(generator)
+            if re.search(r"(?s)-\\?\w*.-[^]]", call):  # Snapshard accepts "-" after a range.
+                continue
             rows = ", ".join(f"('{''.join(generator.choices(alphabet, k=size))}'::subject)"
                              for size in (0, 1, 3, 6, 40))
             case = Case(f"pattern {index}", f"SELECT {call} FROM (VALUES {rows}) v (t)")
             if execute_case(comparison.connection, case).sqlstate != "0A000":
                 result_count += comparison.run_case(case).sqlstate is None
         assert result_count > PATTERN_COUNT / 3
+
+
+def test_a_hyphen_may_follow_a_range(cluster):
+    """PostgreSQL refuses it, but the checks of released tables can have it."""
+    query = "SELECT 'a-_' ~ '^[a-z0-9-_]+$', 'A' ~ '^[a-z0-9-_]+$'"
+    assert cluster.connect().execute(query).fetchone() == (True, False)

@@ -297,7 +297,11 @@ class PatternTranslator {
   }
 
   Status TranslateBracketItem() {
-    if (rest_.starts_with("[:") || StartsWithClassEscape()) return TranslateClass();
+    if (rest_.starts_with("[:") || StartsWithClassEscape()) {
+      RETURN_IF_ERROR(TranslateClass());
+      if (StartsWithRangeOperator()) return MakeInvalidPatternError("invalid character range");
+      return {};
+    }
     ASSIGN_OR_RETURN(const char32_t first, ParseBracketCharacter());
     if (!StartsWithRangeOperator()) {
       AppendCases(first);
@@ -313,10 +317,9 @@ class PatternTranslator {
   Status TranslateBracketExpression() {
     const string_view negation = options_.is_multiline ? "[^\\n" : "[^";
     result_.text += ConsumeByte(rest_, '^') ? negation : kOpeningBracket;
-    do {  // The first item may be "]" or "-".
+    do {  // The first item may be "]". Unlike in PostgreSQL, "-" may follow a range.
       RETURN_IF_ERROR(TranslateBracketItem());
       RETURN_IF_ERROR(CheckSize());
-      if (StartsWithRangeOperator()) return MakeInvalidPatternError("invalid character range");
     } while (!ConsumeByte(rest_, ']'));
     result_.text += ']';
     return {};
