@@ -27,7 +27,7 @@ Result<Client> Client::Connect(const std::string& url_text, Duration timeout,
   client.connection_->SetTimeout(timeout);
   RETURN_IF_ERROR(client
                       .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
-"SET check_function_bodies = off;"
+                             "SET check_function_bodies = off;"
                              "SET idle_in_transaction_session_timeout = 0")
                       .GetStatus());
   return client;

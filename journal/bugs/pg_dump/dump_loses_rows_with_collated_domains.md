@@ -13,6 +13,6 @@ Found by the model-run tests of the area `grouping`.
 - Repeats: every run. Not on 5a984fe. On 45c4b11, only the cast fails, for another cause.
   The control declares no collations and no domain over name.
 
-Fix: none yet, and none was tried.
+Fix: a new view with a conflict gives 42P22. A stored expression or an output of a released view is printed with `COLLATE "C"`. See [portable definitions](../../portable-definitions.md).
 
 Test: `tests/regressions/pg_dump/dump_loses_rows_with_collated_domains.py`.

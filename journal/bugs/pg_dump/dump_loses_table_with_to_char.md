@@ -12,7 +12,7 @@ Found by the model-run tests of the area `administration`. 5a984fe and 45c4b11 b
   an enum or an array.
 - Repeats: 3 of 3 runs; control 0 of 1.
 
-Fix: none. These options were examined:
+Fix: see [portable definitions](../../portable-definitions.md). These options had been rejected before:
 
 - Giving 42P17 breaks programs that follow the documents of 45c4b11, whose docs/clients.md allows an interval's text in indexes and generated columns. Existing tables would still be dumped.
 - Printing the cast as `textin(date_out(...))` or `textin(interval_out(...))` fails too in PostgreSQL 15. Those functions and every overload of `to_char`, `to_date` and `to_number` are stable there.

@@ -10,6 +10,6 @@ Found by the model-run tests of the area `grouping`.
 - Cause: the catalog gives these view columns the domain's base type, while PostgreSQL derives the domain.
 - Repeats: every run, also on 5a984fe and 45c4b11. The control uses the base type.
 
-Fix: none yet, and none was tried.
+Fix: `DeriveDomain()` applies PostgreSQL's rules to each expression.
 
 Test: `tests/regressions/pg_dump/dumped_view_declares_base_type.py`.

@@ -259,7 +259,12 @@ Status StatementBinder::CombineOperands(Scope& scope, const ast::SetOperation& o
       NamedExpression& cell = operands[index].columns[column];
       cell.expression = std::move(cells[index]);
       cell.collation = DeriveCollation(cell.expression->type, {&cell.collation, 1});
-      if (index > 0) collation = {MergeCollations(collation, cell.collation).id};
+      if (index == 0) continue;
+      collation = MergeCollations(collation, cell.collation);
+      if (collation.is_explicit || operation.kind != ast::SetOperation::Kind::kUnion ||
+          !operation.is_all)
+        RETURN_IF_ERROR(CheckCollation(collation));
+      collation.is_explicit = false;
     }
   }
   for (BoundQuery& operand : operands) RETURN_IF_ERROR(Materialize(Scope(&scope), operand));

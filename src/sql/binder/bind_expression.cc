@@ -65,6 +65,9 @@ ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expres
   if (expression.GetIf<ast::Conditional>() != nullptr || expression.GetIf<ast::Case>() != nullptr) {
     for (Collation& operand : operands) operand = DeriveCollation((*result)->type, {&operand, 1});
   }
+  if (const Collation input = DeriveCollation(TypeId::kText, operands); input.is_explicit)
+    RETURN_IF_ERROR(AddPosition(CheckCollation(input), expression.position));
+  RETURN_IF_ERROR(DeriveDomain(expression, **result));
   const Collation collation = DeriveCollation((*result)->type, operands);
   collations_.resize(first_collation);
   collations_.push_back(collation);
@@ -363,6 +366,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   } else {
     ASSIGN_OR_RETURN(operand, BindExpression(scope, *node.operand));
   }
+  if (record_ != nullptr && record_->Find(*node.operand) != nullptr)
+    record_->expressions[node.operand.get()].needs_cast = false;
   // PostgreSQL moves a COLLATE clause above a cast, and omits a cast to the operand's own domain.
   const ast::Expression* uncast_operand = node.operand.get();
   while (const auto* cast = uncast_operand->GetIf<ast::Cast>())
@@ -371,10 +376,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
       GetDomainId(*operand) != user_type->id) {
     const Collation declared{FindCollationId(user_type->collation)};
     const Collation collation = DeriveCollation(type, {&declared, 1});
-    if (collation.id > Collation::Id::kDefault) {
-      collations_.resize(first_collation);
-      collations_.push_back(collation);
-    }
+    if (collation.id > Collation::Id::kDefault) collations_.resize(first_collation);
+    collations_.push_back(collation);
   }
   const bool is_literal = operand->type.Is(TypeId::kUnknown);
   ExpressionResult result = resolver_.Coerce(operand, type, CoercionContext::kExplicit);

@@ -369,6 +369,7 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
     ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, expression));
     columns.push_back({name, AddProjection(scope, name, std::move(value), project)});
     columns.back().collation = collations_.back();
+    columns_.back().domain_id = GetDomainId(&expression);
     return {};
   }
   size_t first_collation = collations_.size();

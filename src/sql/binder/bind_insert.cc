@@ -359,7 +359,8 @@ Result<std::vector<ColumnPosition>> StatementBinder::ResolveCopyColumns(
   std::vector<ColumnPosition> positions;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const ColumnPosition position, ResolveTargetColumn(table, {name}));
-    if (table.columns[position].is_generated && !copy.is_backup) {
+    if (table.columns[position].is_generated && !copy.is_backup &&
+        (copy.is_from || !access_->is_dumping)) {
       return MakeError(sql_state::kInvalidColumnReference, "column \"{}\" is a generated column",
                        name);
     }

@@ -1,8 +1,6 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/user_types.h"
-#include "sql/expression/bounded_evaluation.h"
 
 namespace snapshard::sql {
 namespace {
@@ -179,6 +177,8 @@ Status StatementBinder::BindValues(Scope& scope, const ast::Values& values, Boun
     const std::string name = fmt::format("column{}", index + 1);
     output.columns.push_back({name, AddColumn(scope, name, type)});
     node.columns.push_back(output.columns.back().expression->index);
+    columns_.back().domain_id = output.columns.back().domain_id =
+        FindCommonDomain(values, node.rows.front().size(), index);
     Collation& collation = output.columns.back().collation;
     for (size_t cell = index; cell < cell_collations.size(); cell += node.rows.front().size())
       collation =
@@ -203,37 +203,16 @@ Status StatementBinder::BindSelectItems(Scope& scope, const std::vector<ast::Sel
       RETURN_IF_ERROR(AddPosition(ExpandStar(scope, *star, node.position, output), node.position));
     } else {
       ASSIGN_OR_RETURN(ExpressionPtr expression, BindExpression(scope, node));
-      ASSIGN_OR_RETURN(const ObjectId domain_id, FindOutputDomain(node, *expression));
+      if (record_ != nullptr) AddOutputCollation(node, expression->type);
       const InferredName name =
           item.alias.empty() ? InferName(node, subquery_names_) : InferredName{item.alias};
       if (record_ != nullptr) record_->output_names[&item] = name.name;
-      output.push_back({std::string(name.name), std::move(expression), node.position, domain_id,
-                        collations_.back()});
+      output.push_back({std::string(name.name), std::move(expression), node.position,
+                        GetDomainId(&node), collations_.back()});
     }
     RETURN_IF_ERROR(CheckOutputCount(output.size()));
   }
   return {};
-}
-
-ObjectId StatementBinder::GetDomainId(const Expression& value) const {
-  return value.kind == ExpressionKind::kColumn ? columns_[value.index].domain_id : 0;
-}
-
-Result<ObjectId> StatementBinder::FindOutputDomain(const ast::Expression& node,
-                                                   const Expression& value) {
-  if (node.GetIf<ast::ColumnReference>() || node.GetIf<ast::RangeColumn>())
-    return GetDomainId(value);
-  const auto* cast = node.GetIf<ast::Cast>();
-  if (cast == nullptr) return 0;
-  ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type));
-  return type != nullptr && type->is_domain ? type->id : 0;
-}
-
-void StatementBinder::ClearDomainIfNotNull(ObjectId& domain_id) const {
-  const auto* domain = catalog_.Find<UserTypeDefinition>(domain_id);
-  if (domain == nullptr) return;
-  const ExpressionPtr check = AddDomainChecks(*domain, MakeConstant(Value(), domain->type));
-  if (!EvaluateWithBoundedCost(*check, {}, {}).IsOk()) domain_id = 0;
 }
 
 Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& star,

@@ -52,6 +52,8 @@ ExpressionResult StatementBinder::AddSubquery(
                                    type, ColumnKind::kSubquery);
   ColumnInfo& info = columns_.back();
   info.index = statement_.subqueries.size();
+  if (kind == SubqueryKind::kScalar || kind == SubqueryKind::kArray)
+    info.domain_id = GetDomainId(*value);
   info.first_reference = first_reference;
   info.end_reference = references_.size();
   statement_.subqueries.push_back({result->index, kind, std::move(bound->plan), std::move(value)});

@@ -111,6 +111,7 @@ Status StatementBinder::RecordQuery(const ast::Query& query, const ViewDefinitio
   checks_view_owners_ = false;  // Each query of the view does.
   const auto output = std::make_unique<BoundQuery>();
   Status status = BindQuery(nullptr, query, *output);
+  if (status.IsOk()) status = CheckViewCollations(output->columns);
   if (status.IsOk()) status = Materialize(Scope(nullptr), *output);
   record.literal_conversions = resolver_.TakeLiteralConversions();
   RETURN_IF_ERROR(status);

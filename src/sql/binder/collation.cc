@@ -23,7 +23,11 @@ std::string_view GetDeclaredCollationName(Collation collation, Type type) {
 }
 
 Collation MergeCollations(Collation left, Collation right) {
-  if (left.is_explicit || right.is_explicit) return left.is_explicit ? left : right;
+  if (left.is_explicit != right.is_explicit) return left.is_explicit ? left : right;
+  if (left.is_explicit || (left.id > kDefault && right.id > kDefault)) {
+    left.has_conflict |= right.has_conflict || left.id != right.id;
+    return left;
+  }
   return left.id > kDefault || right.id == kNone ? left : right;
 }
 

@@ -15,7 +15,8 @@ struct Collation {
   enum class Id : uint8_t { kNone, kDefault, kC, kPosix, kUcsBasic };
 
   Id id = Id::kNone;
-  bool is_explicit = false;  // It comes from a COLLATE clause in the same expression.
+  bool is_explicit = false;   // It comes from a COLLATE clause in the same expression.
+  bool has_conflict = false;  // Another collation has the same strength, so PostgreSQL has none.
 };
 
 // Returns kNone for an empty `name`.
@@ -25,7 +26,7 @@ Collation::Id FindCollationId(std::string_view name);
 std::string_view GetDeclaredCollationName(Collation collation, Type type);
 
 // An explicit collation prevails over an implicit one, and any other one over the default. Of two
-// that conflict, which PostgreSQL refuses, it returns `left`.
+// that conflict, it returns `left` with `has_conflict`.
 Collation MergeCollations(Collation left, Collation right);
 
 // Returns the collation of an expression of `type` whose operands have the collations `operands`.

@@ -67,6 +67,14 @@ std::vector<ast::Expression*> ListOperands(const ast::Expression& node) {
 }  // namespace
 
 void ExpressionResolution::ResolveNode(ast::Expression& node) {
+  const QueryRecord::BoundExpression* bound = record_.Find(node);
+  ResolveOperation(node);
+  if (bound == nullptr) return;
+  if (bound->needs_cast) AddImplicitCast(node, bound->result->type);
+  if (bound->needs_collate) node.node = ast::Collate{ast::MakeNode(std::move(node.node)), "C"};
+}
+
+void ExpressionResolution::ResolveOperation(ast::Expression& node) {
   AddWork(kNodeVisitCost);
   const QueryRecord::BoundExpression* bound = record_.Find(node);
   if (bound != nullptr && bound->column) {

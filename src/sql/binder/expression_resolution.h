@@ -21,6 +21,7 @@ class ExpressionResolution {
   bool HasUnresolvedLiteral() const { return has_unresolved_literal_; }
 
  private:
+  void ResolveOperation(ast::Expression& node);
   void ResolveLiteral(ast::Expression& node);
   // `names` is a text or an array of texts. Returns nothing if one of them denotes no object.
   std::optional<Value> FindObjects(const Value& names, Type type) const;

@@ -19,6 +19,8 @@ struct QueryRecord {
     ExpressionPtr result;        // Null after a failure.
     std::optional<ast::RangeColumn> column;
     ObjectId row_relation_id = 0;  // For a field selection: the relation of the whole row.
+    bool needs_cast = false;       // PostgreSQL would derive an array of a domain.
+    bool needs_collate = false;    // See AddOutputCollation().
   };
 
   struct StarColumn {

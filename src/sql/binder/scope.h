@@ -42,7 +42,9 @@ struct NamedExpression {
 
   // The collation of a reference to this column, which is never explicit.
   Collation GetImplicitCollation() const {
-    return {DeriveCollation(expression->type, {&collation, 1}).id};
+    Collation result = DeriveCollation(expression->type, {&collation, 1});
+    result.is_explicit = false;
+    return result;
   }
 };
 using NamedExpressions = std::vector<NamedExpression>;

@@ -246,14 +246,26 @@ class StatementBinder {
                          NamedExpressions& output);
   Status ExpandStar(Scope& scope, const ast::ColumnReference& star, ast::Position position,
                     NamedExpressions& output);
-  ObjectId GetDomainId(const Expression& value) const;
-  // `value` was bound from `node`.
-  Result<ObjectId> FindOutputDomain(const ast::Expression& node, const Expression& value);
-  // For a column that an outer join or a grouping set pads with NULL.
-  void ClearDomainIfNotNull(ObjectId& domain_id) const;
   static void AddSetCallNodes(std::vector<PendingSetCall> calls, PlanNode& plan);
   std::string GetColumnName(const ast::Expression& expression) const;
   static Status CheckOutputCount(size_t column_count);
+
+  // derive_column_type.cc
+  ObjectId GetDomainId(const Expression& value) const;
+  ObjectId GetDomainId(const ast::Expression* node) const;
+  // Sets the entry of `node`, from which `value` was bound, in `domain_ids_`.
+  Status DeriveDomain(const ast::Expression& node, const Expression& value);
+  // For a value that can be NULL, which CREATE TABLE AS could not store in a column of that domain.
+  void ClearDomainIfNotNull(ObjectId& domain_id) const;
+  ObjectId FindCommonDomain(const ast::Values& values, size_t column_count, size_t index) const;
+  // Gives `node`, the last bound output of a view, COLLATE "C" if its dump would otherwise fail.
+  void AddOutputCollation(const ast::Expression& node, Type type);
+  // These refuse a conflict only in a new view.
+  Status CheckCollation(Collation collation) const;
+  Status CheckViewCollations(const NamedExpressions& columns) const;
+  bool IsNewView() const {
+    return record_ != nullptr && current_view_ == nullptr && !access_->is_restoring;
+  }
 
   // bind_ordering.cc
   // Resolves an item of ORDER BY, GROUP BY or DISTINCT ON, which may name or number an output.
@@ -372,6 +384,7 @@ class StatementBinder {
   std::vector<ColumnUse> references_;  // Every use of a column by name, in order.
   ast::Position position_ = 0;         // Of the innermost expression.
   std::map<const ast::Subquery*, std::string> subquery_names_;
+  std::map<const ast::Expression*, ObjectId> domain_ids_;
   // A stack. BindExpression() replaces the entries that its operands push by that of its result.
   std::vector<Collation> collations_;
   std::map<ExpressionPtr, std::vector<Collation>> field_collations_;  // By kRow.

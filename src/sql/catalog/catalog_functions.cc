@@ -312,7 +312,6 @@ Result<Value> GetRecordField(const FunctionCall& call) {
 }
 
 // The name has a space, so that no query calls it by accident.
-constexpr std::string_view kRecordFieldFunction = "record field";
 
 FunctionDefinition DefineFunction(std::string name, std::vector<Type> argument_types,
                                   Type result_type,

@@ -5,6 +5,8 @@
 
 namespace snapshard::sql {
 
+inline constexpr std::string_view kRecordFieldFunction = "record field";
+
 // What the functions below need from their session; see FunctionHost.
 class CatalogHost {
  public:

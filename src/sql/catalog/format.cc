@@ -24,7 +24,7 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   } else if (const auto* role = catalog.Find<RoleDefinition>(id)) {
     return QuoteIdentifier(role->name);
   }
-  return std::to_string(id);
+  return id == 0 ? "-" : std::to_string(id);
 }
 
 // Returns an empty string for the default collation.
@@ -34,7 +34,8 @@ std::string_view GetCollationName(Type type, std::string_view declared_name) {
 }
 
 // A stored expression has no COLLATE clauses, without which PostgreSQL could not evaluate this one.
-bool CombinesCollations(const Catalog& catalog, const TableDefinition& table, const Expression& expression) {
+bool CombinesCollations(const Catalog& catalog, const TableDefinition& table,
+                        const Expression& expression) {
   std::set<std::string_view> names = {""};
   VisitExpression(expression, [&](const Expression& node) {
     if (node.kind == ExpressionKind::kColumn) {
@@ -60,7 +61,8 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
         const ColumnDefinition& column = table.columns[position];
         // Only UserTypeDefinition::MakeValueTable() has no ID.
         const std::string name = table.id == 0 ? "VALUE" : QuoteIdentifier(column.name);
-        const bool is_collated = needs_collate && !GetCollationName(column.type, column.collation).empty();
+        const bool is_collated =
+            needs_collate && !GetCollationName(column.type, column.collation).empty();
         return is_collated ? fmt::format("({} COLLATE \"C\")", name) : name;
       },
       settings);

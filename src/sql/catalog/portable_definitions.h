@@ -15,9 +15,9 @@ inline constexpr ObjectId kFirstGenerationCheckId = 0xff000000;
 // `expression` may be null.
 bool IsStableInPostgresql(const ExpressionPtr& expression);
 
-// Returns `catalog` as pg_dump sees it. PostgreSQL would refuse a table with such a generated column,
-// and then its rows. So the column becomes a plain one, with the NOT VALID check
-// `NOT (column::text IS DISTINCT FROM generation::type::text)`, which pg_dump adds after the rows.
+// Returns `catalog` as pg_dump sees it. PostgreSQL would refuse a table with such a generated
+// column, and then its rows. So the column becomes a plain one, with the NOT VALID check `NOT
+// (column::text IS DISTINCT FROM generation::type::text)`, which pg_dump adds after the rows.
 // PostgreSQL enforces that check, and DdlEditor turns it back into a generated column.
 Result<Catalog> MakeDumpCatalog(const Catalog& catalog);
 

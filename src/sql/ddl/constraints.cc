@@ -170,7 +170,8 @@ void DdlEditor::AddValidation(ObjectId table_id, ObjectId member_id) {
 
 Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                                                    const ast::Expression& expression,
-                                                   StoredExpressionKind kind, bool was_stable) const {
+                                                   StoredExpressionKind kind,
+                                                   bool was_stable) const {
   using enum StoredExpressionKind;
   AddWork(kBindCostPerColumn * table.columns.size());
   ASSIGN_OR_RETURN(ExpressionPtr value,
@@ -184,7 +185,8 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
   if (kind == kIndexKey || kind == kIndexPredicate) value = RemoveDomainChecks(value);
   if (kind != kCheck && kind != kDefault) value = UseDefaultIntervalStyle(value);
   const bool is_immutable =
-      !value->Has(Expression::kUsesSettings | Expression::kVolatile | Expression::kCoordinatorOnly) &&
+      !value->Has(Expression::kUsesSettings | Expression::kVolatile |
+                  Expression::kCoordinatorOnly) &&
       (was_stable || options_.access.is_restoring || !IsStableInPostgresql(value));
   if (kind == kCheck || kind == kDefault || is_immutable) {
     RETURN_IF_ERROR(CheckExpressionIsRestorable(value, kind, table, GetBindContext()));
@@ -415,29 +417,40 @@ Status DdlEditor::AddKeyUsingIndex(TableDefinition table, const ast::Constraint&
 }
 
 // Reverses MakeDumpCatalog(). The rows keep their values, as they do in a backup.
-Status DdlEditor::RestoreGeneratedColumn(TableDefinition& table, const ast::Constraint& constraint) {
-  const Error error = MakeError(sql_state::kReservedName, "constraint name \"{}\" is reserved for the dump of a generated column", constraint.name);
+Status DdlEditor::RestoreGeneratedColumn(TableDefinition& table,
+                                         const ast::Constraint& constraint) {
+  const Error error = MakeError(
+      sql_state::kReservedName,
+      "constraint name \"{}\" is reserved for the dump of a generated column", constraint.name);
   const auto* negation = constraint.check->GetIf<ast::Logical>();
-  const auto* test = negation == nullptr ? nullptr : negation->operands[0]->GetIf<ast::IsDistinct>();
+  const auto* test =
+      negation == nullptr ? nullptr : negation->operands[0]->GetIf<ast::IsDistinct>();
   if (test == nullptr) return error;
   const ast::Expression* target = FindCastOperand(test->left.get());
   const ast::Expression* generation = FindCastOperand(FindCastOperand(test->right.get()));
   if (target == nullptr || generation == nullptr) return error;
-  ASSIGN_OR_RETURN(const ExpressionPtr reference, BindRowExpression(table, *target, StoredExpressionKind::kGeneration));
+  ASSIGN_OR_RETURN(const ExpressionPtr reference,
+                   BindRowExpression(table, *target, StoredExpressionKind::kGeneration));
   if (reference->kind != ExpressionKind::kColumn) return error;
   ColumnDefinition& column = table.columns[reference->index];
-  const auto reads_column = [&](const ColumnDefinition& other) { return UsesColumn(other.default_value, reference->index); };
-  if ((column.default_value != nullptr && !column.has_domain_default) || std::ranges::any_of(table.columns, reads_column)) return error;
+  const auto reads_column = [&](const ColumnDefinition& other) {
+    return UsesColumn(other.default_value, reference->index);
+  };
+  if ((column.default_value != nullptr && !column.has_domain_default) ||
+      std::ranges::any_of(table.columns, reads_column))
+    return error;
   column.is_generated = true;
   column.has_domain_default = false;
   ASSIGN_OR_RETURN(column.default_value, BindDefault(table, reference->index, *generation));
-  for (const ForeignKeyDefinition& key : table.foreign_keys) RETURN_IF_ERROR(CheckReferentialActions(table, key));
+  for (const ForeignKeyDefinition& key : table.foreign_keys)
+    RETURN_IF_ERROR(CheckReferentialActions(table, key));
   StoreUnlessNew(table);
   return {};
 }
 
 Status DdlEditor::AddCheck(TableDefinition& table, const ast::Constraint& constraint) {
-  if (constraint.name.starts_with(kGenerationCheckPrefix)) return RestoreGeneratedColumn(table, constraint);
+  if (constraint.name.starts_with(kGenerationCheckPrefix))
+    return RestoreGeneratedColumn(table, constraint);
   CheckDefinition check{.id = AllocateId()};
   ASSIGN_OR_RETURN(check.condition,
                    BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));

@@ -58,7 +58,8 @@ Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text) {
 }
 
 RestoreSimulator::RestoreSimulator(const std::string& administrator)
-    : access_{.role = administrator, .is_administrator = true}, catalog_(*Catalog::Decode({})) {}
+    : access_{.role = administrator, .is_administrator = true, .is_restoring = true},
+      catalog_(*Catalog::Decode({})) {}
 
 Status RestoreSimulator::ApplyStatement(std::string_view text) {
   ASSIGN_OR_RETURN(const auto statement, ParsePrintedStatement(text));

@@ -428,7 +428,8 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
     if (!UsesRetypedColumn(expression, table)) return {};
     ASSIGN_OR_RETURN(const auto statement,
                      ReparseExpression(expression, old_table, GetBindContext()));
-    ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind, IsStableInPostgresql(expression)));
+    ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind,
+                                                   IsStableInPostgresql(expression)));
     return {};
   };
   const auto rebind_all = [&]() -> Status {

@@ -7,6 +7,7 @@
 #include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/types/container_text.h"
+#include "sql/types/record_types.h"
 
 namespace snapshard::sql {
 namespace {
@@ -137,12 +138,6 @@ ExpressionPtr MakeFailingCondition(const Error& error) {
       {MakeBoolConstant(true), MakeConstant(Value::FromString(Encode(error)), TypeId::kBytea)});
 }
 
-Error MakeDissimilarFieldsError(Type left, Type right, size_t field_index) {
-  return MakeError(sql_state::kDatatypeMismatch,
-                   "cannot compare dissimilar column types {} and {} at record column {}",
-                   left.ToString(), right.ToString(), field_index + 1);
-}
-
 Result<ResolvedCall> ExpressionResolver::CoerceArguments(BoundFunction function,
                                                          std::vector<ExpressionPtr> arguments) {
   for (size_t index = 0; index < arguments.size(); ++index) {
@@ -214,8 +209,7 @@ ExpressionPtr ExpressionResolver::CompareDissimilarRows(Comparison comparison,
                                                         const Expression& left,
                                                         const Expression& right) {
   if (left.value.IsNull() && right.value.IsNull()) return nullptr;
-  Error error = MakeError(sql_state::kDatatypeMismatch,
-                          "cannot compare record types with different numbers of columns");
+  Error error = MakeFieldCountError();
   std::vector<ExpressionPtr> left_fields;
   std::vector<ExpressionPtr> right_fields;
   for (size_t index = 0; index < std::min(left.arguments.size(), right.arguments.size()); ++index) {
@@ -224,7 +218,7 @@ ExpressionPtr ExpressionResolver::CompareDissimilarRows(Comparison comparison,
       const Type left_type = left.arguments[index]->type.WithoutModifier();
       const Type right_type = right.arguments[index]->type.WithoutModifier();
       error = left_type == right_type ? equality.GetStatus().GetError()
-                                      : MakeDissimilarFieldsError(left_type, right_type, index);
+                                      : MakeFieldTypeError(left_type, right_type, index);
       break;
     }
     if (!equality.IsOk() || (*equality)->kind != kComparison) return nullptr;

@@ -31,7 +31,6 @@ Result<ExpressionPtr> CheckDepth(ExpressionPtr expression);
 
 // A boolean expression whose evaluation fails with `error`.
 ExpressionPtr MakeFailingCondition(const Error& error);
-Error MakeDissimilarFieldsError(Type left, Type right, size_t field_index);
 
 // Builds expressions by PostgreSQL's rules for overloads and conversions, with its SQLSTATEs and
 // messages. The caller adds Error::position.

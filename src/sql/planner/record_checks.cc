@@ -35,7 +35,8 @@ class RecordSources {
     VisitTrees(statement, [&](const PlanNode& root) {
       VisitNodes(root, [&](const PlanNode& node) { AddColumns(node, statement); });
     });
-    for (const Subquery& subquery : statement.subqueries) AddSource(subquery.result, subquery.value);
+    for (const Subquery& subquery : statement.subqueries)
+      AddSource(subquery.result, subquery.value);
   }
 
   // False if all the records that `pending` can yield have similar fields.
@@ -43,7 +44,8 @@ class RecordSources {
     std::optional<std::vector<Type>> first_types;
     const auto differs = [&](const std::vector<Type>& types) {
       if (!first_types) first_types = types;
-      return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0 || !std::ranges::equal(*first_types, types, AreFieldTypesSimilar);
+      return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0 ||
+             !std::ranges::equal(*first_types, types, AreFieldTypesSimilar);
     };
     std::set<ColumnId> visited_columns;
     while (!pending.empty()) {
@@ -56,7 +58,8 @@ class RecordSources {
       } else if (node->kind == ExpressionKind::kConstant && !node->type.is_array) {
         if (!node->value.IsNull() && differs(node->value.AsRecord().types)) return true;
       } else if (node->kind == ExpressionKind::kColumn && sources_.contains(node->index)) {
-        if (visited_columns.insert(node->index).second) std::ranges::copy(sources_.at(node->index), std::back_inserter(pending));
+        if (visited_columns.insert(node->index).second)
+          std::ranges::copy(sources_.at(node->index), std::back_inserter(pending));
       } else {
         if (node->arguments.empty()) return true;
         std::ranges::copy(node->arguments, std::back_inserter(pending));
@@ -68,7 +71,8 @@ class RecordSources {
  private:
   void AddSource(ColumnId column, const ExpressionPtr& source) {
     if (source == nullptr || !HasRecords(&source)) return;
-    if (source->kind != ExpressionKind::kColumn || source->index != column) sources_[column].push_back(source);
+    if (source->kind != ExpressionKind::kColumn || source->index != column)
+      sources_[column].push_back(source);
   }
 
   void AddColumns(const PlanNode& node, const BoundStatement& statement) {
@@ -78,30 +82,36 @@ class RecordSources {
     const auto add_arguments = [&](ColumnId column, const auto& call) {
       for (const ExpressionPtr& argument : call.arguments) AddSource(column, argument);
     };
-    const auto add_copies = [&](std::span<const ColumnId> targets, std::span<const ColumnId> columns) {
+    const auto add_copies = [&](std::span<const ColumnId> targets,
+                                std::span<const ColumnId> columns) {
       for (size_t index = 0; index < std::min(targets.size(), columns.size()); ++index)
         AddSource(targets[index], statement.MakeReference(columns[index]));
     };
-    std::visit(Overloaded{
-        [&](const Project& project) { add_computed(project.columns); },
-        [&](const Aggregate& aggregate) {
-          add_computed(aggregate.keys);
-          for (const AggregateCall& call : aggregate.calls) add_arguments(call.column, call);
-        },
-        [&](const Window& window) {
-          for (const WindowCall& call : window.calls) add_arguments(call.column, call);
-        },
-        [&](const Values& values) {
-          for (const auto& row : values.rows) {
-            for (size_t index = 0; index < row.size(); ++index) AddSource(values.columns[index], row[index]);
-          }
-        },
-        [&](const SetOperation& operation) {
-          add_copies(operation.columns, operation.left_columns);
-          add_copies(operation.columns, operation.right_columns);
-        },
-        [&](const CommonTableScan& scan) { add_copies(scan.columns, statement.common_tables[scan.index].columns); },
-        [](const auto&) {}}, node.operation);
+    std::visit(Overloaded{[&](const Project& project) { add_computed(project.columns); },
+                          [&](const Aggregate& aggregate) {
+                            add_computed(aggregate.keys);
+                            for (const AggregateCall& call : aggregate.calls)
+                              add_arguments(call.column, call);
+                          },
+                          [&](const Window& window) {
+                            for (const WindowCall& call : window.calls)
+                              add_arguments(call.column, call);
+                          },
+                          [&](const Values& values) {
+                            for (const auto& row : values.rows) {
+                              for (size_t index = 0; index < row.size(); ++index)
+                                AddSource(values.columns[index], row[index]);
+                            }
+                          },
+                          [&](const SetOperation& operation) {
+                            add_copies(operation.columns, operation.left_columns);
+                            add_copies(operation.columns, operation.right_columns);
+                          },
+                          [&](const CommonTableScan& scan) {
+                            add_copies(scan.columns, statement.common_tables[scan.index].columns);
+                          },
+                          [](const auto&) {}},
+               node.operation);
   }
 
   std::map<ColumnId, std::vector<ExpressionPtr>> sources_;
@@ -124,8 +134,10 @@ ExpressionPtr HideRecordComparisons(const ExpressionPtr& expression, const Recor
 
 // Sorts `input` by `keys`, which become its columns, and compares each row with the preceding one.
 // If any two rows first differ in a field's type, two adjacent ones do.
-void CompareAdjacentRows(const Keys& keys, PlanNode& input, const RecordSources& sources, BoundStatement& statement) {
-  if (std::ranges::none_of(keys, [&](const auto* key) { return sources.MayDiffer({*key}); })) return;
+void CompareAdjacentRows(const Keys& keys, PlanNode& input, const RecordSources& sources,
+                         BoundStatement& statement) {
+  if (std::ranges::none_of(keys, [&](const auto* key) { return sources.MayDiffer({*key}); }))
+    return;
   Project project;
   Window window;
   std::vector<ExpressionPtr> columns;
@@ -149,7 +161,8 @@ void AppendSortKeys(std::vector<SortKey>& order, Keys& keys) {
   for (SortKey& key : order) keys.push_back(&key.expression);
 }
 
-void CheckAggregate(Aggregate& aggregate, PlanNode& input, const RecordSources& sources, BoundStatement& statement) {
+void CheckAggregate(Aggregate& aggregate, PlanNode& input, const RecordSources& sources,
+                    BoundStatement& statement) {
   Keys keys;
   for (ComputedColumn& key : aggregate.keys) keys.push_back(&key.expression);
   if (aggregate.step != AggregateStep::kFinal) CompareAdjacentRows(keys, input, sources, statement);
@@ -159,7 +172,8 @@ void CheckAggregate(Aggregate& aggregate, PlanNode& input, const RecordSources& 
     for (ExpressionPtr& argument : call.arguments) {
       if (call.is_distinct) call_keys.push_back(&argument);
     }
-    if (std::ranges::none_of(call_keys, [&](const auto* key) { return sources.MayDiffer({*key}); })) continue;
+    if (std::ranges::none_of(call_keys, [&](const auto* key) { return sources.MayDiffer({*key}); }))
+      continue;
     // The call evaluates its own copies, so a volatile one stays unchecked.
     std::vector<ExpressionPtr> fields;
     for (const ExpressionPtr* key : call_keys) fields.push_back(*key);
@@ -220,8 +234,9 @@ bool HasDissimilarRecords(BoundStatement& statement) {
 
 void AddRecordChecks(BoundStatement& statement) {
   const RecordSources sources(statement);
-  VisitAllExpressions(
-      statement, [&](ExpressionPtr& expression) { expression = HideRecordComparisons(expression, sources); });
+  VisitAllExpressions(statement, [&](ExpressionPtr& expression) {
+    expression = HideRecordComparisons(expression, sources);
+  });
   VisitTrees(statement, [&](PlanNode& root) {
     const bool is_recursive = std::ranges::any_of(
         statement.common_tables,

@@ -4,6 +4,7 @@
 
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
@@ -78,10 +79,15 @@ OptionalText VisitConstraint(const Catalog& catalog, int64_t id, Function descri
   return std::nullopt;
 }
 
-OptionalText DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
-                                const FunctionCall& call) {
+Result<OptionalText> DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
+                                        const FunctionCall& call) {
+  std::optional<Catalog> dump_catalog;
+  if (id >= kFirstGenerationCheckId) {
+    ASSIGN_OR_RETURN(dump_catalog, MakeDumpCatalog(GetHost(call).GetCatalog()));
+  }
   return VisitConstraint(
-      GetHost(call).GetCatalog(), id, [&](const TableDefinition& table, const auto& constraint) {
+      dump_catalog ? *dump_catalog : GetHost(call).GetCatalog(), id,
+      [&](const TableDefinition& table, const auto& constraint) {
         return MakeFormatter(call, table, is_pretty.value_or(false)).FormatConstraint(constraint);
       });
 }

@@ -102,7 +102,8 @@ Result<std::vector<Row>> ReadSystemTable(SystemCatalogHost& host, const SessionS
     if (host.GetAccessContext().is_dumping) {
       ASSIGN_OR_RETURN(dump_catalog, MakeDumpCatalog(host.GetCatalog()));
     }
-    RowWriter writer(host, dump_catalog ? *dump_catalog : host.GetCatalog(), settings, layout.columns, layout.defaults);
+    RowWriter writer(host, dump_catalog ? *dump_catalog : host.GetCatalog(), settings,
+                     layout.columns, layout.defaults);
     if (layout.table->write_rows != nullptr) layout.table->write_rows(writer);
     return writer.TakeRows();
   }

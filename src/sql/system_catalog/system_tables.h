@@ -45,7 +45,11 @@ class RowWriter {
  public:
   RowWriter(SystemCatalogHost& host, const Catalog& catalog, const SessionSettings& settings,
             std::span<const NamedColumn> columns, const Row& defaults)
-      : host_(host), catalog_(catalog), settings_(settings), columns_(columns), defaults_(defaults) {}
+      : host_(host),
+        catalog_(catalog),
+        settings_(settings),
+        columns_(columns),
+        defaults_(defaults) {}
 
   SystemCatalogHost& GetHost() const { return host_; }
   const SessionSettings& GetSettings() const { return settings_; }

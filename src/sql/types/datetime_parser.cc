@@ -60,6 +60,7 @@ class DateTimeParser {
     }
     ASSIGN_OR_RETURN(const int64_t date, ResolveDate());
     if (type_ == TypeId::kDate) return MakeDate(date);
+    if (is_epoch_) return date * kMicrosecondsPerDay;  // PostgreSQL ignores its time and zone.
     const Int128 local_time = Int128{date} * kMicrosecondsPerDay + time_.value_or(0);
     if (type_ == TypeId::kTimestamp) return MakeTimestamp(local_time);
     // Only the instant must be in range: its local time may be outside by the zone's offset.
@@ -204,7 +205,7 @@ class DateTimeParser {
       infinity_sign_ = 1;
     } else if (word == "epoch") {
       date_ = FromCivilDate({1970, 1, 1});
-      zone_ = TimeZone();
+      is_epoch_ = true;
     } else if (word == "now") {
       date_ = ConvertTimestampToDate(now);
       time_ = GetModulo(now, kMicrosecondsPerDay);
@@ -273,6 +274,7 @@ class DateTimeParser {
   std::optional<int> meridiem_hour_;
   std::optional<TimeZone> zone_;
   bool is_before_christ_ = false;
+  bool is_epoch_ = false;
   int infinity_sign_ = 0;
 };
 

@@ -1,6 +1,5 @@
 """PostgreSQL refuses dumped rows and views that combine domains of two collations, or use a domain over name with the default collation.
 
-Open: see the known issues in README.md.
 Severity: loss (psql prints an error)
 Trigger: a CHECK or a view combines domains with COLLATE "C" and "POSIX", which fails in PostgreSQL. Or a view that groups by a primary key
   casts to a domain over name COLLATE "default".
@@ -24,6 +23,7 @@ def reproduce(is_control):
     with (support.start_cluster(group_count=1, coordinator_count=1) as cluster,
           operations_support.start_postgresql(support.arguments.port + 50) as target_url):
         operator_support.run_statements(cluster.urls[0], [
+            "SET check_function_bodies = off",
             'CREATE DOMAIN source_code AS text' + ('' if is_control else ' COLLATE "C"'),
             'CREATE DOMAIN target_code AS text' + ('' if is_control else ' COLLATE "POSIX"'),
             'CREATE DOMAIN identifier AS ' + ('text' if is_control else 'name COLLATE "default"'),

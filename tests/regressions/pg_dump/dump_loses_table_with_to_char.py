@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a pg_dump lacks a table whose generated column uses to_char() or casts a date to text.
 
-Open: see the known issues in README.md.
 Severity: promise (the copy lacks the table and its rows; psql prints errors and exits with 0)
 Trigger: plain use
 Promise: C3, D12
@@ -25,6 +24,7 @@ def reproduce(is_control):
         queries = []
         for index, expression in enumerate(["code || id::text"] if is_control else EXPRESSIONS):
             outcome = operator_support.fetch_outcome(cluster.urls[0], (
+                "SET check_function_bodies = off;"
                 f"CREATE TABLE orders_{index} (id int, created timestamp, code text, label text GENERATED ALWAYS AS ({expression}) STORED);"
                 f"INSERT INTO orders_{index} VALUES (1, '2024-03-01', '20240301')"))
             if outcome == []:

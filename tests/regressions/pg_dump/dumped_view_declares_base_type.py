@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a view that groups by a primary key returns NULLs if a scalar subquery selects a column of a domain.
 
-Open: see the known issues in README.md.
 Severity: wrong (psql prints an error)
 Trigger: plain use. A scalar subquery, GREATEST or COLLATE over a domain is an output of such a view.
 Promise: C3

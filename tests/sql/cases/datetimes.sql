@@ -75,3 +75,6 @@ SELECT (${hyphenated_date} || ${hyphenated_time})::timestamptz;
 SELECT 'today-1'::date;
 SELECT '2024-03-04 PM'::timestamp, '2024-03-04 AM'::timestamp, '2024-03-04 PM'::date;
 SELECT 'PM'::time;
+
+-- let epoch_suffix: PM ; AM ; 10:00 ; 10:00 PM ; +02 ; BC
+select t::timestamp, t::timestamptz, t::date from (select 'epoch ${epoch_suffix}' t) s;

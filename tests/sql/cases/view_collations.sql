@@ -31,3 +31,22 @@ drop view if exists probe; create view probe as select c, v, plain from t ${join
 -- let other: select table_type::text from information_schema.tables ; select viewname::text, definition from pg_views
 -- let other: select collname::text from collations ; select * from u
 drop view if exists probe; create view probe as ${other}; table collations order by 1;
+
+-- Conflicts.
+-- let conflict: select t.c || u.plain from t, u ; select (t.c || u.plain) collate "C" from t, u ; select length(t.c || u.plain) from t, u
+-- let conflict: select t.c || u.plain || (u.c collate "POSIX") from t, u ; select x from (select coalesce(t.c, u.plain) x from t, u) s
+-- let conflict: select (plain collate "C") < (plain collate "POSIX") from t ; select (plain collate "C") || (c collate "C") from t
+-- let conflict: select c from t union select plain from u ; select c from t union all select plain from u
+drop view if exists probe; create view probe as ${conflict}; table collations order by 1;
+
+-- Domains.
+create domain code as varchar(5) not null;
+create domain identifier as name collate "default";
+create table w (id int primary key, d code, plain text);
+-- let typed: (select d) ; greatest(d, d) ; coalesce(d, 'a') ; coalesce(d, plain::code) ; nullif(d, d) ; d collate "C" ; (w).d ; min(d)
+-- let typed: case when id = 1 then d end ; case when id = 1 then d else d end ; lag(d) over ()
+-- let typed: mode() within group (order by d) ; (select o.d from t left join w o on false) ; 'a'::identifier
+-- let typed: (select x from (values (d), (d)) v (x)) ; (select d union select d) ; (select d from w full join w o using (d))
+-- let typed: (select (s.r).d from (select w r from w) s) ; (select x from coalesce(d) x)
+drop view if exists probe; create view probe as select ${typed} as x from w group by id; select collname, atttypid::regtype::text
+  from collations, pg_attribute where attrelid = 'probe'::text::regclass;

@@ -1,0 +1,79 @@
+"""Definitions that PostgreSQL would refuse keep their rows through an upgrade, a backup and a dump.
+
+`PYTHONPATH=tests python3 tests/cluster/test_portable_definitions.py` writes the archive.
+SNAPSHARD_BINARY must then be the release 67159d07.
+"""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.cluster import run_cluster, run_snapshard
+from support.cluster_archive import create_archive, extract_archive, run_archived_cluster
+
+ARCHIVE = Path(__file__).parent / "data/portable-67159d07.tar.xz"
+SCHEMA = """
+    CREATE DOMAIN source_code AS text COLLATE "C";
+    CREATE DOMAIN target_code AS text COLLATE "POSIX";
+    CREATE TABLE transfers (
+        id int PRIMARY KEY, source source_code, target target_code, created timestamp,
+        month varchar(7) NOT NULL UNIQUE GENERATED ALWAYS AS (to_char(created, 'YYYY-MM')) STORED,
+        label json GENERATED ALWAYS AS (('"' || created::date || '"')::json) STORED,
+        CHECK (source < target));
+    CREATE INDEX ON transfers ((source || target));
+    INSERT INTO transfers VALUES (1, 'a', 'b', '2024-03-01');
+    CREATE VIEW routes AS
+        SELECT source || target AS route, (SELECT source FROM transfers WHERE id = 1),
+               array_agg(target) FROM transfers GROUP BY id;"""
+
+
+def check_copy(url, is_postgresql=False):
+    with psycopg.connect(url) as connection:
+        assert connection.execute("SELECT month, label FROM transfers").fetchall() == [
+            ("2024-03", "2024-03-01")]
+        assert connection.execute("TABLE routes").fetchall()[0][:2] == ("ab", "a")
+        insert = "INSERT INTO transfers VALUES (2, 'a', 'b', '2025-04-02') RETURNING month, label"
+        if is_postgresql:
+            with pytest.raises(psycopg.errors.IntegrityError):
+                connection.execute("UPDATE transfers SET created = '2025-04-02'")
+        else:
+            assert connection.execute(insert).fetchall() == [("2025-04", "2025-04-02")]
+        connection.rollback()
+
+
+def test_released_definitions_keep_their_rows(start_cluster, postgresql_url, tmp_path_factory):
+    def start_target():
+        return start_cluster(groups=1, coordinators=1).get_urls()[0]
+
+    with psycopg.connect(postgresql_url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE portable")
+    reference = psycopg.conninfo.make_conninfo(postgresql_url, dbname="portable")
+    with (extract_archive(ARCHIVE, tmp_path_factory.mktemp("archive")) as source,
+          run_archived_cluster(source, tmp_path_factory.mktemp("cluster")) as cluster):
+        url = cluster.get_urls()[0]
+        check_copy(url)
+        run_snapshard("backup", "--url", url, source / "new_backup")
+        for name in ("backup", "new_backup"):
+            target = start_target()
+            run_snapshard("restore", "--url", target, source / name)
+            check_copy(target)
+        dump = subprocess.check_output(["pg_dump", "--no-owner", url])
+        for target in (reference, start_target()):
+            subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", target], input=dump, check=True)
+            check_copy(target, is_postgresql=target == reference)
+
+
+def write_archive(directory):
+    with run_cluster(directory, 1, 1, 1) as cluster:
+        cluster.connect().execute(SCHEMA)
+        run_snapshard("backup", "--url", cluster.get_urls()[0], directory / "backup")
+        cluster.run("down")
+        create_archive(ARCHIVE, directory)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory_name:
+        write_archive(Path(directory_name))
