@@ -50,6 +50,7 @@ def test_node_framework(urls, script):
 def test_interval_style_does_not_change_index_keys(connection):
     with connection.transaction(force_rollback=True):
         connection.execute("CREATE TABLE terms (id int, term interval)")
+        connection.execute("SET check_function_bodies = off")  # As a restore does.
         connection.execute("CREATE UNIQUE INDEX ON terms ((term::text), ('a' || term))")
         connection.execute("INSERT INTO terms VALUES (1, '1 day')")
         connection.execute("SET IntervalStyle = iso_8601")
