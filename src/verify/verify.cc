@@ -34,8 +34,7 @@ Task<Result<std::vector<std::string>>> ReadRow(pgclient::Connection& connection,
                       values.size(), column_count, query);
 }
 
-Task<Result<Session>> OpenSession(SystemEventLoop& loop, std::string url_text) {
-  CO_ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(url_text));
+Task<Result<Session>> OpenSession(SystemEventLoop& loop, pgclient::ConnectionUrl url) {
   pgclient::Connector connector(loop, std::move(url));
   Session session;
   CO_ASSIGN_OR_RETURN(session.connection, co_await connector.Connect(kConnectTimeout));
@@ -55,10 +54,14 @@ Task<Result<Session>> OpenSession(SystemEventLoop& loop, std::string url_text) {
 
 Result<Session> OpenSessionOnAnyCoordinator(SystemEventLoop& loop, const cluster::Config& config,
                                             Duration timeout) {
-  ASSIGN_OR_RETURN(const auto urls, BuildUrlsWithPassword(config));
+  ASSIGN_OR_RETURN(const auto url_texts, BuildUrlsWithPassword(config));
+  std::vector<pgclient::ConnectionUrl> urls;
+  for (const std::string& text : url_texts) {
+    ASSIGN_OR_RETURN(urls.emplace_back(), pgclient::ConnectionUrl::Parse(text));
+  }
   Result<Session> session = Session();
   RETURN_IF_ERROR(cluster::PollUntilOk(timeout, [&] {
-    for (const std::string& url : urls) {
+    for (const pgclient::ConnectionUrl& url : urls) {
       session = RunUntilDone(loop, OpenSession(loop, url));
       if (session.IsOk()) break;
     }

@@ -107,6 +107,13 @@ def test_a_libpq_variable_is_honored_or_refused(cluster, list_tool_errors, tmp_p
             assert expected_error in error
 
 
+def test_verify_does_not_retry_after_a_refused_variable(cluster, monkeypatch):
+    monkeypatch.setenv("PGOPTIONS", "-c search_path=ledger")
+    result = run_snapshard("cluster", "verify", "--dir", cluster.directory, "--timeout", 3600,
+                           check=False, timeout=30)
+    assert result.returncode == 1 and "PGOPTIONS" in result.stderr
+
+
 def test_a_url_overrides_the_variables(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("PGSSLMODE", "verify-full")
     run_snapshard("backup", "--url", cluster.get_urls()[0] + "?sslmode=disable", tmp_path / "first")
