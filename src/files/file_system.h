@@ -50,6 +50,8 @@ class FileSystem {
   // Removes a file or a directory tree. Succeeds if `path` does not exist.
   virtual Status Remove(const Path& path) = 0;
   virtual Status SyncDirectory(const Path& path) = 0;
+  // Returns the bytes that can still be written to the volume of `path`.
+  virtual Result<uint64_t> GetAvailableSize(const Path& path) = 0;
   // The same files, for reading only. Reads neither use nor fill the page cache.
   virtual FileSystem& GetUncachedView() { return *this; }
 };

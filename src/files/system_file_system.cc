@@ -171,6 +171,13 @@ class SystemFileSystem : public FileSystem {
     return CheckCall(fsync(directory.Get()), "flush directory", path);
   }
 
+  Result<uint64_t> GetAvailableSize(const Path& path) override {
+    std::error_code error;
+    const uint64_t size = std::filesystem::space(path, error).available;
+    RETURN_IF_ERROR(CheckError(error, "read the free space of", path));
+    return size;
+  }
+
   FileSystem& GetUncachedView() override;
 };
 

@@ -51,6 +51,13 @@ Status WriteChunk(FileSystem& file_system, const Path& path, const Chunk& chunk)
   return file->Sync();
 }
 
+Status CheckAvailableSize(FileSystem& file_system, const Path& directory, uint64_t required_size) {
+  ASSIGN_OR_RETURN(const uint64_t available_size, file_system.GetAvailableSize(directory));
+  if (available_size >= required_size) return {};
+  return MakeError(sql_state::kDiskFull, "the volume of {} has {} free bytes; expected at least {}",
+                   directory.string(), available_size, required_size);
+}
+
 Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& manifest) {
   if (request.file_index < manifest.files.size() && request.size <= kMaxLogEntrySize) return {};
   return MakeError(sql_state::kProtocolViolation, "invalid chunk of {} bytes in checkpoint file {}",
@@ -114,9 +121,11 @@ void CheckpointSender::HandleMessage(std::string_view message) {
 }
 
 CheckpointReceiver::CheckpointReceiver(NodeEnvironment& environment, Worker& worker, Path directory,
-                                       NodeId source, size_t chunk_size, Done done)
+                                       NodeId source, size_t chunk_size, uint64_t reserved_size,
+                                       Done done)
     : CheckpointEndpoint(environment, worker, std::move(directory), std::move(done)),
-      chunk_size_(chunk_size) {
+      chunk_size_(chunk_size),
+      required_size_(reserved_size) {
   link_ = environment.network.Connect(source, Service::kCheckpoint, *this);
 }
 
@@ -131,6 +140,7 @@ Status CheckpointReceiver::HandleManifest(std::string_view message) {
     if (Path(file.name).has_parent_path()) {
       return MakeError(sql_state::kProtocolViolation, "invalid checkpoint file name {}", file.name);
     }
+    required_size_ += file.size;
   }
   has_manifest_ = true;
   RunFileJob([](FileSystem& file_system,
@@ -143,9 +153,12 @@ Status CheckpointReceiver::HandleChunk(std::string_view message) {
   ASSIGN_OR_RETURN(Chunk chunk, Decode<Chunk>(message));
   RETURN_IF_ERROR(ValidateRequest(chunk.request, manifest_));
   std::string name = manifest_.files[chunk.request.file_index].name;
+  const uint64_t required_size = std::exchange(required_size_, required_size_ - chunk.request.size);
   RunFileJob(
-      [name = std::move(name), chunk = std::move(chunk)](FileSystem& file_system,
-                                                         const Path& directory) {
+      [name = std::move(name), chunk = std::move(chunk), required_size](
+          FileSystem& file_system, const Path& directory) -> Status {
+        // Checked for each chunk, because other nodes write to the volume too.
+        RETURN_IF_ERROR(CheckAvailableSize(file_system, directory, required_size));
         return WriteChunk(file_system, directory / name, chunk);
       },
       [this](const Status&) {

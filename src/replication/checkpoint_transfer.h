@@ -80,10 +80,12 @@ class CheckpointSender final : public CheckpointEndpoint {
 };
 
 // Downloads a checkpoint into the new directory `directory`. On success it is durable.
+// Fails with 53100 as soon as the remaining chunks would leave less than `reserved_size` bytes
+// free.
 class CheckpointReceiver final : public CheckpointEndpoint {
  public:
   CheckpointReceiver(NodeEnvironment& environment, Worker& worker, Path directory, NodeId source,
-                     size_t chunk_size, Done done);
+                     size_t chunk_size, uint64_t reserved_size, Done done);
 
   LogPosition GetPosition() const { return manifest_.position; }
 
@@ -94,6 +96,7 @@ class CheckpointReceiver final : public CheckpointEndpoint {
   void RequestChunks();
 
   const size_t chunk_size_;
+  uint64_t required_size_;  // The reserve, and the chunks that have not been received.
   bool has_manifest_ = false;
   ChunkRequest next_request_;
   // Requested, and not yet written.

@@ -10,6 +10,9 @@
 namespace snapshard::replication {
 namespace {
 
+// A repair can wait, whereas a full volume stops each node that writes to it.
+constexpr uint64_t kRepairReservedSize = uint64_t{256} << 20;
+
 bool IsDiskFailure(const Status& status) {
   return status.HasCode(sql_state::kDiskFull) || status.HasCode(sql_state::kIoError);
 }
@@ -77,7 +80,8 @@ void Seeding::Fetch(MemberIndex source) {
   incoming_ = {source, directory,
                std::make_unique<CheckpointReceiver>(
                    environment_, *worker_, directory, GetPeerId(environment_.node_id, source),
-                   chunk_size_, [this](const Status& status) { HandleDownload(status); })};
+                   chunk_size_, raft_.IsCatchingUp() ? 0 : kRepairReservedSize,
+                   [this](const Status& status) { HandleDownload(status); })};
 }
 
 void Seeding::HandleDownload(const Status& status) {

@@ -174,6 +174,8 @@ class SimulatedDisk::MountedFileSystem final : public FileSystem {
     return {};
   }
 
+  Result<uint64_t> GetAvailableSize(const Path& /*path*/) override { return disk_.available_size_; }
+
  private:
   Result<std::shared_ptr<Inode>> Find(const Path& path, bool is_directory) const {
     std::shared_ptr<Inode> inode = disk_.Find(path);

@@ -41,6 +41,8 @@ class SimulatedDisk {
 
   // On a full disk, files can neither be created nor grow.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // Sets the result of GetAvailableSize(), which does not limit writes.
+  void SetAvailableSize(uint64_t size) { available_size_ = size; }
   // As on Linux, a flush that fails leaves its writes visible, and no later flush stores them.
   void SetFlushesFailing(bool are_failing) { are_flushes_failing_ = are_failing; }
   // A worker job that flushes within `duration` from now does not complete before then.
@@ -64,6 +66,7 @@ class SimulatedDisk {
   Scheduler& scheduler_;
   DelayDistribution flush_delay_;
   std::shared_ptr<Inode> root_;
+  uint64_t available_size_ = uint64_t{1} << 40;
   bool is_full_ = false;
   bool are_flushes_failing_ = false;
   Duration hang_end_time_{};

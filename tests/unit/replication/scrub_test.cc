@@ -74,6 +74,18 @@ TEST_F(ScrubTest, GroupWithThreeDamagedStoresKeepsThemAndCommits) {
   EXPECT_TRUE(IsStoreIntact(0) && IsStoreIntact(1));
 }
 
+TEST_F(ScrubTest, RepairWaitsUntilItsCheckpointLeavesFreeSpace) {
+  simulation::SimulatedDisk& disk = group_.GetNode(2).GetDisk();
+  disk.SetAvailableSize(uint64_t{256} << 20);
+  DamageStore(2);
+  ASSERT_NO_FATAL_FAILURE(ExpectCommitsFor(10s));
+  EXPECT_EQ(group_.history.install_count, 0);
+
+  disk.SetAvailableSize(uint64_t{257} << 20);
+  ASSERT_NO_FATAL_FAILURE(ExpectCommitsFor(20s));
+  EXPECT_TRUE(IsStoreIntact(2));
+}
+
 TEST_F(ScrubTest, OneStandbyIsRepairedAtATime) {
   for (const uint16_t index : {1, 2}) {
     DamageStore(index);
