@@ -28,6 +28,7 @@ struct InitialStep {
 struct InsertionStep {
   PhysicalNode node;
   uint32_t buffer = 0;
+  ObjectId table_id = 0;
   bool follows_root = false;  // It also waits for the end of the root.
 };
 

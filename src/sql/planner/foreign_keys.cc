@@ -75,6 +75,8 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
         std::ranges::find_first_of(key.referenced_columns, change.assigned_positions) !=
         key.referenced_columns.end();
     if (change.old_row && (!change.new_row || is_assigned)) AddIncomingKey(plan, change, key);
+    if (change.new_row && AffectsColumns(change, key.referenced_columns))
+      assigned_key_ids_.insert(key.id);
   }
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
     if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
@@ -236,6 +238,10 @@ void ForeignKeyPlanner::BuildSteps() {
       case StepKind::kAction:
         if (step.is_update && step.GetAction() == ReferentialAction::kCascade)
           AddDoubleMoveCheck(step);
+        AddReusedKeyCheck(step);
+        break;
+      case StepKind::kReferenceCount:
+        step.result.node = BuildReferenceCount(step);
         break;
       case StepKind::kNullCheck:
         step.result.node = BuildNullCheck(step);
@@ -250,6 +256,7 @@ void ForeignKeyPlanner::BuildSteps() {
         break;
       case StepKind::kMissingKeyCheck:
       case StepKind::kRemovalCheck:
+      case StepKind::kReferenceCountCheck:
         step.result.node = BuildRemovalCheck(step);
         if (is_removal) AddPathCheck(step);
         break;
@@ -438,10 +445,7 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
   });
   if (has_next_step) {
     Enqueue(plan,
-            {.kind = is_unique_key ? StepKind::kDuplicateCheck : StepKind::kMissingKeyCheck,
-             .key = step.key,
-             .child = step.child,
-             .parent = step.parent},
+            step.MakeSuccessor(is_unique_key ? StepKind::kDuplicateCheck : StepKind::kMissingKeyCheck),
             step.columns, {});
   }
   return std::move(plan.node);
@@ -573,9 +577,10 @@ void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
 
 PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
   const ReferentialAction action = step.GetAction();
-  PlanNode keys = MakeQueueScan(step);
+  const bool is_key_reused = step.kind == StepKind::kReferenceCountCheck;
+  PlanNode keys = is_key_reused ? MakeCountComparison(step) : MakeQueueScan(step);
   // The statement can have given the key to another row.
-  if (step.kind != StepKind::kMissingKeyCheck && action != ReferentialAction::kRestrict) {
+  if (step.kind == StepKind::kRemovalCheck && action != ReferentialAction::kRestrict) {
     keys = MakeKeyJoin(step, JoinKind::kAnti, std::move(keys), MakeTableReference(step.parent),
                        step.key.referenced_columns);
   }
@@ -590,7 +595,7 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
   } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
     builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});
-  } else if (RemovesAllReferences(action)) {
+  } else if (is_key_reused || RemovesAllReferences(action)) {
     // The action has changed every reference that the transaction's snapshot shows.
     AddMissedReferenceError(plan, step, child);
   } else {

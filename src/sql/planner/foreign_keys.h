@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "sql/planner/row_changes.h"
 
@@ -42,17 +43,19 @@ class ForeignKeyPlanner {
     kEarlyReferenceCheck,  // It precedes an action that would remove the new reference.
     kAction,
     kNullCheck,
+    kReferenceCount,  // Of the keys that an action has handled and that another row has now.
     kReferenceCheck,
     kUniqueKeyLock,
     kMissingKeyCheck,  // Of the keys that kReferenceCheck has not found: does a row still have one?
     kRemovalCheck,
+    kReferenceCountCheck,
     kDuplicateCheck
   };
 
   // A queued row has the key's values, followed for an action on update by its new values, and for
   // a reference to a replicated table by the distribution value of the referencing row. If
   // there are `removable_checks_`, their rows and those of actions end with a path
-  // (cascade_paths.cc).
+  // (cascade_paths.cc). The rows of kReferenceCountCheck end with the count.
   struct Step {
     StepKind kind = StepKind::kAction;
     bool is_update = false;  // Of the referenced row.
@@ -69,6 +72,9 @@ class ForeignKeyPlanner {
     }
     bool HasSameTrigger(const Step& other) const {
       return key.id == other.key.id && is_update == other.is_update;
+    }
+    Step MakeSuccessor(StepKind successor_kind) const {
+      return {successor_kind, is_update, key, child, parent};
     }
     void PrependCheck(PhysicalNode check) {
       result.node = {.operation = physical::Append{},
@@ -111,7 +117,7 @@ class ForeignKeyPlanner {
   void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference& child);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
-  // For kRemovalCheck and kMissingKeyCheck.
+  // For kRemovalCheck, kMissingKeyCheck and kReferenceCountCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
   // Makes `cascade`, an ON UPDATE CASCADE, fail if it could move a reference a second time.
   void AddDoubleMoveCheck(Step& cascade);
@@ -121,6 +127,14 @@ class ForeignKeyPlanner {
   // Joins `keys` with the rows of `table` that have the queued values at `positions`.
   PlanNode MakeKeyJoin(const Step& step, JoinKind kind, PlanNode keys, const TableReference& table,
                        const std::vector<ColumnPosition>& positions);
+
+  // Makes `action` queue its keys for kReferenceCount, if the statement can reuse them.
+  void AddReusedKeyCheck(Step& action);
+  PhysicalNode BuildReferenceCount(const Step& step);
+  // Returns the rows of kReferenceCountCheck whose key has more references than were counted.
+  PlanNode MakeCountComparison(const Step& step);
+  // Adds to each of the distinct rows `keys` the number of its references, as the column `count`.
+  PlanNode MakeReferenceCount(const Step& step, PlanNode keys, ColumnId count);
 
   void CollectRemovableChecks();
   // Returns the element of `removable_checks_` with the trigger of `step`, or null.
@@ -139,6 +153,8 @@ class ForeignKeyPlanner {
   // The input buffer of each has the removed references, with the paths of the rows that fired the
   // actions.
   std::vector<Step> removable_checks_;
+  // The foreign keys whose referenced columns get new values.
+  std::set<ObjectId> assigned_key_ids_;
   Step* current_action_ = nullptr;  // The one that is being built.
   bool checks_pending_references_ = false;
   bool is_building_steps_ = false;

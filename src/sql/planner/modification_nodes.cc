@@ -420,6 +420,7 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
                          .new_row = row,
                          .insertion_time = ChooseInsertionTime(builder, node, table)};
   if (operation.on_conflict) {
+    if (operation.on_conflict->assignments.empty()) InsertQueuedKeys(builder, table);
     row = AddUpsert(operation, arguments, plan, change);
   } else {
     AddFollowUps(builder, plan, change);

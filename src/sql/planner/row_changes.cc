@@ -131,6 +131,7 @@ void AddInsertionStep(PlanBuilder& builder, Subplan& plan, const RowChange& chan
   builder.GetPlan().insertion_steps.push_back(
       {.node = std::move(rows.node),
        .buffer = scan.buffer,
+       .table_id = change.table->id,
        .follows_root =
            change.insertion_time == InsertionTime::kAfterRoot || builder.IsCountingRows()});
 }

@@ -48,6 +48,17 @@ InsertionTime ChooseInsertionTime(const PlanBuilder& builder, const PlanNode& mo
              : InsertionTime::kWithRow;
 }
 
+void InsertQueuedKeys(PlanBuilder& builder, const TableDefinition& table) {
+  ExecutablePlan& plan = builder.GetPlan();
+  for (InsertionStep& step : std::exchange(plan.insertion_steps, {})) {
+    if (step.table_id == table.id && step.follows_root) {
+      plan.initial_steps.push_back({.node = std::move(step.node), .buffer = step.buffer});
+    } else {
+      plan.insertion_steps.push_back(std::move(step));
+    }
+  }
+}
+
 bool CanRemoveKeys(const PlanNode& tree, const TableDefinition& table,
                    const PlanNode* ignored_node) {
   bool is_found = false;

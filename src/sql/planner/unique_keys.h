@@ -14,6 +14,10 @@ enum class InsertionTime : uint8_t { kWithRow, kAfterModification, kAfterRoot };
 InsertionTime ChooseInsertionTime(const PlanBuilder& builder, const PlanNode& modification,
                                   const TableDefinition& table);
 
+// Makes the keys that earlier WITH queries have queued for `table` visible to the ON CONFLICT DO
+// NOTHING that `builder` is building: their insertions become initial steps.
+void InsertQueuedKeys(PlanBuilder& builder, const TableDefinition& table);
+
 // Whether a node of `tree` other than `ignored_node` can remove a unique key from `table`.
 bool CanRemoveKeys(const PlanNode& tree, const TableDefinition& table,
                    const PlanNode* ignored_node = nullptr);

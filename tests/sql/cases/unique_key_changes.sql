@@ -47,6 +47,14 @@ delete from seats; insert into seats table initial_seats; ${statement}; ${check}
 -- expect: 23505
 update seats set label = 'A';
 
+-- DO NOTHING sees the keys of an earlier part, although a later part can free keys.
+create table labels (id int primary key, code int unique);
+-- let writer: insert into labels values (3, 3) ; update labels set id = 3, code = 3 where id = 1
+-- let writer: insert into labels values (3, 3) on conflict (id) do nothing
+-- let upsert: table a on conflict ; select 4, code from a on conflict (code) ; select id, 4 from a on conflict (id)
+truncate labels; insert into labels values (1, 1), (2, 2);
+  with a as (${writer} returning *), b as (insert into labels ${upsert} do nothing) delete from labels where id = 2; table labels;
+
 -- The queued keys exceed work_mem and several batches.
 create table tickets (hall int, id int, code int unique /*postgresql: deferrable*/, rank int, primary key (hall, id),
   unique (hall, rank) /*postgresql: deferrable*/);
