@@ -444,9 +444,10 @@ PhysicalNode ForeignKeyPlanner::BuildKeyLock(const Step& step) {
     if (!has_next_step) builder_.AddNode(row, MakeMissingKeyError(step));
   });
   if (has_next_step) {
-    Enqueue(plan,
-            step.MakeSuccessor(is_unique_key ? StepKind::kDuplicateCheck : StepKind::kMissingKeyCheck),
-            step.columns, {});
+    Enqueue(
+        plan,
+        step.MakeSuccessor(is_unique_key ? StepKind::kDuplicateCheck : StepKind::kMissingKeyCheck),
+        step.columns, {});
   }
   return std::move(plan.node);
 }

@@ -14,7 +14,8 @@ void ForeignKeyPlanner::AddReusedKeyCheck(Step& action) {
   if (!assigned_key_ids_.contains(action.key.id)) return;
   std::vector<ColumnId> old_key = action.columns;
   old_key.resize(action.key.columns.size());
-  Subplan plan = builder_.Build(MakeQueueScan(action), {.columns = {old_key.begin(), old_key.end()}});
+  Subplan plan =
+      builder_.Build(MakeQueueScan(action), {.columns = {old_key.begin(), old_key.end()}});
   Enqueue(plan, action.MakeSuccessor(StepKind::kReferenceCount), old_key, {});
   builder_.AddNode(plan, physical::Filter{MakeBoolConstant(false)});
   action.PrependCheck(std::move(plan.node));
@@ -25,7 +26,9 @@ PlanNode ForeignKeyPlanner::MakeReferenceCount(const Step& step, PlanNode keys, 
   const TableReference child = MakeTableReference(step.child);
   const ExpressionPtr reference = analysis.MakeReference(child.columns[step.key.columns[0]]);
   Aggregate aggregate{
-      .calls = {{count, ExpressionResolver().ResolveFunction("count", {reference})->function, {reference}}}};
+      .calls = {{count,
+                 ExpressionResolver().ResolveFunction("count", {reference})->function,
+                 {reference}}}};
   for (const ColumnId column : step.columns)
     aggregate.keys.push_back({column, analysis.MakeReference(column)});
   return MakeNode(std::move(aggregate),
@@ -37,8 +40,9 @@ PhysicalNode ForeignKeyPlanner::BuildReferenceCount(const Step& step) {
   for (const ColumnId column : step.columns)
     distinct.keys.push_back({column, builder_.GetAnalysis().MakeReference(column)});
   PlanNode reused_keys =
-      MakeKeyJoin(step, JoinKind::kSemi, MakeNode(std::move(distinct), MakeQueueScan(step)),
-                  MakeTableReference(step.parent), step.key.referenced_columns);
+      MakeNode(std::move(distinct),
+               MakeKeyJoin(step, JoinKind::kSemi, MakeQueueScan(step),
+                           MakeTableReference(step.parent), step.key.referenced_columns));
   std::vector<ColumnId> values = step.columns;
   values.push_back(builder_.AddColumn("reference_count", TypeId::kInt8));
   Subplan plan = builder_.Build(MakeReferenceCount(step, std::move(reused_keys), values.back()),

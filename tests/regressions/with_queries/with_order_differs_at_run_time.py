@@ -20,7 +20,7 @@ SELECT CASE WHEN amount {} 0 THEN (SELECT id FROM removed) END, (SELECT id FROM 
 CASES = [
     [(REPLACEMENT.format("<"), ["NULL|NULL"], ["NULL|1"])],
     [("""WITH changed AS (UPDATE prices SET amount = 30 WHERE id = 2 RETURNING id)
-         SELECT id FROM prices WHERE id = 2 AND EXISTS (SELECT FROM changed) FOR UPDATE""", [], ["2"])],
+         SELECT id FROM prices WHERE id = 2 AND EXISTS (SELECT FROM changed) FOR UPDATE""", ["2"])],
 ]
 
 
