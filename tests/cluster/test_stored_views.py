@@ -188,6 +188,18 @@ def test_restored_views_keep_their_rows(release, start_cluster, tmp_path_factory
     check_slice_index(cluster.connect(), release)
 
 
+def test_a_view_looks_up_a_role_by_name(connection, postgresql_connection):
+    connection.execute("""CREATE ROLE teller; CREATE VIEW tellers AS
+                          SELECT 'teller'::regrole::text AS a, '{teller}'::regrole[]::text AS b""")
+    (text,) = connection.execute("SELECT pg_get_viewdef('tellers'::regclass)").fetchone()
+    postgresql_connection.execute(f"CREATE ROLE teller; CREATE TEMP VIEW tellers AS {text}")
+    connection.execute("DROP ROLE teller")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        connection.execute("TABLE tellers")
+    connection.execute("CREATE ROLE teller")
+    assert connection.execute("TABLE tellers").fetchall() == [("teller", "{teller}")]
+
+
 def write_archive(release, directory):
     with run_cluster(directory, 1, 1, 1) as cluster:
         create_views(cluster.connect(), release)

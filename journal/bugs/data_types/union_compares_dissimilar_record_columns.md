@@ -11,7 +11,7 @@ Suspected by a model that read the code, and reproduced by the model that fixed 
 - Repeats: every run.
 
 Fix: the evaluator compares the field types that each record value carries. If a statement constructs dissimilar records, `AddRecordChecks()` sorts the input
-of each node with a record key and compares adjacent rows, so each record is evaluated once. A recursive `UNION` has no such input: it keeps both rows.
+of each node with a record key and compares adjacent rows, so each record is evaluated once. A recursive `UNION` has no such input: as in PostgreSQL, it checks the records whose hashes are equal.
 
 Attempt: a4fc854e used `FindRowStructure()`, which follows a column to its row. It was reverted, because valid queries failed with
 [`EXCEPT` and `INTERSECT`](../data_types/except_refuses_distinct_records.md) and with [`UNION`](../data_types/union_runs_guarded_subquery.md).

@@ -4,6 +4,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/portable_definitions.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
 #include "sql/functions/registry.h"
@@ -33,7 +34,9 @@ Status CheckValueCount(const ast::Insert& node, size_t value_count, size_t colum
 }
 
 // Returns whether a value that the statement supplies for `column` is stored.
-Result<bool> CheckSuppliedValue(const ColumnDefinition& column, Overriding overriding) {
+Result<bool> CheckSuppliedValue(const ColumnDefinition& column, Overriding overriding,
+                                const AccessContext& access) {
+  if (access.is_restoring && IsDumpedAsPlainColumn(column)) return false;
   if (column.is_generated ||
       (column.identity == IdentityKind::kAlways && overriding == Overriding::kNone)) {
     return Error{
@@ -171,8 +174,8 @@ Status StatementBinder::BindInsertRows(Scope& scope, const ast::Insert& node,
     for (size_t index = 0; index < value_count; ++index) {
       if (row[index]->GetIf<ast::DefaultValue>() != nullptr) continue;
       ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, *row[index]));
-      ASSIGN_OR_RETURN(const bool is_stored,
-                       CheckSuppliedValue(table.columns[positions[index]], node.overriding));
+      ASSIGN_OR_RETURN(const bool is_stored, CheckSuppliedValue(table.columns[positions[index]],
+                                                                node.overriding, *access_));
       has_stateful_call |=
           value->Has(Expression::kVolatile) && value->Has(Expression::kCoordinatorOnly);
       if (is_stored) cells[index] = std::move(value);
@@ -231,8 +234,8 @@ Status StatementBinder::BindInsertQuery(Scope& scope, const ast::Insert& node,
   }
   RETURN_IF_ERROR(Materialize(scope, *source));
   for (size_t index = 0; index < source->columns.size(); ++index) {
-    ASSIGN_OR_RETURN(const bool is_stored,
-                     CheckSuppliedValue(table.columns[positions[index]], node.overriding));
+    ASSIGN_OR_RETURN(const bool is_stored, CheckSuppliedValue(table.columns[positions[index]],
+                                                              node.overriding, *access_));
     if (is_stored) values[positions[index]] = source->columns[index].expression;
   }
   plan = std::move(source->plan);
@@ -359,8 +362,11 @@ Result<std::vector<ColumnPosition>> StatementBinder::ResolveCopyColumns(
   std::vector<ColumnPosition> positions;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const ColumnPosition position, ResolveTargetColumn(table, {name}));
-    if (table.columns[position].is_generated && !copy.is_backup &&
-        (copy.is_from || !access_->is_dumping)) {
+    const ColumnDefinition& column = table.columns[position];
+    // CompleteRow() replaces a dumped value.
+    const bool is_dumped =
+        copy.is_from ? access_->is_restoring && IsDumpedAsPlainColumn(column) : access_->is_dumping;
+    if (column.is_generated && !copy.is_backup && !is_dumped) {
       return MakeError(sql_state::kInvalidColumnReference, "column \"{}\" is a generated column",
                        name);
     }

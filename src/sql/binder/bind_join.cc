@@ -67,7 +67,8 @@ void StatementBinder::MarkNullable(const Scope& scope, std::span<Range> ranges, 
       if (GetDomainId(*column.expression) != 0)
         ClearDomainIfNotNull(columns_[column.expression->index].domain_id);
     }
-    if (std::exchange(range.is_nullable, true) || range.has_not_null_column) continue;
+    if (range.is_join || std::exchange(range.is_nullable, true) || range.has_not_null_column)
+      continue;
     if (marker == nullptr)
       marker = AddProjection(scope, "has_row", MakeBoolConstant(true), project);
     range.row_marker = marker;
@@ -110,7 +111,7 @@ Status StatementBinder::BindJoin(Scope& scope, const ast::Join& join, PlanNode& 
   RETURN_IF_ERROR(CheckRangeNames(inputs, left_count));
 
   // The last range of each side has all of that side's columns.
-  Range joined;
+  Range joined{.is_join = true};
   ASSIGN_OR_RETURN(ExpressionPtr condition,
                    MergeJoinColumns(join, inputs[left_count - 1], inputs.back(), joined));
   if (join.condition != nullptr) {

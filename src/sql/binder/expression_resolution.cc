@@ -118,7 +118,8 @@ void ExpressionResolution::ResolveLiteral(ast::Expression& node) {
   if (conversions.size() != 1 || conversions[0].constant == nullptr) return;
   const Type target = conversions[0].target;
   const Expression& constant = *conversions[0].constant;
-  if (!target.IsObjectReference()) {
+  // No dependency protects a role, so each reader looks up its name.
+  if (!target.IsObjectReference() || target.id == TypeId::kRegrole) {
     node.node = ast::Constant{constant.type.GetOid(), Encode(constant.value)};
     if (constant.type.WithoutModifier() != target) AddImplicitCast(node, target);
   } else if (target.id != TypeId::kRegproc && target.id != TypeId::kRegprocedure) {

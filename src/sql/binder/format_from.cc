@@ -44,6 +44,7 @@ std::string GetWrittenName(const ast::FromItem& item) {
 std::string QueryFormatter::FormatFromItem(const ast::FromItem& item) {
   PrintedRange& range = ranges_[item.range_id];
   range.columns.clear();
+  range.joins_with_row_use.clear();
   const auto* join = std::get_if<ast::Join>(&item.node);
   const auto* relation = std::get_if<ast::RelationReference>(&item.node);
   std::string text;
@@ -64,6 +65,7 @@ std::string QueryFormatter::FormatFromItem(const ast::FromItem& item) {
   const bool has_own_row = relation != nullptr ||
                            (join == nullptr && std::ranges::equal(range.columns, item.column_names,
                                                                   {}, &PrintedColumn::name));
+  if (join != nullptr && range.has_row_use) range.joins_with_row_use.push_back(&item);
   return has_own_row || !range.has_row_use ? text : AddRowSubquery(text, item, range);
 }
 
@@ -71,10 +73,14 @@ std::string QueryFormatter::FormatJoin(const ast::Join& join, PrintedRange& rang
   using enum ast::Join::Kind;
   const uint32_t left_id = join.left->range_id;
   const uint32_t right_id = join.right->range_id;
-  for (const uint32_t id : {left_id, right_id})
+  const auto is_padded = [&](uint32_t side_id) {
+    return join.kind == kFull || join.kind == (side_id == left_id ? kRight : kLeft);
+  };
+  for (const uint32_t id : {left_id, right_id}) {
     ranges_[id].has_column_use |= range.has_column_use || range.has_row_use;
-  ranges_[left_id].is_grouped = range.is_grouped && (join.kind == kInner || join.kind == kLeft);
-  ranges_[right_id].is_grouped = range.is_grouped && (join.kind == kInner || join.kind == kRight);
+    ranges_[id].is_grouped = range.is_grouped;
+    ranges_[id].is_nullable = range.is_nullable || is_padded(id);
+  }
   const std::string left = FormatFromItem(*join.left);
   const std::string right = FormatFromItem(*join.right);
 
@@ -113,8 +119,20 @@ std::string QueryFormatter::FormatJoin(const ast::Join& join, PrintedRange& rang
   } else if (!join.is_natural) {
     condition = " ON true";
   }
-  return fmt::format("({} {}{} {}{})", left, prefix, kNames[static_cast<size_t>(join.kind)], right,
-                     condition);
+  std::string text = fmt::format("({} {}{} {}{})", left, prefix,
+                                 kNames[static_cast<size_t>(join.kind)], right, condition);
+  for (const uint32_t side_id : {left_id, right_id}) {
+    for (const ast::FromItem* item : std::exchange(ranges_[side_id].joins_with_row_use, {})) {
+      range.joins_with_row_use.push_back(item);
+      if (!is_padded(side_id)) continue;
+      // The padding makes the row of the earlier subquery NULL, but a join's row has NULL fields.
+      PrintedRange& padded_range = ranges_[item->range_id];
+      padded_range.is_nullable = range.is_nullable;
+      text = AddRowSubquery(text, *item, padded_range);
+      AddWork(text.size());
+    }
+  }
+  return text;
 }
 
 std::string QueryFormatter::FormatTableFunction(const ast::TableFunction& function) {
@@ -198,7 +216,7 @@ std::string QueryFormatter::AddRowSubquery(const std::string& text, const ast::F
   });
   const std::string name = ReserveRangeName(GetWrittenName(item));
   // Keys that are columns of the item would not determine the columns of another FROM item.
-  if (range.is_grouped && range.has_column_use) {
+  if (range.is_grouped && !range.is_nullable && range.has_column_use) {
     range.row_text = fmt::format("(SELECT ({0}.*)::record FROM (SELECT {1}) {0})", name, outputs);
     return text;
   }

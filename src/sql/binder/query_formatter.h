@@ -33,7 +33,9 @@ class QueryFormatter {
     std::vector<PrintedColumn> columns;
     bool has_column_use = false;
     bool has_row_use = false;
-    bool is_grouped = false;  // Its query has GROUP BY, and no outer join pads it.
+    bool is_grouped = false;   // Its query has GROUP BY.
+    bool is_nullable = false;  // An outer join that has yet to be printed pads it.
+    std::vector<const ast::FromItem*> joins_with_row_use;  // Itself, and those within it.
   };
 
   // format_query.cc

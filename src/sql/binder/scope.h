@@ -85,8 +85,9 @@ struct Range {
   std::optional<NamedExpression> system_column;  // Only its name finds it.
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.
-  bool is_nullable = false;         // It is on the nullable side of an outer join.
+  bool is_nullable = false;         // An outer join can make its whole row NULL.
   bool has_not_null_column = false;
+  bool is_join = false;  // As in PostgreSQL 15, an outer join pads its whole row with NULL fields.
   // If it is nullable and has no NOT NULL column: a column that is NULL only in padding rows.
   ExpressionPtr row_marker;
   bool is_lateral_forbidden = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/user_types.h"
+#include "sql/functions/pattern_translator.h"
 
 namespace snapshard::sql {
 namespace {
@@ -42,6 +43,38 @@ bool IsStableNode(const Expression& node) {
          (function->name == "date_trunc" && node.arguments.size() == 3);
 }
 
+bool IsRefusedPatternCall(const Expression& node) {
+  if (node.function.definition == nullptr || node.arguments.size() < 2) return false;
+  const Expression& pattern = *node.arguments[1];
+  if (pattern.kind != ExpressionKind::kConstant || pattern.value.GetKind() != ValueKind::kString)
+    return false;
+  static constexpr std::string_view kPredicates[] = {"~", "~*", "!~", "!~*", "regexp_like"};
+  const std::string& name = node.function.definition->name;
+  const bool is_predicate = std::ranges::count(kPredicates, name) > 0;
+  if (!is_predicate && !name.starts_with("regexp_") &&
+      (name != "substring" || node.arguments.size() != 2))
+    return false;
+  const Result<TranslatedPattern> translated = TranslatePattern(pattern.value.AsString(), {});
+  return !translated.IsOk() || (!is_predicate && translated->has_ambiguous_extent);
+}
+
+bool HasRefusedPattern(const Expression& expression) {
+  bool is_found = false;
+  VisitExpression(expression,
+                  [&](const Expression& node) { is_found |= IsRefusedPatternCall(node); });
+  return is_found;
+}
+
+bool IsRefusedCheck(const CheckDefinition& check) {
+  return check.state == BuildState::kValid && HasRefusedPattern(*check.condition);
+}
+
+void DeferRefusedChecks(std::vector<CheckDefinition>& checks) {
+  for (CheckDefinition& check : checks) {
+    if (IsRefusedCheck(check)) check.state = BuildState::kNotValid;
+  }
+}
+
 // The result is only printed, so its casts need no functions.
 ExpressionPtr MakeGenerationCondition(const ColumnDefinition& column, ColumnPosition position) {
   const auto make_cast = [](ExpressionPtr operand, Type type) {
@@ -67,19 +100,30 @@ bool IsStableInPostgresql(const ExpressionPtr& expression) {
   return is_stable;
 }
 
+bool IsDumpedAsPlainColumn(const ColumnDefinition& column) {
+  if (!column.is_generated || column.is_dropped) return false;
+  const ExpressionPtr generation = column.GetWrittenDefault();
+  return IsStableInPostgresql(generation) || HasRefusedPattern(*RemoveDomainChecks(generation));
+}
+
 Result<Catalog> MakeDumpCatalog(const Catalog& catalog) {
   CatalogChange change;
   ObjectId next_id = kFirstGenerationCheckId;
-  const auto needs_check = [](const ColumnDefinition& column) {
-    return column.is_generated && !column.is_dropped &&
-           IsStableInPostgresql(column.GetWrittenDefault());
-  };
+  for (const auto* original : catalog.List<UserTypeDefinition>()) {
+    if (std::ranges::none_of(original->checks, IsRefusedCheck)) continue;
+    UserTypeDefinition domain = *original;
+    DeferRefusedChecks(domain.checks);
+    change.definitions[domain.id] = Encode(CatalogObject(domain));
+  }
   for (const auto* original : catalog.List<TableDefinition>()) {
-    if (std::ranges::none_of(original->columns, needs_check)) continue;
+    if (std::ranges::none_of(original->columns, IsDumpedAsPlainColumn) &&
+        std::ranges::none_of(original->checks, IsRefusedCheck))
+      continue;
     TableDefinition table = *original;
+    DeferRefusedChecks(table.checks);
     for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
       ColumnDefinition& column = table.columns[position];
-      if (!needs_check(column)) continue;
+      if (!IsDumpedAsPlainColumn(column)) continue;
       table.checks.push_back({.id = next_id++,
                               .name = fmt::format("{}{}", kGenerationCheckPrefix, position + 1),
                               .condition = MakeGenerationCondition(column, position),

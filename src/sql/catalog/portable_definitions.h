@@ -15,10 +15,16 @@ inline constexpr ObjectId kFirstGenerationCheckId = 0xff000000;
 // `expression` may be null.
 bool IsStableInPostgresql(const ExpressionPtr& expression);
 
+// Whether `column` is a generated column whose values a dump contains. See MakeDumpCatalog().
+bool IsDumpedAsPlainColumn(const ColumnDefinition& column);
+
 // Returns `catalog` as pg_dump sees it. PostgreSQL would refuse a table with such a generated
 // column, and then its rows. So the column becomes a plain one, with the NOT VALID check `NOT
 // (column::text IS DISTINCT FROM generation::type::text)`, which pg_dump adds after the rows.
 // PostgreSQL enforces that check, and DdlEditor turns it back into a generated column.
+//
+// Releases before 0.4.0 accepted more regular expressions. A generated column with such a pattern
+// gets the same form, and a check with one becomes NOT VALID, so that the rows load first.
 Result<Catalog> MakeDumpCatalog(const Catalog& catalog);
 
 }  // namespace snapshard::sql

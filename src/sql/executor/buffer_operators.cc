@@ -5,6 +5,7 @@
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"
+#include "sql/types/record_types.h"
 
 namespace snapshard::sql {
 namespace {
@@ -186,7 +187,9 @@ class RecursiveUnionOperator final : public NodeOperator<physical::RecursiveUnio
     for (size_t index = 0; index < rows_.GetRowCount(); ++index) {
       const std::span<Value> row = rows_.GetRow(index);
       if (!operation_.keeps_duplicates) {
-        if (seen_rows_.Find(row) != HashIndex::kNoRow) continue;
+        const bool is_duplicate = seen_rows_.Find(row) != HashIndex::kNoRow;
+        CO_RETURN_IF_ERROR(CheckCandidateTypes(row));
+        if (is_duplicate) continue;
         seen_rows_.Add(row);
       }
       CO_RETURN_IF_ERROR(next_rows_.AddRow(row));
@@ -203,6 +206,15 @@ class RecursiveUnionOperator final : public NodeOperator<physical::RecursiveUnio
 
  private:
   static constexpr size_t kMaxSeenRowsSizeBytes = size_t{1} << 30;
+
+  // As in PostgreSQL, only records with equal hashes are compared.
+  Status CheckCandidateTypes(RowView row) const {
+    const uint32_t candidate = seen_rows_.FindFirstCandidate();
+    if (candidate == HashIndex::kNoRow) return {};
+    for (size_t index = 0; index < row.size(); ++index)
+      RETURN_IF_ERROR(CheckRecordTypes(row[index], seen_rows_.GetKey(candidate)[index]));
+    return {};
+  }
 
   OperatorPtr term_;
   std::vector<Position> all_positions_;

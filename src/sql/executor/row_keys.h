@@ -128,6 +128,9 @@ class KeySet {
     return index;
   }
 
+  // The first key with the hash of the last Find()'s row, equal to it or not, or HashIndex::kNoRow.
+  uint32_t FindFirstCandidate() const { return index_.FindFirstRow(last_hash_); }
+
   // Requires: the last Find() was for `row`, and failed.
   uint32_t Add(RowView row) {
     index_.AddRow(last_hash_);

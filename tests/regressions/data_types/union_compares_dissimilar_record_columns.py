@@ -18,7 +18,7 @@ def reproduce(is_control):
     return sql_support.check_cases("SELECT", [[
         (f"SELECT r FROM (SELECT ROW(0) r) a {operation} SELECT r FROM (SELECT ROW({field}) r) b", rows if is_control else "ERROR 42804")
         for operation, rows in (("UNION", ["(0)"]), ("INTERSECT", ["(0)"]), ("EXCEPT", []))], [
-        (f"WITH RECURSIVE t (r) AS (SELECT ROW(0) UNION SELECT ROW({field}) FROM t) SELECT count(*) FROM t", ["1" if is_control else "2"])]])
+        (f"WITH RECURSIVE t (r) AS (SELECT ROW(0) UNION SELECT ROW({field}) FROM t) SELECT count(*) FROM t", ["1"] if is_control else "ERROR 42804")]])
 
 
 support.run_reproduction(reproduce)

@@ -39,3 +39,9 @@ with a as (select row(id, 0) r from amounts where id = 1), b as (select ${other}
 create view common_rows as select count(*) from (select r from (select row(0) r) a intersect select r from (select row(0.0) r) b) c;
 table common_rows;
 select row(case when whole <> 1 then (select 1 / (a.whole - 1)) end, whole) from amounts a union select row(id, exact) from amounts;
+
+-- A recursive UNION compares the records whose hashes are equal.
+WITH RECURSIVE t (r) AS (SELECT ROW(0) UNION SELECT ROW(date '2000-01-01') FROM t) SELECT r::text FROM t;
+WITH RECURSIVE t (r) AS (SELECT ROW(NULL::int) UNION SELECT ROW(NULL::date) FROM t) SELECT r::text FROM t;
+WITH RECURSIVE t (r) AS (SELECT ROW(1) UNION SELECT ROW('a'::text) FROM t) SELECT r::text FROM t;
+WITH RECURSIVE t (r) AS (SELECT ROW(1) UNION SELECT ROW(1) FROM t) SELECT r::text FROM t;
