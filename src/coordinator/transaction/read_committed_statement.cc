@@ -2,9 +2,13 @@
 
 #include "common/metrics.h"
 #include "coordinator/transaction/probe_forwarder.h"
+#include "coordinator/transaction/row_reservations.h"
 
 namespace snapshard::coordinator {
 namespace {
+
+// Above the longest interval of deadlock probes.
+constexpr std::chrono::milliseconds kMaxUnconditionalBackoff{160};
 
 Counter repetition_counter("coordinator_statement_retries_total",
                            "Runs of READ COMMITTED statements that the coordinator repeated.");
@@ -74,8 +78,19 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
   attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
+  std::optional<ContendedRow> row = context_.retry_policy.GetContendedRow();
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
+  if (action == RepetitionPolicy::Action::kRepeatWithoutLocks)
+    co_await WaitAfterDeadlock(std::move(row));
   co_return false;
+}
+
+Task<> ReadCommittedStatement::WaitAfterDeadlock(std::optional<ContendedRow> row) {
+  const std::chrono::milliseconds backoff = policy_.RecordDeadlock();
+  if (backoff.count() == 0) co_return;
+  if (!row) co_return co_await Sleep(cluster_.loop, std::min(backoff, kMaxUnconditionalBackoff));
+  RowReservations reservations(cluster_, context_);
+  co_await reservations.WaitForRow(attempt_.age, *row, backoff);
 }
 
 void ReadCommittedStatement::RequestConfirmation() {

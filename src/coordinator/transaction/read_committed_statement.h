@@ -23,6 +23,8 @@ class ReadCommittedStatement final : public RepeatableStatement {
   // Ends the run as the victim of a deadlock, unless the policy refuses.
   bool BreakCycle();
   void SetCycleBreaker(Function<bool()> break_cycle);
+  // `row` is the one for which the victim of a deadlock was waiting, if that is known.
+  Task<> WaitAfterDeadlock(std::optional<ContendedRow> row);
   // A snapshot shows which primaries have been replaced before it was requested.
   void RequestConfirmation();
   Task<> ReceiveConfirmation();

@@ -64,6 +64,16 @@ Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
   co_return Status();
 }
 
+Task<> RowReservations::WaitForRow(TransactionId age, const ContendedRow& row,
+                                   std::chrono::milliseconds timeout) {
+  if (context_.lock_timeout.count() > 0) timeout = std::min(timeout, context_.lock_timeout);
+  const ScopedValue lock_timeout(context_.lock_timeout, timeout);
+  GroupClient& client = *cluster_.groups.at(row.group);
+  AddGroup(age, client);
+  std::ignore = co_await ReserveRow(client, {.age = age, .key = row.key, .is_revocable = true});
+  Release();
+}
+
 void RowReservations::Release() {
   for (GroupClient* client : clients_) {
     client->Send(data_protocol::ReleaseRows{age_});

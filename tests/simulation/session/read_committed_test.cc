@@ -276,6 +276,21 @@ TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOr
   EXPECT_EQ(client_->AwaitReplies(), "101;102;SELECT 2;Z;");
 }
 
+TEST_F(ReadCommittedTest, DeadlockVictimsDoNotRetakeASharedLockInTurn) {
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  std::vector<std::unique_ptr<SqlClient>> sharers;
+  for (int id = 3; id < 8; ++id) {
+    SqlClient& sharer = *sharers.emplace_back(cluster_.LogIn());
+    RunSuccessfully(sharer, kBegin);
+    if (id % 2 == 0) RunSuccessfully(sharer, fmt::format("INSERT INTO accounts VALUES ({})", id));
+    StartQuery(sharer, "SELECT balance FROM accounts WHERE id < 3 FOR SHARE");
+  }
+  client_->SendQuery("UPDATE accounts SET balance = 7; COMMIT");
+  simulation_.RunFor(2s);
+  ASSERT_EQ(client_->TakeReplies(), "UPDATE 2;COMMIT;Z;");
+  for (const auto& sharer : sharers) EXPECT_EQ(sharer->AwaitReplies(), "7;7;SELECT 2;Z;");
+}
+
 TEST_F(ReadCommittedTest, ShortMigrationDoesNotFailTheHolderOfAContendedRow) {
   const auto migrator = cluster_.LogIn();
   RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
