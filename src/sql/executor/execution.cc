@@ -10,6 +10,8 @@
 namespace snapshard::sql {
 namespace {
 
+constexpr uint32_t kMaxOrderedLockCount = 100;  // Each takes a round trip.
+
 // Whether `error` depends only on the evaluated expressions and rows, and not on the transaction.
 bool IsEvaluationError(const Error& error) {
   constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42"};
@@ -57,6 +59,7 @@ class StatementExecution final : public Execution {
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
     state_.coordinator = &coordinator_;
+    if (arguments.locks_in_order) remaining_ordered_lock_count_ = kMaxOrderedLockCount;
     if (arguments.collects_statistics) {
       coordinator_.statistics = std::make_unique<HashMap<const PhysicalNode*, NodeStatistics>>();
     }
@@ -68,7 +71,9 @@ class StatementExecution final : public Execution {
       // Other statements can run between DECLARE and the first FETCH.
       const CommandId command_id = is_started_ ? coordinator_.transaction.StartCommand() : 0;
       if (command_id > coordinator_.command_id + 1) LockInLaterCommand(command_id);
-      if (has_row_limit && plan_->on_demand_variant && CanExceedRowCount(needed_row_count))
+      const bool locks_in_order = remaining_ordered_lock_count_ > 0;
+      if ((has_row_limit || locks_in_order) && plan_->on_demand_variant &&
+          CanExceedRowCount(locks_in_order ? 1 : needed_row_count))
         ReplacePlan(plan_->on_demand_variant);
     }
     withholds_rows_ = plan_->acquires_locks && !(plan_->locks_on_demand && has_row_limit) &&
@@ -139,7 +144,9 @@ class StatementExecution final : public Execution {
     }
     do {
       state_.StartSlice();
-      CO_RETURN_IF_ERROR(co_await root_->Produce(batch, row_count_hint));
+      const bool is_ordered = remaining_ordered_lock_count_ > 0;
+      if (is_ordered) --remaining_ordered_lock_count_;
+      CO_RETURN_IF_ERROR(co_await root_->Produce(batch, is_ordered ? 1 : row_count_hint));
       state_.AddWork(batch.GetRowCount() + 1);
       if (!plan_->returns_rows) batch.Reset(0);
       if (withholds_rows_) CO_RETURN_IF_ERROR(StoreRows(batch));
@@ -283,6 +290,7 @@ class StatementExecution final : public Execution {
   ExecutionState state_;
   OperatorPtr root_;
   PendingChecks* pending_checks_ = nullptr;
+  uint32_t remaining_ordered_lock_count_ = 0;
   bool is_row_work_;
   bool has_current_snapshot_;
   bool is_started_ = false;

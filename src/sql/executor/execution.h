@@ -73,6 +73,9 @@ struct ExecutionArguments {
   std::optional<CommandId> read_command_id;
   // As in FragmentRequest. The caller has already waited for the plan's tables.
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
+  // The first rows are locked one at a time, in the order of the result. Requires:
+  // HasOnDemandVariant(), and the first read has no row limit.
+  bool locks_in_order = false;
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

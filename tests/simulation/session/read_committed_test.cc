@@ -271,9 +271,28 @@ TEST_F(ReadCommittedTest, StatementsThatLockOnBothGroupsDoNotFailEachOther) {
 TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOrder) {
   RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
   RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
-  StartQuery(*client_, "SELECT balance FROM accounts WHERE id IN (1, 2) ORDER BY id FOR UPDATE");
+  StartQuery(*client_, "UPDATE accounts SET balance = 0 WHERE id IN (1, 2)");
   EXPECT_EQ(other_client_->RunQuery(FormatAddition(2, 2) + "; COMMIT"), "102;UPDATE 1;COMMIT;Z;");
-  EXPECT_EQ(client_->AwaitReplies(), "101;102;SELECT 2;Z;");
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder) {
+  StartQuery(*other_client_, fmt::format("SELECT pg_sleep(0.1); {}; {}", FormatAddition(1, 10),
+                                         FormatAddition(2, 10)));
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  simulation_.RunFor(200ms);
+
+  EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "101;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(2, 1));
+  StartQuery(*client_,
+             "SELECT balance FROM accounts WHERE id IN (1, 2) ORDER BY id DESC FOR UPDATE");
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "1;SELECT 1;Z;");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "101;100;SELECT 2;Z;");
 }
 
 TEST_F(ReadCommittedTest, DeadlockVictimsDoNotRetakeASharedLockInTurn) {

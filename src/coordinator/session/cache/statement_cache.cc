@@ -175,6 +175,10 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
+  const sql::ast::Query* ordered_query = FindQuery();
+  planned->has_ordered_locks = ordered_query != nullptr && !ordered_query->order_by.empty() &&
+                               !planned->has_non_waiting_lock &&
+                               sql::HasOnDemandVariant(*planned->plan);
   planned->request_pattern = sql::GetRequestPattern(*planned->plan);
   if (const int64_t size = scope.GetAllocatedSize(); size >= PlanMemory::kMinSize) {
     planned->memory = std::make_unique<PlanMemory>(size, scope.ReleaseCharge(),

@@ -78,6 +78,7 @@ struct PlannedStatement {
   sql::CommandKind command = sql::CommandKind::kSelect;
   bool acquires_locks = false;
   bool locks_all_reads = false;
+  bool has_ordered_locks = false;  // It may wait for the locks of several rows, and has ORDER BY.
   bool has_non_waiting_lock = false;
   sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
   // It reads a table with a partial or an expression index, which only literals can match.

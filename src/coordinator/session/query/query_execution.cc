@@ -167,9 +167,9 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
        .has_current_snapshot = has_current_snapshot,
        .pending_checks = &session.block.GetPendingChecks(),
        .read_command_id = options.read_command_id,
-       .retained_snapshot = uses_statement_snapshot && !plan.acquires_locks
-                                ? transaction.RetainSnapshot()
-                                : nullptr});
+       .retained_snapshot =
+           uses_statement_snapshot && !plan.acquires_locks ? transaction.RetainSnapshot() : nullptr,
+       .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan)});
 }
 
 Task<Status> RefreshPlanForNextRun(SessionState& session, PreparedStatement& prepared) {
@@ -206,7 +206,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
 
 bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan) {
   // No table lock tells the loop that a view's result type is about to change.
-  return plan.locks_all_reads && !plan.has_non_waiting_lock && plan.view_ids.empty() &&
+  return plan.locks_all_reads && !plan.has_ordered_locks && !plan.has_non_waiting_lock &&
+         plan.view_ids.empty() &&
          session.block.CanUseCachedSnapshot(sql::GetTableAccesses(*plan.plan)) &&
          plan.IsValidFor(session.block.GetCatalog(), session.GetAccessContext());
 }

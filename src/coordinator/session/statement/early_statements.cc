@@ -13,7 +13,8 @@ sql::RequestPattern GetRequestPattern(const SessionState& session,
   // A statement with its own snapshot may run again, before any later one. A whole transaction can
   // start to use those at any message, so its statements must have sent all their requests.
   if (session.block.IsReadCommitted() &&
-      (!session.block.IsWhole() || !plan.locks_all_reads || plan.request_pattern != kOrderedAtOnce))
+      (!session.block.IsWhole() || !plan.locks_all_reads || plan.has_ordered_locks ||
+       plan.request_pattern != kOrderedAtOnce))
     return kOther;
   return plan.request_pattern;
 }
