@@ -25,11 +25,15 @@ Result<Client> Client::Connect(const std::string& url_text, Duration timeout,
   RETURN_IF_ERROR(
       RunUntilDone(*client.loop_, identity.CheckConnection(*client.connection_, url.address)));
   client.connection_->SetTimeout(timeout);
-  RETURN_IF_ERROR(client
-                      .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
-                             "SET check_function_bodies = off;"
-                             "SET idle_in_transaction_session_timeout = 0")
-                      .GetStatus());
+  RETURN_IF_ERROR(
+      client
+          .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
+                 "SET check_function_bodies = off;"
+                 "SET lock_timeout = 0; SET idle_session_timeout = 0; SET IntervalStyle = postgres;"
+                 "SET search_path = '$user', public; SET default_transaction_read_only = off;"
+                 "SET default_transaction_isolation = 'repeatable read';"
+                 "SET idle_in_transaction_session_timeout = 0")
+          .GetStatus());
   return client;
 }
 

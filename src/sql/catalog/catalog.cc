@@ -286,7 +286,7 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
     update(dependencies_, std::pair(referenced_id, id));
   std::visit(
       Overloaded{
-          [](std::monostate) {},
+          [](std::monostate) {}, [](const DatabaseDefinition&) {},
           [&](const SchemaDefinition& schema) { update(schemas_, schema.name, &schema); },
           [&](const RoleDefinition& role) { update(roles_, role.name, &role); },
           [&](const UserTypeDefinition& type) {

@@ -11,6 +11,7 @@
 #include "common/persistent_map.h"
 #include "common/status.h"
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/stored_settings.h"
 #include "txn/catalog_image.h"
 
 namespace snapshard::sql {
@@ -25,7 +26,7 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 // "public", which otherwise exists without being stored.
 using CatalogObject =
     std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
-                 SequenceDefinition, RoleDefinition, UserTypeDefinition>;
+                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;

@@ -262,6 +262,9 @@ class DdlEditor {
   // take from their domains.
   void ApplyDomains(TableDefinition& table) const;
 
+  // stored_settings.cc
+  Status Apply(const ast::AlterSetting& statement);
+
   // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);

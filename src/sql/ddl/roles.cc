@@ -152,6 +152,8 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
           .detail = fmt::format("{} {}", object->owner == name ? "owner of" : "privileges for",
                                 object->name)};
     }
+    DatabaseDefinition database = GetDatabase(*catalog_);
+    if (database.settings.erase(role->id) > 0) Store(kDatabaseId, database);
     ApplyChange({.definitions = {{role->id, std::nullopt}}});
     for (const RoleDefinition* listed : catalog_->List<RoleDefinition>()) {
       RoleDefinition member = *listed;

@@ -103,6 +103,7 @@ class SchemaDumper {
   }
 
   SchemaDump Finish(const std::string& administrator) && {
+    std::ranges::copy(DumpStoredSettings(catalog_), std::back_inserter(after_));
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
       if (role->can_login)
         after_.push_back(fmt::format("ALTER ROLE {} LOGIN", QuoteIdentifier(role->name)));

@@ -246,6 +246,13 @@ struct DefineRole {
   NameList parent_roles;                // IN ROLE.
 };
 
+// ALTER ROLE and ALTER DATABASE with SET or RESET.
+struct AlterSetting {
+  std::optional<std::string> role;  // Nothing for all roles, and empty for CURRENT_USER.
+  std::string database;             // Empty if the statement names none.
+  SetVariable change;
+};
+
 struct DropRole {
   NameList names;
   bool has_if_exists = false;
@@ -316,7 +323,7 @@ struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
-               AlterDomain, SetTypeOwner, SetSchemaOwner, DoBlock>
+               AlterDomain, SetTypeOwner, SetSchemaOwner, DoBlock, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

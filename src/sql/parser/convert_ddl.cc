@@ -89,9 +89,18 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return ConvertGrant(CastNode<GrantStmt>(node));
     case T_GrantRoleStmt:
       return ConvertGrantRoles(CastNode<GrantRoleStmt>(node));
-    case T_AlterRoleSetStmt:
-      Refuse("ALTER ROLE SET");
-      return {};
+    case T_AlterRoleSetStmt: {
+      const auto& raw = CastNode<AlterRoleSetStmt>(node);
+      return {ast::AlterSetting{
+                  raw.role == nullptr ? std::nullopt : std::optional(ConvertRole(*raw.role)),
+                  ToText(raw.database), ConvertStoredSetting(*raw.setstmt)},
+              "ALTER ROLE"};
+    }
+    case T_AlterDatabaseSetStmt: {
+      const auto& raw = CastNode<AlterDatabaseSetStmt>(node);
+      return {ast::AlterSetting{std::nullopt, raw.dbname, ConvertStoredSetting(*raw.setstmt)},
+              "ALTER DATABASE"};
+    }
     case T_AlterOwnerStmt: {
       const auto& raw = CastNode<AlterOwnerStmt>(node);
       if (raw.objectType == OBJECT_SCHEMA) {
@@ -154,7 +163,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
   for (const DefElem* option : GetElements<DefElem>(node.options)) {
     const std::string_view name = option->defname;
     has_legacy_nullif |= name == "legacy_nullif";
-    RefuseIf((name != "legacy_nullif" && name != "legacy_syntax") || option->defnamespace != nullptr || option->arg != nullptr,
+    RefuseIf((name != "legacy_nullif" && name != "legacy_syntax") ||
+                 option->defnamespace != nullptr || option->arg != nullptr,
              "CREATE VIEW with options");
   }
   RefuseIf(IsRecursiveView(text_), "CREATE RECURSIVE VIEW");
@@ -163,7 +173,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
                           .has_or_replace = node.replace,
                           .column_names = ConvertNames(node.aliases),
                           .query = ConvertQuery(node.query),
-                          .has_legacy_syntax = node.options != nullptr, .has_legacy_nullif = has_legacy_nullif},
+                          .has_legacy_syntax = node.options != nullptr,
+                          .has_legacy_nullif = has_legacy_nullif},
           "CREATE VIEW"};
 }
 
@@ -258,6 +269,17 @@ ast::Ddl TreeConverter::ConvertGrant(const GrantStmt& node) {
     grant.privileges.push_back(ToText(privilege->priv_name));
   }
   return {std::move(grant), node.is_grant ? "GRANT" : "REVOKE"};
+}
+
+ast::SetVariable TreeConverter::ConvertStoredSetting(const VariableSetStmt& node) {
+  StatementNode statement = ConvertSet(node);
+  if (auto* change = std::get_if<ast::SetVariable>(&statement)) return std::move(*change);
+  if (const auto* rejected = std::get_if<ast::Rejected>(&statement)) {
+    Fail(rejected->error.code, rejected->error.message);
+  } else {
+    Refuse("SET TRANSACTION as a stored setting");
+  }
+  return {};
 }
 
 ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {

@@ -150,6 +150,7 @@ class TreeConverter {
   ast::Ddl ConvertRename(const RenameStmt& node);
   ast::Ddl ConvertComment(const CommentStmt& node);
   ast::Ddl ConvertGrant(const GrantStmt& node);
+  ast::SetVariable ConvertStoredSetting(const VariableSetStmt& node);
   ast::Ddl ConvertGrantRoles(const GrantRoleStmt& node);
   ast::DefineRole ConvertRoleOptions(const List* options, ast::DefineRole role);
   ast::SequenceOptions ConvertSequenceOptions(const List* options);

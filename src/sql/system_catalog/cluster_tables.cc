@@ -7,7 +7,6 @@
 namespace snapshard::sql {
 namespace {
 
-constexpr ObjectId kDatabaseId = 5;
 constexpr ObjectId kDefaultTablespaceId = 1663;
 constexpr ObjectId kDefaultCollationId = 100;
 constexpr ObjectId kCCollationId = 950;
@@ -28,6 +27,15 @@ std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   for (const auto& [privilege, letter] : kLetters)
     letters.append((privileges & privilege) != 0, letter);
   return letters;
+}
+
+Value FormatSettings(const Catalog& catalog, ObjectId role_id) {
+  const auto entry = GetDatabase(catalog).settings.find(role_id);
+  if (entry == GetDatabase(catalog).settings.end()) return {};
+  Row items;
+  for (const StoredSetting& setting : entry->second)
+    items.push_back(Value::FromString(fmt::format("{}={}", setting.name, setting.text)));
+  return Value::FromArray(std::move(items));
 }
 
 }  // namespace
@@ -118,10 +126,21 @@ void WriteRoleMembers(RowWriter& writer) {
   }
 }
 
+void WriteRoleSettings(RowWriter& writer) {
+  for (const auto& [role_id, settings] : GetDatabase(writer.GetCatalog()).settings) {
+    writer.AddRow({{"setdatabase", role_id == DatabaseDefinition::kAllRoles ? kDatabaseId : 0},
+                   {"setrole", role_id},
+                   {"setconfig", FormatSettings(writer.GetCatalog(), role_id)}});
+  }
+}
+
 void WriteRoles(RowWriter& writer) {
   const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login) {
-    writer.AddRow(
-        {{"oid", id}, {"rolname", name}, {"rolsuper", is_superuser}, {"rolcanlogin", can_login}});
+    writer.AddRow({{"oid", id},
+                   {"rolname", name},
+                   {"rolsuper", is_superuser},
+                   {"rolcanlogin", can_login},
+                   {"rolconfig", FormatSettings(writer.GetCatalog(), id)}});
   };
   add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true);
   for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {

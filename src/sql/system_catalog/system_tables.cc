@@ -49,7 +49,8 @@ std::span<const SystemTable> GetSystemTables() {
        "datistemplate:bool datallowconn:bool=t datconnlimit:int4=-1 datfrozenxid:xid "
        "datminmxid:xid dattablespace:oid=1663 datcollate:text=C datctype:text=C.UTF-8 "
        "daticulocale:text datcollversion:text datacl:_aclitem"},
-      {2964, "pg_db_role_setting", nullptr, "setdatabase:oid setrole:oid setconfig:_text"},
+      {2964, "pg_db_role_setting", WriteRoleSettings,
+       "setdatabase:oid setrole:oid setconfig:_text"},
       {826, "pg_default_acl", nullptr,
        "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
       {2608, "pg_depend", WriteDependencies,

@@ -10,7 +10,6 @@
 namespace snapshard::sql {
 
 // PostgreSQL's OIDs.
-inline constexpr ObjectId kAdministratorId = 10;
 inline constexpr ObjectId kTypeTableId = 1247;
 inline constexpr ObjectId kClassTableId = 1259;
 inline constexpr ObjectId kDefaultTableId = 2604;
@@ -118,6 +117,7 @@ void WriteDatabases(RowWriter& writer);
 void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
+void WriteRoleSettings(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
 

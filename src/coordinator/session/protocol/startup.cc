@@ -12,13 +12,28 @@ namespace {
 using pgwire::AuthenticationCode;
 using pgwire::StartupPacket;
 
+// Afterwards the administrator logs in with the cached settings, as during an outage of the
+// manager.
+constexpr Duration kAdministratorCatalogTimeout = std::chrono::milliseconds(500);
+
 // What the server knows about the role that a client names.
 struct Account {
   std::optional<pgwire::ScramVerifier> verifier;
   bool can_login = false;
   bool is_superuser = false;
   ObjectId role_id = 0;
+  std::vector<sql::StoredSetting> settings;  // A later one overrides an earlier one.
 };
+
+std::vector<sql::StoredSetting> ListSettings(const sql::Catalog& catalog, ObjectId role_id) {
+  const auto& all_settings = sql::GetDatabase(catalog).settings;
+  std::vector<sql::StoredSetting> settings;
+  for (const ObjectId id : {sql::DatabaseDefinition::kAllRoles, role_id}) {
+    if (const auto entry = all_settings.find(id); entry != all_settings.end())
+      std::ranges::copy(entry->second, std::back_inserter(settings));
+  }
+  return settings;
+}
 
 // Splits at white space. A backslash protects the next character.
 std::vector<std::string> SplitCommandLine(std::string_view text) {
@@ -191,11 +206,26 @@ class Startup {
                  .hint = "Connect with sslmode=require or sslmode=verify-full."};
   }
 
+  Task<Account> LookUpAdministrator() {
+    SessionHost& host = session_.host;
+    TransactionService& service = host.GetTransactionService();
+    Interrupter interrupter(host.GetLoop());
+    const auto timer = host.GetLoop().CreateTimer([&] {
+      interrupter.Interrupt(
+          MakeError(sql_state::kCannotConnectNow, "the manager has not answered"));
+    });
+    timer->Start(kAdministratorCatalogTimeout);
+    // Every reply of the manager updates the cached catalog, and this request needs no transaction.
+    std::ignore = co_await interrupter.RunInterruptibly(service.GetOutcome(kFirstTransactionId));
+    const auto catalog = co_await host.GetCatalogCache().LoadCatalog(service.GetCachedCatalog());
+    Account account{policy_->superuser_verifier, /*can_login=*/true, /*is_superuser=*/true};
+    if (catalog.IsOk()) account.settings = ListSettings(**catalog, sql::kAdministratorId);
+    co_return account;
+  }
+
   Task<Result<Account>> LookUpAccount() {
     SessionHost& host = session_.host;
-    if (session_.identity.user == options_.superuser_name) {
-      co_return Account{policy_->superuser_verifier, /*can_login=*/true, /*is_superuser=*/true};
-    }
+    if (session_.identity.user == options_.superuser_name) co_return co_await LookUpAdministrator();
     // The cached catalog could still have a dropped role or an old password.
     CO_ASSIGN_OR_RETURN(const auto transaction, co_await host.GetTransactionService().Begin());
     CO_ASSIGN_OR_RETURN(const auto catalog,
@@ -203,7 +233,7 @@ class Startup {
     const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
     if (role == nullptr) co_return Account();
     co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,
-                      role->is_superuser, role->id};
+                      role->is_superuser, role->id, ListSettings(*catalog, role->id)};
   }
 
   Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,
@@ -260,6 +290,11 @@ class Startup {
           std::chrono::ceil<std::chrono::milliseconds>(options_.slow_statement_threshold);
       RETURN_IF_ERROR(
           values->SetText("log_min_duration_statement", fmt::to_string(threshold.count())));
+    }
+    for (const sql::StoredSetting& setting : account.settings) {
+      // It was valid when it was stored, but a time zone, for example, may be missing on this host.
+      if (const Status status = values->SetText(setting.name, setting.text); !status.IsOk())
+        session_.SendNotice(pgwire::Severity::kWarning, status.GetError());
     }
     for (const auto& [name, text] : parameters_) {
       RETURN_IF_ERROR(name == "options" ? ApplyCommandLine(text, *values)

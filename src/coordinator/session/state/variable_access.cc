@@ -78,7 +78,7 @@ std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
 bool IsPrivilegedVariable(std::string_view name) {
   const std::string lower_case_name = ToLowerCase(name);
   return lower_case_name == "role" || lower_case_name == "session_authorization" ||
-         lower_case_name == "log_min_duration_statement";
+         lower_case_name == sql::kSuperuserSettingName;
 }
 
 Task<Status> SetVariable(SessionState& session, std::string_view name,
@@ -106,18 +106,15 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
   co_return session.variables.Set(name, text, is_local, is_superuser);
 }
 
-Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items) {
-  const std::string lower_case_name = ToLowerCase(name);
-  const bool is_search_path = lower_case_name == "search_path";
-  if (items.size() > 1 && !is_search_path && lower_case_name != "datestyle") {
-    return MakeError(sql_state::kInvalidParameterValue, "SET {} takes only one argument", name);
-  }
-  std::string text;
-  for (const std::string& item : items) {
-    text.append(text.empty() ? "" : ", ")
-        .append(is_search_path ? sql::QuoteIdentifier(item) : item);
-  }
-  return text;
+Status CheckStoredSetting(const sql::ast::SetVariable& change) {
+  if (change.kind != sql::ast::SetVariable::Kind::kSet) return {};
+  const std::string name = ToLowerCase(change.name);
+  if (name == "role" || name == "session_authorization" || name == kIsolationName ||
+      name == kReadOnlyName)
+    return MakeError(sql_state::kFeatureNotSupported, R"(storing parameter "{}" is not supported)",
+                     name);
+  ASSIGN_OR_RETURN(const std::string text, sql::JoinVariableItems(name, change.values));
+  return VariableValues(*VariableValues::GetDefaults()).SetText(name, text);
 }
 
 }  // namespace snapshard

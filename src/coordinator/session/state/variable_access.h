@@ -25,7 +25,7 @@ bool IsPrivilegedVariable(std::string_view name);
 // std::nullopt as `text` restores the initial value.
 Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local);
-// Converts the comma-separated items of a SET statement into the variable's text.
-Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items);
+// Checks the parameter and the value of ALTER ROLE or ALTER DATABASE.
+Status CheckStoredSetting(const sql::ast::SetVariable& change);
 
 }  // namespace snapshard

@@ -112,7 +112,7 @@ class UtilityRunner {
     if (statement.is_local) WarnOutsideBlock("SET LOCAL");
     std::optional<std::string> text;
     if (statement.kind == Kind::kSet) {
-      CO_ASSIGN_OR_RETURN(text, JoinVariableItems(statement.name, statement.values));
+      CO_ASSIGN_OR_RETURN(text, sql::JoinVariableItems(statement.name, statement.values));
     }
     co_return co_await SetVariable(session_, statement.name, text, statement.is_local);
   }
@@ -308,6 +308,8 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
+    if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node))
+      CO_RETURN_IF_ERROR(CheckStoredSetting(setting->change));
     if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));

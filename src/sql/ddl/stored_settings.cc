@@ -1,0 +1,64 @@
+// ALTER ROLE and ALTER DATABASE with SET or RESET.
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Of the names and values of one role, which each of its logins applies.
+constexpr size_t kMaxSettingsSize = size_t{16} << 10;
+
+Status ChangeSettings(const ast::SetVariable& change, bool is_superuser,
+                      std::vector<StoredSetting>& settings) {
+  using Kind = ast::SetVariable::Kind;
+  const std::string name = absl::AsciiStrToLower(change.name);
+  if (name == kSuperuserSettingName && !is_superuser)
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     R"(permission denied to set parameter "{}")", name);
+  if (change.kind != Kind::kSet) {
+    std::erase_if(settings, [&](const StoredSetting& setting) {
+      return change.kind == Kind::kResetAll ? is_superuser || setting.name != kSuperuserSettingName
+                                            : setting.name == name;
+    });
+    return {};
+  }
+  ASSIGN_OR_RETURN(std::string text, JoinVariableItems(name, change.values));
+  const auto existing = std::ranges::find(settings, name, &StoredSetting::name);
+  (existing != settings.end() ? *existing : settings.emplace_back()) = {name, std::move(text),
+                                                                        change.values};
+  size_t size = 0;
+  for (const StoredSetting& setting : settings) size += setting.name.size() + setting.text.size();
+  if (size <= kMaxSettingsSize) return {};
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   "the stored settings have {} bytes, which exceeds the limit of {}", size,
+                   kMaxSettingsSize);
+}
+
+}  // namespace
+
+Status DdlEditor::Apply(const ast::AlterSetting& statement) {
+  if (!statement.database.empty())
+    RETURN_IF_ERROR(CheckDatabaseExists(statement.database, options_.access.database_name));
+  ObjectId role_id = DatabaseDefinition::kAllRoles;
+  if (statement.role) {
+    ASSIGN_OR_RETURN(const std::string name, ResolveRole(*statement.role));
+    if (name != options_.access.role) RETURN_IF_ERROR(CheckSuperuser("alter role"));
+    const RoleDefinition* role = catalog_->FindRole(name);
+    role_id = role != nullptr && name != options_.administrator_name ? role->id : kAdministratorId;
+  } else {
+    RETURN_IF_ERROR(CheckSuperuser("alter settings globally"));
+  }
+  DatabaseDefinition database = GetDatabase(*catalog_);
+  std::vector<StoredSetting>& settings = database.settings[role_id];
+  RETURN_IF_ERROR(
+      ChangeSettings(statement.change, IsSuperuser(*catalog_, options_.access), settings));
+  if (settings.empty()) database.settings.erase(role_id);
+  Store(kDatabaseId, database);
+  return {};
+}
+
+}  // namespace snapshard::sql
