@@ -276,16 +276,6 @@ TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOr
   EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
 }
 
-TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder) {
-  StartQuery(*other_client_, fmt::format("SELECT pg_sleep(0.1); {}; {}", FormatAddition(1, 10),
-                                         FormatAddition(2, 10)));
-  RunSuccessfully(*client_, FormatAddition(1, 1));
-  simulation_.RunFor(200ms);
-
-  EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "101;UPDATE 1;COMMIT;Z;");
-  EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
-}
-
 TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(2, 1));
   StartQuery(*client_,

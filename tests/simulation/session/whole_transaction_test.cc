@@ -275,12 +275,14 @@ TEST_F(WholeTransactionTest, UpdateOfAllRowsFinishesBesideTrafficInTwoAttempts) 
         fmt::format("{}; {}", FormatAddition(125 * id, 1), FormatAddition(5001 - 125 * id, 1)));
   }
   simulation_.Schedule(200ms, [&] {
-    client_->SendQuery("SELECT nextval('attempts'); UPDATE accounts SET balance = balance - 100");
+    // The transfers with older prefetched IDs end first, so that it wins every deadlock.
+    client_->SendQuery(
+        "SELECT nextval('attempts'), pg_sleep(0.2); UPDATE accounts SET balance = balance - 100");
   });
   std::string replies;
   const int transfer_count =
       RunTraffic(transfers, [&] { return !(replies = client_->TakeReplies()).empty(); });
-  EXPECT_EQ(replies, "2;SELECT 1;UPDATE 5000;Z;");
+  EXPECT_EQ(replies, "2 ;SELECT 1;UPDATE 5000;Z;");
   EXPECT_EQ(client_->RunQuery("SELECT sum(balance) FROM accounts"),
             fmt::format("{};SELECT 1;Z;", 2 * transfer_count));
 }
