@@ -35,7 +35,8 @@ commit of its successor to the other. The exemption now needs a single key.
   Now the parallel statement is the victim, and runs again. Its coordinator decides that when a probe returns, so the data nodes needed no change. Each such cycle still costs at least the 10 ms before the first probe.
   That was not enough: the ledger test still got `40P01` in one of two runs, probably from a cycle of three whose parallel member sees only a probe that has not returned yet. Such a query now locks one row at a time.
 - The guess that a victim without locks leaves no cycle behind was wrong for shared locks. Two victims took theirs back in turn, so the writer never got the row: a livelock, which a model-run test found.
-  From its second deadlock on, a victim first waits for the row at which it has lost, for a time that doubles.
+  A victim now first waits for the row at which it has lost. With a timeout that started at 20 ms, 20 sharers still delayed the writer by 18 s, so it starts at 1 s.
+- An older whole transaction with parallel requests caused the same false `40P01`. It now aborts itself, and is retried, when one victim has returned four times.
 - A writer that waited 20 ms for DDL while another waited for its row was aborted as a possible deadlock. At this level it waits 1 s, PostgreSQL's `deadlock_timeout`. Longer DDL still aborts it.
 
 ## Cursors

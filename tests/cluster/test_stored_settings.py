@@ -96,6 +96,16 @@ def test_start_up_option_overrides_a_stored_setting(cluster, step_results):
         assert connection.execute("SHOW timezone").fetchall() == [("UTC",)]
 
 
+@pytest.mark.parametrize("setting, expected_code", [
+    ("role = migrator", "0A000"),
+    ("default_transaction_isolation = serializable", "0A000"),
+    pytest.param(f"app.note = '{'x' * 20_000}'", "54000", id="size"),
+])
+def test_refused_settings(cluster, step_results, setting, expected_code):
+    assert run_step(cluster.get_urls()[0], None,
+                    f"ALTER ROLE finance SET {setting}") == expected_code
+
+
 def test_backup_has_the_defaults(cluster, step_results, start_cluster, tmp_path):
     source_url, target = cluster.get_urls()[0], start_cluster(groups=1, coordinators=1)
     assert "ALTER ROLE" == run_step(
@@ -111,16 +121,6 @@ def test_backup_has_the_defaults(cluster, step_results, start_cluster, tmp_path)
         expected_rows = run_step(source_url, None, query)
         assert isinstance(expected_rows, list) and expected_rows
         assert run_step(target.get_urls()[0], None, query) == expected_rows
-
-
-@pytest.mark.parametrize("setting, expected_code", [
-    ("role = migrator", "0A000"),
-    ("default_transaction_isolation = serializable", "0A000"),
-    pytest.param(f"app.note = '{'x' * 20_000}'", "54000", id="size"),
-])
-def test_refused_settings(cluster, step_results, setting, expected_code):
-    assert run_step(cluster.get_urls()[0], None,
-                    f"ALTER ROLE finance SET {setting}") == expected_code
 
 
 def test_administrator_logs_in_without_the_manager(cluster, step_results):

@@ -5,11 +5,13 @@ namespace {
 
 // Further probes are dropped. Forgetting one instead would let it multiply in a cycle.
 constexpr size_t kMaxProbeCountPerSecond = 4096;
+// Only a READ COMMITTED victim returns this often, because it keeps its earlier locks.
+constexpr uint32_t kMaxVictimCycleCount = 4;
 
 }  // namespace
 
-ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age,
-                               const Attempt& attempt, const WaitContext& context)
+ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
+                               WaitContext& context)
     : forwarders_(forwarders), age_(age), attempt_(attempt), context_(context) {
   forwarders_[age_] = this;
 }
@@ -17,6 +19,18 @@ ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age,
 ProbeForwarder::~ProbeForwarder() {
   const auto entry = forwarders_.find(age_);
   if (entry != forwarders_.end() && entry->second == this) forwarders_.erase(entry);
+}
+
+bool ProbeForwarder::BreakCycle(const data_protocol::Probe& probe) {
+  if (!attempt_.snapshot.IsWhole()) return break_cycle_ && break_cycle_();
+  if (std::exchange(victim_age_, probe.victim.age) != probe.victim.age) victim_cycle_count_ = 0;
+  if (++victim_cycle_count_ <= kMaxVictimCycleCount || !attempt_.fatal_status.IsOk() ||
+      !attempt_.HasOutstandingLockingRequest())
+    return false;
+  attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
+                                    "could not serialize access due to a possible deadlock");
+  context_.progress.NotifyAll();
+  return true;
 }
 
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
@@ -33,7 +47,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   }
   const bool is_in_cycle = probe.has_found_cycle || probe.initiator.age == age_;
   if (is_in_cycle && probe.victim.age != age_ && !probe.has_reordered_locks &&
-      attempt_.has_overlapping_requests && break_cycle_ && break_cycle_()) {
+      attempt_.has_overlapping_requests && BreakCycle(probe)) {
     return;
   }
   probe.has_reordered_locks |=

@@ -12,8 +12,8 @@ namespace snapshard::coordinator {
 class ProbeForwarder {
  public:
   // Adds itself to `forwarders`. The arguments outlive it.
-  ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, const Attempt& attempt,
-                 const WaitContext& context);
+  ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
+                 WaitContext& context);
   ProbeForwarder(const ProbeForwarder&) = delete;
   ~ProbeForwarder();
 
@@ -23,14 +23,19 @@ class ProbeForwarder {
   void SetCycleBreaker(Function<bool()> break_cycle) { break_cycle_ = std::move(break_cycle); }
 
  private:
+  // Returns whether this transaction gives up locks in place of the victim of `probe`.
+  bool BreakCycle(const data_protocol::Probe& probe);
+
   ProbeForwarders& forwarders_;
   const TransactionId age_;
-  const Attempt& attempt_;
-  const WaitContext& context_;
+  Attempt& attempt_;
+  WaitContext& context_;
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.
   Function<bool()> break_cycle_;
+  TransactionId victim_age_ = kInvalidTransactionId;  // Of the latest cycle.
+  uint32_t victim_cycle_count_ = 0;                   // Of the consecutive cycles with that victim.
 };
 
 }  // namespace snapshard::coordinator

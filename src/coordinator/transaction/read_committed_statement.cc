@@ -7,9 +7,6 @@
 namespace snapshard::coordinator {
 namespace {
 
-// Above the longest interval of deadlock probes.
-constexpr std::chrono::milliseconds kMaxUnconditionalBackoff{160};
-
 Counter repetition_counter("coordinator_statement_retries_total",
                            "Runs of READ COMMITTED statements that the coordinator repeated.");
 
@@ -86,9 +83,9 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
 }
 
 Task<> ReadCommittedStatement::WaitAfterDeadlock(std::optional<ContendedRow> row) {
-  const std::chrono::milliseconds backoff = policy_.RecordDeadlock();
+  const std::chrono::milliseconds backoff = policy_.RecordDeadlock(row.has_value());
   if (backoff.count() == 0) co_return;
-  if (!row) co_return co_await Sleep(cluster_.loop, std::min(backoff, kMaxUnconditionalBackoff));
+  if (!row) co_return co_await Sleep(cluster_.loop, backoff);
   RowReservations reservations(cluster_, context_);
   co_await reservations.WaitForRow(attempt_.age, *row, backoff);
 }

@@ -1,5 +1,7 @@
 #include "coordinator/transaction/repetition_policy.h"
 
+#include <algorithm>
+
 namespace snapshard::coordinator {
 
 RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
@@ -16,6 +18,15 @@ RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
           ? report.has_concurrent_change && ++conflict_count_ <= kMaxConflictCount
           : report.has_outdated_read;
   return is_repeated ? Action::kRepeatWithLocks : Action::kAccept;
+}
+
+std::chrono::milliseconds RepetitionPolicy::RecordDeadlock(bool has_row) {
+  using namespace std::chrono_literals;
+  // The longest pause exceeds the interval of deadlock probes.
+  constexpr std::chrono::milliseconds kPauses[] = {0ms, 40ms, 160ms};
+  constexpr std::chrono::milliseconds kRowTimeouts[] = {1s, 4s, 16s};
+  const uint32_t index = std::min(deadlock_count_++, 2U);
+  return has_row ? kRowTimeouts[index] : kPauses[index];
 }
 
 }  // namespace snapshard::coordinator

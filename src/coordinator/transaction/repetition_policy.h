@@ -1,9 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
-#include <utility>
 
 #include "common/status.h"
 
@@ -32,12 +30,10 @@ class RepetitionPolicy {
   Action ChooseAction(const Status& outcome, const RunReport& report);
   // Whether the statement becomes the victim of a deadlock in place of a younger transaction.
   bool TryBreakCycle() { return ++broken_cycle_count_ <= kMaxBrokenCycleCount; }
-  // Returns how long the victim of a deadlock may have to stay without its locks, until the other
-  // holders of a shared one have lost theirs too. It is 0 for the first deadlock, and then doubles.
-  std::chrono::milliseconds RecordDeadlock() {
-    using namespace std::chrono_literals;
-    return std::exchange(deadlock_backoff_, std::clamp(2 * deadlock_backoff_, 20ms, 5000ms));
-  }
+  // The victim of a deadlock stays without its locks until the other holders of a shared one have
+  // lost theirs too. Returns the timeout of its wait for the row at which it has lost, or without
+  // `has_row` the duration of a pause.
+  std::chrono::milliseconds RecordDeadlock(bool has_row);
   // Returns data_protocol::RollBackToCommand::repetition_number.
   uint32_t RecordRepetition(Action action) {
     return action == Action::kRepeatWithLocks ? ++repetition_count_ : 0;
@@ -47,7 +43,7 @@ class RepetitionPolicy {
   const bool has_earlier_locks_;
   uint32_t conflict_count_ = 0;
   uint32_t broken_cycle_count_ = 0;
-  std::chrono::milliseconds deadlock_backoff_{0};
+  uint32_t deadlock_count_ = 0;
   uint32_t repetition_count_ = 0;  // Of those that keep the locks.
 };
 

@@ -276,6 +276,16 @@ TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOr
   EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
 }
 
+TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder) {
+  StartQuery(*other_client_, fmt::format("SELECT pg_sleep(0.1); {}; {}", FormatAddition(1, 10),
+                                         FormatAddition(2, 10)));
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  simulation_.RunFor(200ms);
+
+  EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "101;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(2, 1));
   StartQuery(*client_,
@@ -288,14 +298,14 @@ TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
 TEST_F(ReadCommittedTest, DeadlockVictimsDoNotRetakeASharedLockInTurn) {
   RunSuccessfully(*client_, FormatAddition(1, 1));
   std::vector<std::unique_ptr<SqlClient>> sharers;
-  for (int id = 3; id < 8; ++id) {
+  for (int id = 3; id < 23; ++id) {
     SqlClient& sharer = *sharers.emplace_back(cluster_.LogIn());
     RunSuccessfully(sharer, kBegin);
     if (id % 2 == 0) RunSuccessfully(sharer, fmt::format("INSERT INTO accounts VALUES ({})", id));
     StartQuery(sharer, "SELECT balance FROM accounts WHERE id < 3 FOR SHARE");
   }
   client_->SendQuery("UPDATE accounts SET balance = 7; COMMIT");
-  simulation_.RunFor(2s);
+  simulation_.RunFor(5s);
   ASSERT_EQ(client_->TakeReplies(), "UPDATE 2;COMMIT;Z;");
   for (const auto& sharer : sharers) EXPECT_EQ(sharer->AwaitReplies(), "7;7;SELECT 2;Z;");
 }
