@@ -1,5 +1,4 @@
 #include <absl/strings/numbers.h>
-#include <boost/algorithm/string/predicate.hpp>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -110,15 +109,15 @@ Status LoadChunks(std::vector<Client>& clients, const ArchiveReader& reader,
   return {};
 }
 
-// Adds the option legacy_nullif if `statement` is a dumped CREATE VIEW that may call NULLIF.
-std::string AddLegacyNullIfOption(std::string statement) {
-  if (!statement.starts_with("CREATE VIEW ") || !boost::icontains(statement, "nullif"))
-    return statement;
+// If `statement` is a dumped CREATE VIEW, adds the option under which its query keeps the meaning
+// that it had in an earlier release.
+std::string AddViewOption(std::string statement, bool has_legacy_nullif) {
+  if (!statement.starts_with("CREATE VIEW ")) return statement;
   bool is_quoted = false;
   for (size_t offset = 0; offset < statement.size(); ++offset) {
     if (statement[offset] == '"') is_quoted = !is_quoted;
     if (!is_quoted && std::string_view(statement).substr(offset).starts_with(" AS "))
-      return statement.insert(offset, " WITH (legacy_nullif)");
+      return statement.insert(offset, has_legacy_nullif ? " WITH (legacy_nullif)" : " WITH (legacy_syntax)");
   }
   return statement;
 }
@@ -161,7 +160,7 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
   for (const std::string& saved_statement : manifest.statements_before_data) {
     const std::string statement = AddIdentitySequenceTypes(saved_statement);
     RETURN_IF_ERROR(rejected.RunStatements(
-        {manifest.has_legacy_nullif ? AddLegacyNullIfOption(statement) : statement}));
+        {AddViewOption(statement, manifest.has_legacy_nullif)}));
     // Of two concurrent restores, only the one that creates the first object continues.
     if (rejected.GetOmittedStatementCount() == ++statement_count)
       RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));

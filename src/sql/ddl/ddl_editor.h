@@ -205,19 +205,17 @@ class DdlEditor {
   std::vector<ObjectId> ListDependentViews(ObjectId relation_id,
                                            std::optional<ColumnPosition> position = {}) const;
 
+  // views.cc
+  Status Apply(const ast::CreateView& statement);
+
   // objects.cc
   Status Apply(const ast::CreateSchema& statement);
   Status Apply(const ast::SetSchemaOwner& statement);
-  Status Apply(const ast::CreateView& statement);
   Status Apply(const ast::Rename& statement);
   Status Apply(const ast::SetSchema& statement);
   Status Apply(const ast::Comment& statement);
   Status CheckNewSchemaName(const std::string& name) const;
   Status RenameColumn(const Relation& relation, const ast::Rename& statement);
-  Status RenameObject(const ast::Rename& statement);
-  Status MoveObject(const ast::SetSchema& statement);
-  // Makes the literals of all views denote the objects that they denoted in `old_catalog`.
-  void UpdateObjectNamesInViews(const Catalog& old_catalog);
   Status RenameConstraint(TableDefinition table, const ast::Rename& statement);
 
   // sequences.cc

@@ -139,9 +139,9 @@ struct CreateView {
   bool has_or_replace = false;
   NameList column_names;
   QueryPointer query;
-  std::string query_text;  // The source of `query`, which starts at `query_position`.
-  Position query_position = 0;
-  bool has_legacy_nullif = false;  // WITH (legacy_nullif): see ViewDefinition::is_legacy.
+  // WITH (legacy_syntax): an earlier release may have accepted the query. See binder/text_views.h.
+  bool has_legacy_syntax = false;
+  bool has_legacy_nullif = false;  // WITH (legacy_nullif), which implies the former.
 };
 
 struct CreateSchema {

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/parser/parser.h"
 
@@ -205,9 +205,8 @@ TEST(DdlEditorTest, FormatsDefinitionsWithCurrentNames) {
             R"(nextval('"S"'::regclass))");
   const std::string query =
       FormatViewQuery(*database.catalog, database.access, *database.Find("v").view);
-  EXPECT_EQ(
-      query,
-      R"(SELECT t.*, x.a AS c FROM (SELECT a, "B" AS b FROM t "whole row") t JOIN w x USING (a), w u)");
+  EXPECT_EQ(query,
+            "SELECT t.a,\n    t.\"B\" AS b,\n    x.a AS c\n   FROM (t JOIN w x ON (t.a = x.a)), w");
   EXPECT_EQ(database.Run(query).ToString(), "OK");
 }
 
