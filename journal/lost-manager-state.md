@@ -22,7 +22,7 @@ In each case, every running node has the same bytes as in a run without any loss
 |---|---|---|
 | The managers return to a copy. Each running group has been down since before its first heartbeat after a lost commit, or is an old copy too | All machines lose power at the time of the copy, and the other groups stay down | G6 and P5: a group's failure delays only the transactions that need it |
 | The copy lacks only IDs and sequence values that no logged row has used, or DDL of the last heartbeat interval | All machines lose power at the time of the copy | G2: the cluster resumes after a power loss |
-| The last frames are damaged or unflushed, and `log/end` and `log/state` are deleted, on all three | A released version, which writes no `log/end`, loses power during a write | The directories of releases open |
+| The last frame is damaged and `log/end` is deleted, on all three | A released version, which writes no `log/end`, loses power during a write | The directories of releases open |
 
 In the first case, the managers stop when a group with evidence returns. If they have accepted a write meanwhile, both histories have used the same IDs for different rows. Neither set of
 managers can then give right answers, so the newest ones stop too, and a backup is the remedy.

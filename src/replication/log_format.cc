@@ -20,8 +20,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kEndFileName = "end";
-// In data directories of format 3, the end file has one or two slots without tags.
-constexpr size_t kUntaggedEndSlotSize = 4096;
+constexpr size_t kEndSlotSize = 4096;
 constexpr std::string_view kSegmentSuffix = ".segment";
 
 // Precedes every header and every frame.
@@ -125,36 +124,31 @@ Status LogDirectory::WriteState(const DurableState& state) const {
 Result<LogEnd> LogDirectory::ReadEnd() const {
   const Path path = path_ / kEndFileName;
   ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system_, path));
-  const bool is_tagged = contents.size() == 2 * kEndSlotSize;
-  const size_t slot_size = is_tagged ? kEndSlotSize : kUntaggedEndSlotSize;
-  const auto get_slot = [&](size_t index) { return contents.substr(index * slot_size, slot_size); };
-  const auto decode_slot = [&](size_t index) -> Result<LogEnd> {
-    const std::string record = is_tagged ? DecodeEndSlot(get_slot(index)) : get_slot(index);
-    ASSIGN_OR_RETURN(const std::string_view body, DecodeHeader(path, record));
+  const auto decode_slot = [&](size_t offset) -> Result<LogEnd> {
+    ASSIGN_OR_RETURN(const std::string_view body,
+                     DecodeHeader(path, std::string_view(contents).substr(offset)));
     return Decode<LogEnd>(body);
   };
   Result<LogEnd> first = decode_slot(0);
-  if (contents.size() <= slot_size) return first;
-  Result<LogEnd> second = decode_slot(1);
+  if (contents.size() <= kEndSlotSize) return first;
+  Result<LogEnd> second = decode_slot(kEndSlotSize);
   if (first.IsOk() && second.IsOk())
     return std::ranges::max(*first, *second, {}, &LogEnd::frame_number);
   ASSIGN_OR_RETURN(LogEnd end, first.IsOk() ? first : second);
-  end.is_other_slot_damaged = !IsEndSlotTorn(get_slot(first.IsOk() ? 1 : 0));
+  // A torn write of the other slot has followed the flush of the next frame.
+  ++end.frame_number;
   return end;
 }
 
 Result<std::unique_ptr<File>> LogDirectory::ReplaceEndFile(const LogEnd& end) const {
-  // Each slot gets another tag than its next write has.
-  std::array<std::string, 2> slots;
-  for (const uint64_t number : {end.frame_number + 3, end.frame_number + 4})
-    slots[number % 2] = EncodeEndSlot(EncodeHeader(Encode(end)), number);
-  RETURN_IF_ERROR(ReplaceFile(file_system_, path_ / kEndFileName, slots[0] + slots[1]));
+  std::string slot = EncodeHeader(Encode(end));
+  slot.resize(kEndSlotSize);
+  RETURN_IF_ERROR(ReplaceFile(file_system_, path_ / kEndFileName, slot + slot));
   return file_system_.OpenFile(path_ / kEndFileName, OpenMode::kExisting);
 }
 
 Status LogDirectory::WriteEnd(File& end_file, const LogEnd& end) const {
-  RETURN_IF_ERROR(end_file.Write(end.frame_number % 2 * kEndSlotSize,
-                                 EncodeEndSlot(EncodeHeader(Encode(end)), end.frame_number)));
+  RETURN_IF_ERROR(end_file.Write(end.frame_number % 2 * kEndSlotSize, EncodeHeader(Encode(end))));
   return end_file.Sync();
 }
 

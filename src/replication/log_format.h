@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "files/file_system.h"
-#include "replication/end_slot.h"
 #include "replication/raft.h"
 
 namespace snapshard::replication {
@@ -31,27 +30,13 @@ struct Frame {
   size_t size = 0;  // Of the encoding.
 };
 
-// The last frames of a segment, which its own file may lack after a power loss.
-struct UnflushedFrames {
-  // Leaves room in the slot for the rest of the record.
-  static constexpr size_t kMaxSize = kEndSlotSize / 2 - 256;
-
-  uint64_t segment_number = 0;
-  uint64_t offset = 0;
-  std::string bytes;
-
-  SNAPSHARD_FIELDS(segment_number, offset, bytes)
-};
-
 // The last durable frame of a log.
 struct LogEnd {
   LogPosition position;
   uint64_t frame_number = 0;
-  UnflushedFrames unflushed_frames;
-  bool is_other_slot_damaged = false;  // Not stored. That slot may have held the next frame.
 
   SNAPSHARD_FIELDS(position)
-  SNAPSHARD_ADDED_FIELDS(frame_number, unflushed_frames)
+  SNAPSHARD_ADDED_FIELDS(frame_number)
 };
 
 // Returns the encoding without its salt and checksum, which SealFrame() fills in.

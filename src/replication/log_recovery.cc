@@ -1,7 +1,6 @@
 #include "replication/log_recovery.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -31,7 +30,6 @@ struct LogReplay {
   uint64_t known_frame_number = 0;
   LogIndex known_commit_index = 0;
   LogPosition known_position;
-  bool is_end_unknown = false;  // The log may have had any number of entries after known_position.
 };
 
 Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) {
@@ -117,38 +115,19 @@ Result<DurableState> ReadStateOrDefault(const LogDirectory& directory) {
   return DurableState{};
 }
 
-// Returns XX001 if the end file is damaged or has been lost. Data groups and earlier data formats
-// have none.
-Result<LogEnd> ReadOrCreateEnd(const LogDirectory& directory, DurableState& state) {
-  if (!directory.NeedsEndFile()) return LogEnd{};
-  const bool is_expected = std::exchange(state.has_end_file, true);
-  Result<LogEnd> end = directory.ReadEnd();
-  if (!end.GetStatus().HasCode(sql_state::kUndefinedFile)) return end;
-  if (is_expected)
-    return MakeError(sql_state::kDataCorrupted, "{}", end.GetStatus().GetError().message);
-  RETURN_IF_ERROR(directory.ReplaceEndFile({}).GetStatus());
-  return LogEnd{};
-}
-
-Status RewriteFrames(const LogDirectory& directory, const UnflushedFrames& frames) {
-  ASSIGN_OR_RETURN(auto file, directory.OpenSegment(frames.segment_number));
-  RETURN_IF_ERROR(file->Write(frames.offset, frames.bytes));
-  return file->Sync();
-}
-
-// Marks the log as damaged if it may lack a frame that was durable.
-Status CheckEndPosition(const Result<LogEnd>& end, LogReplay& replay) {
+// Marks the log as damaged if it may lack a frame that was durable. Data groups and earlier data
+// formats have no end file.
+Status CheckEndPosition(const LogDirectory& directory, LogReplay& replay) {
+  const Result<LogEnd> end = directory.ReadEnd();
   const Status& status = end.GetStatus();
+  if (status.HasCode(sql_state::kUndefinedFile)) return {};
   if (status.HasCode(sql_state::kDataCorrupted)) {
     LogWarning("{}", status.GetError().message);
-    replay.is_damaged = replay.is_end_unknown = true;
+    replay.is_damaged = true;
     return {};
   }
   RETURN_IF_ERROR(status);
-  replay.is_end_unknown =
-      end->is_other_slot_damaged && replay.known_frame_number <= end->frame_number;
-  replay.is_damaged = replay.is_damaged || replay.is_end_unknown ||
-                      end->position > replay.known_position ||
+  replay.is_damaged = replay.is_damaged || end->position > replay.known_position ||
                       end->frame_number > replay.known_frame_number;
   replay.known_position = std::max(replay.known_position, end->position);
   return {};
@@ -156,9 +135,10 @@ Status CheckEndPosition(const Result<LogEnd>& end, LogReplay& replay) {
 
 // After a failed flush, the page cache can hold a clean copy of a frame that the disk lacks.
 Status RewriteLastFrame(const LogDirectory& directory, const LogReplay& replay) {
-  const uint64_t offset = replay.index.GetEndOffset() - replay.last_frame.size();
-  return RewriteFrames(directory,
-                       {replay.index.GetLastSegment().number, offset, replay.last_frame});
+  ASSIGN_OR_RETURN(auto file, directory.OpenSegment(replay.index.GetLastSegment().number));
+  const uint64_t end_offset = replay.index.GetEndOffset();
+  RETURN_IF_ERROR(file->Write(end_offset - replay.last_frame.size(), replay.last_frame));
+  return file->Sync();
 }
 
 LogTail BuildTail(const LogReplay& replay, std::vector<uint64_t> segment_numbers,
@@ -186,12 +166,9 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   RETURN_IF_ERROR(directory.Create());
   ASSIGN_OR_RETURN(DurableState state, ReadStateOrDefault(directory));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
-  const Result<LogEnd> end = ReadOrCreateEnd(directory, state);
-  if (end.IsOk() && std::ranges::count(numbers, end->unflushed_frames.segment_number) > 0)
-    RETURN_IF_ERROR(RewriteFrames(directory, end->unflushed_frames));
   LogReplay replay{.durable_index = durable_index, .max_extent_size = options.max_batch_size};
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
-  RETURN_IF_ERROR(CheckEndPosition(end, replay));
+  RETURN_IF_ERROR(CheckEndPosition(directory, replay));
 
   state.term = std::max(state.term, replay.known_position.term);
   state.required_index = std::max({state.required_index, replay.known_commit_index, required_index,
@@ -212,8 +189,7 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   const bool is_log_intact =
       !replay.is_damaged && replay.log.GetLast().index >= state.required_index;
   const bool needs_repair = !is_log_intact || is_state_behind;
-  auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
-  if (replay.is_end_unknown) lost_position->term = std::numeric_limits<Term>::max();
+  const auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
   if (is_state_behind) {
     LogWarning(
         "the log in {} starts after index {}, but the state ends at index {}; waiting for a copy "

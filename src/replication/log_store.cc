@@ -49,7 +49,7 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
   // Without a spare the current file grows, which is slower than overwriting but never waits.
   if (spare_ && end_offset_ + append_.frame.size() > tail_.segment.file_size) {
     tail_.segment = spare_->segment;
-    append_.previous_file = std::exchange(tail_.file, std::move(spare_->file));
+    tail_.file = std::move(spare_->file);
     spare_.reset();
     end_offset_ = kSegmentHeaderSize;
   }
@@ -60,28 +60,9 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
 Status LogStore::WritePendingFrame() {
   if (tail_.file == nullptr) RETURN_IF_ERROR(PrepareLogForAppends(directory_, tail_));
   SealFrame(append_.frame, tail_.segment.salt);
-  if (tail_.end_file != nullptr) return WriteThroughEndFile();
-  return tail_.file->AppendDurably(end_offset_, append_.frame);
-}
-
-Status LogStore::WriteThroughEndFile() {
-  UnflushedFrames& frames = end_.unflushed_frames;
-  if (append_.previous_file != nullptr) {
-    RETURN_IF_ERROR(append_.previous_file->Sync());
-    frames = {};
-  }
-  RETURN_IF_ERROR(tail_.file->Write(end_offset_, append_.frame));
-  if (frames.bytes.size() + append_.frame.size() >
-      std::min(UnflushedFrames::kMaxSize, options_.max_batch_size)) {
-    RETURN_IF_ERROR(tail_.file->Sync());
-    frames = {};
-  } else {
-    if (frames.bytes.empty()) frames = {tail_.segment.number, end_offset_};
-    frames.bytes += append_.frame;
-  }
-  end_.position = append_.last_position;
-  end_.frame_number = tail_.next_frame_number - 1;
-  return directory_.WriteEnd(*tail_.end_file, end_);
+  RETURN_IF_ERROR(tail_.file->AppendDurably(end_offset_, append_.frame));
+  if (tail_.end_file == nullptr) return {};
+  return directory_.WriteEnd(*tail_.end_file, {append_.last_position, tail_.next_frame_number - 1});
 }
 
 void LogStore::FinishAppend() {

@@ -47,13 +47,10 @@ class LogStore {
     LogIndex previous_index = 0;
     LogPosition last_position;
     Function<void()> done;
-    std::unique_ptr<File> previous_file;  // Null unless the frame starts a segment.
     Status status;
   };
 
   Status WritePendingFrame();
-  // Flushes the segment only if the end file cannot hold its unflushed frames.
-  Status WriteThroughEndFile();
   void FinishAppend();
   void PrepareSpareSegment();
   bool CheckStatus(const Status& status);
@@ -65,7 +62,6 @@ class LogStore {
   LogTail tail_;
   uint64_t end_offset_;
   PendingAppend append_;
-  LogEnd end_;  // Only the flush worker uses it.
   std::optional<SpareSegment> spare_;
   bool is_preparing_spare_ = false;
   bool has_founding_marker_ = options_.is_founding_member && !options_.founding_marker_name.empty();

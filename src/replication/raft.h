@@ -37,11 +37,9 @@ struct DurableState {
   Generations generations{};
   // The group has committed up to this index, even if this member has since lost the entries.
   LogIndex required_index = 0;
-  bool has_end_file = false;  // Only the log's recovery uses it.
 
   bool operator==(const DurableState&) const = default;
   SNAPSHARD_FIELDS(term, generations, required_index)
-  SNAPSHARD_ADDED_FIELDS(has_end_file)
 };
 
 // One atomic change of the durable log: `entries` replace everything after `previous`.

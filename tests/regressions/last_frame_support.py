@@ -39,7 +39,7 @@ def find_marker(path):
 
 
 def check_damaged_last_frame(is_control, damages_end_file):
-    """Damages the frame of the last commit on three managers, or on fewer for the control. Returns the violations."""
+    """Damages the frame of the last commit on three managers, or on two for the control. Returns the violations."""
     with tempfile.TemporaryDirectory(prefix="snapshard-faults-") as directory:
         subprocess.run(["cc", "-w", "-shared", "-fPIC", f'-DMARKER="{MARKER}"', f'-DFLAG_PATH="{directory}/flag"', "-x", "c", "-", "-o", f"{directory}/library.so"],
                        input=LIBRARY_SOURCE, text=True, check=True)
@@ -57,7 +57,7 @@ def check_damaged_last_frame(is_control, damages_end_file):
                 raise RuntimeError("not every manager has logged the commit")
             cluster.kill_all_nodes()
             support.wait_until(lambda: not any(node["pid"] for node in cluster.get_nodes()))
-            for path in paths[:1 if damages_end_file else 2] if is_control else paths:
+            for path in paths[:2] if is_control else paths:
                 storage_support.flip_bit(path, find_marker(path))
                 if damages_end_file:
                     end_path = path.with_name("end")

@@ -19,5 +19,3 @@ The cost: three managers that have lost only their end files' contents now stop 
 `LostStateTest.ManagersWithThreeTornWritesOfTheirEndFileServe` the power loss. [What remains undetectable](../../lost-manager-state.md).
 
 Test: `tests/regressions/manager/damaged_frame_and_end_file_lose_commit.py`.
-
-The second flush was [removed later](../../manager-flushes.md).

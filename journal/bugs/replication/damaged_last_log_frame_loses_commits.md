@@ -18,5 +18,3 @@ A torn frame was never recorded there, and a missing `log/end` is ignored, so no
 Cost: each frame of the managers' log takes two flushes in sequence instead of one, which delays each commit and each assignment of IDs by one `fdatasync`. It was not measured on a real disk.
 
 Tests: `LostStateTest.DataGroupWithThreeDamagedCopiesOfItsLastFrameStops` and `ManagersWithThreeDamagedCopiesOfTheirLastFrameStop` in `tests/simulation/cluster/lost_state_test.cc`.
-
-The second flush was [removed later](../../manager-flushes.md).

@@ -11,10 +11,6 @@ namespace snapshard::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using replication::kEndSlotSize;
-
-constexpr char kSegmentPath[] = "/data/log/000000000001.segment";
-constexpr char kEndPath[] = "/data/log/end";
 
 class LostStateTest : public testing::Test {
  protected:
@@ -85,18 +81,11 @@ class LostStateTest : public testing::Test {
     }
   }
 
-  static uint64_t FindLastFrameNumber(SimulatedNode& node) {
-    const std::string contents = node.GetDisk().ReadFile(kSegmentPath);
-    const auto frames = std::string_view(contents).substr(replication::kSegmentHeaderSize);
-    return replication::DecodeFrame(frames.substr(frames.rfind(frames.substr(0, sizeof(uint64_t)))),
-                                    *replication::FindFrameSalt(frames))
-        ->number;
-  }
-
   static void DamageLastFrame(SimulatedNode& node) {
-    const std::string contents = node.GetDisk().ReadFile(kSegmentPath);
+    const Path path = "/data/log/000000000001.segment";
+    const std::string contents = node.GetDisk().ReadFile(path);
     const std::string salt = contents.substr(replication::kSegmentHeaderSize, sizeof(uint64_t));
-    node.GetDisk().DamageFile(kSegmentPath, contents.rfind(salt) + salt.size());
+    node.GetDisk().DamageFile(path, contents.rfind(salt) + salt.size());
   }
 
   // Each election lengthens the log, which must not hide the loss.
@@ -133,70 +122,27 @@ TEST_F(LostStateTest, DataGroupWithThreeDamagedCopiesOfItsLastFrameStops) {
   ExpectStopAfterEachStart(NodeRole::kData);
 }
 
-TEST_F(LostStateTest, ManagersRestoreThreeDamagedCopiesOfTheirLastFrameFromTheirEndFiles) {
-  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
-  simulation_.RunFor(10ms);
-  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
-  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
-    const std::string expected_contents = node->GetDisk().ReadFile(kSegmentPath);
-    DamageLastFrame(*node);
-    CHECK_OK(node->Start());
-    EXPECT_TRUE(node->GetDisk().ReadFile(kSegmentPath) == expected_contents);
-  }
-  StartNodes(NodeRole::kData);
-  StartNodes(NodeRole::kCoordinator);
-  simulation_.RunFor(5s);
-  EXPECT_TRUE(cluster_.Run(0, BeginTransfer().Commit()).IsOk());
-}
-
 TEST_F(LostStateTest, ManagersWithThreeDamagedCopiesOfTheirLastFrameStop) {
   CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
   for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
-  StartNodes(NodeRole::kManager);  // Removes the frame's copies from the end files.
-  KillNodes(NodeRole::kManager);
   for (SimulatedNode* node : GetMembers(NodeRole::kManager)) DamageLastFrame(*node);
   ExpectStopAfterEachStart(NodeRole::kManager);
 }
 
-TEST_F(LostStateTest, ManagersThatLosePowerAndTheirEndFilesStop) {
-  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
-  for (SimulatedNode& node : simulation_.GetNodes()) node.LosePower();
-  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) node->GetDisk().RemoveFile(kEndPath);
-  ExpectStopAfterEachStart(NodeRole::kManager);
-}
-
-// The parameter lists the damaged slots of the end file, by their distance from the last frame's.
+// The parameter lists the damaged offsets of the end file, whose slots have 4,096 bytes.
 class DamagedEndFileTest : public LostStateTest,
-                           public testing::WithParamInterface<std::vector<uint64_t>> {
- protected:
-  static void DamageSlots(SimulatedNode& node) {
-    for (const uint64_t distance : GetParam())
-      node.GetDisk().DamageFile(kEndPath,
-                                (FindLastFrameNumber(node) - distance) % 2 * kEndSlotSize);
-  }
-};
+                           public testing::WithParamInterface<std::vector<uint64_t>> {};
 
 INSTANTIATE_TEST_SUITE_P(Slots, DamagedEndFileTest,
-                         testing::ValuesIn(std::vector<std::vector<uint64_t>>{{0}, {1}, {0, 1}}));
+                         testing::ValuesIn(std::vector<std::vector<uint64_t>>{
+                             {0}, {4096}, {0, 4096}}));
 
 TEST_P(DamagedEndFileTest, ManagersStopIfTheirLastFrameIsDamagedToo) {
   CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
   for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
   for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
-    DamageSlots(*node);
     DamageLastFrame(*node);
-  }
-  ExpectStopAfterEachStart(NodeRole::kManager);
-}
-
-TEST_P(DamagedEndFileTest, ManagersStopIfTheyLoseTheirUnflushedFramesToo) {
-  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
-  for (SimulatedNode& node : simulation_.GetNodes()) node.Kill();
-  for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
-    DamageSlots(*node);
-    const std::string end_contents = node->GetDisk().ReadFile(kEndPath);
-    node->GetDisk().RestoreImage(old_images_[node->GetId()]);
-    node->GetDisk().OverwriteFile(kEndPath, end_contents);
+    for (const uint64_t offset : GetParam()) node->GetDisk().DamageFile("/data/log/end", offset);
   }
   ExpectStopAfterEachStart(NodeRole::kManager);
 }
@@ -206,11 +152,12 @@ TEST_F(LostStateTest, ManagersWithThreeTornWritesOfTheirEndFileServe) {
   simulation_.RunFor(10ms);
   KillNodes(NodeRole::kManager);
   for (SimulatedNode* node : GetMembers(NodeRole::kManager)) {
-    const uint64_t number = FindLastFrameNumber(*node) + 1;
-    std::string contents = node->GetDisk().ReadFile(kEndPath);
-    contents.replace(number % 2 * kEndSlotSize, 5, replication::EncodeEndSlot("frame", number), 0,
-                     5);
-    node->GetDisk().OverwriteFile(kEndPath, contents);
+    const std::string contents = node->GetDisk().ReadFile("/data/log/000000000001.segment");
+    const auto frames = std::string_view(contents).substr(replication::kSegmentHeaderSize);
+    const auto last_frame =
+        replication::DecodeFrame(frames.substr(frames.rfind(frames.substr(0, sizeof(uint64_t)))),
+                                 *replication::FindFrameSalt(frames));
+    node->GetDisk().DamageFile("/data/log/end", last_frame->number % 2 * 4096);
   }
   StartNodes(NodeRole::kManager);
   simulation_.RunFor(5s);

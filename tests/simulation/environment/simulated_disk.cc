@@ -240,10 +240,6 @@ void SimulatedDisk::DamageFile(const Path& path, uint64_t offset) {
   if (offset < inode.durable_contents.size()) inode.durable_contents[offset] ^= '\xff';
 }
 
-void SimulatedDisk::OverwriteFile(const Path& path, const std::string& contents) {
-  *Find(path) = {.contents = contents, .durable_contents = contents};
-}
-
 void SimulatedDisk::RemoveFile(const Path& path) {
   Inode& parent = *Find(path.parent_path());
   parent.entries.erase(path.filename());

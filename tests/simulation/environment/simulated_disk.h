@@ -37,7 +37,6 @@ class SimulatedDisk {
   std::string ReadFile(const Path& path) const;
   // Inverts one byte, on the disk and in the cache.
   void DamageFile(const Path& path, uint64_t offset);
-  void OverwriteFile(const Path& path, const std::string& contents);
   void RemoveFile(const Path& path);
 
   // On a full disk, files can neither be created nor grow.

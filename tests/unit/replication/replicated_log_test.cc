@@ -269,8 +269,6 @@ TEST_F(ReplicatedLogTest, ReadsASegmentWhoseHeaderIsDamagedOnEveryMember) {
 
 TEST_F(ReplicatedLogTest, StopsIfTheLastSegmentIsUnreadableOnEveryMember) {
   KillAll();
-  StartAll();  // Removes the copies of the last frames from the end files.
-  KillAll();
   for (uint16_t index = 0; index < kMemberCount; ++index) {
     const Path path = FindLastUsedSegment(index);
     group_.GetNode(index).GetDisk().DamageFile(path, 10);
@@ -278,42 +276,6 @@ TEST_F(ReplicatedLogTest, StopsIfTheLastSegmentIsUnreadableOnEveryMember) {
   }
   ExpectStopWithUnchangedSegments();
   ExpectStopWithUnchangedSegments();
-}
-
-// The end files held the only copies of an entry that the third member lacks.
-TEST_F(ReplicatedLogTest, StopsIfTwoMembersLoseTheirEndFilesAndUnflushedFrames) {
-  group_.GetNode(2).Kill();
-  const std::array images{group_.GetNode(0).GetDisk().CreateImage(),
-                          group_.GetNode(1).GetDisk().CreateImage()};
-  ASSERT_TRUE(group_.Commit(1));
-  KillAll();
-  for (const uint16_t index : {0, 1}) {
-    group_.GetNode(index).GetDisk().RestoreImage(images[index]);
-    group_.GetNode(index).GetDisk().RemoveFile("/data/log/end");
-  }
-  ExpectStopWithUnchangedSegments();
-}
-
-TEST_F(ReplicatedLogTest, KeepsEveryEntryIfAllMembersLosePowerAfterAnyFrame) {
-  for (size_t entry_count = 1; entry_count < 60; ++entry_count) {
-    if (entry_count % 5 == 0) group_.Propose(UnflushedFrames::kMaxSize);
-    ASSERT_TRUE(group_.Commit(entry_count));
-    for (SimulatedNode& node : group_.simulation.GetNodes()) node.LosePower();
-    StartAll();
-    ASSERT_TRUE(group_.Commit(1) && group_.WaitUntilConverged());
-  }
-}
-
-TEST(SlowDiskTest, AManagersCommitTakesOneFlush) {
-  TestGroup group({}, {});
-  ASSERT_TRUE(group.Commit(1) && group.WaitUntilConverged());
-  group.simulation.RunFor(seconds(1));
-  for (SimulatedNode& node : group.simulation.GetNodes())
-    node.GetDisk().SetExtraFlushDelay(milliseconds(20));
-  const LogIndex commit_index = group.GetCommitIndex();
-  group.Propose();
-  group.simulation.RunFor(milliseconds(30));
-  EXPECT_EQ(group.GetCommitIndex(), commit_index + 1);
 }
 
 TEST_F(ReplicatedLogTest, LastCopySurvivesDamageToAFrameThatItsStateContains) {
