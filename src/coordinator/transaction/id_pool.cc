@@ -12,8 +12,16 @@ constexpr std::chrono::nanoseconds kMinCoveredTime = std::chrono::milliseconds(2
 // Below this demand per interval, each begin goes through the log.
 constexpr size_t kMinDemand = 16;
 constexpr size_t kMinTargetCount = 8;
+// A reply that has waited for a failover says nothing about the round trip.
+constexpr std::chrono::nanoseconds kMaxLatencySample = std::chrono::milliseconds(60);
+constexpr int kAveragedSampleCount = 8;
 
 }  // namespace
+
+void IdPool::RecordRefillLatency(std::chrono::nanoseconds latency) {
+  refill_latency_ +=
+      (std::min(latency, kMaxLatencySample) - refill_latency_) / kAveragedSampleCount;
+}
 
 size_t IdPool::GetTargetCount() const {
   const size_t demand = std::max(demand_, previous_demand_);

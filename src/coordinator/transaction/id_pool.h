@@ -18,8 +18,8 @@ class IdPool {
   static constexpr std::chrono::milliseconds kInterval{200};
 
   void RecordDemand() { ++demand_; }
-  // Sets how long a refill takes.
-  void SetRefillLatency(std::chrono::nanoseconds latency) { refill_latency_ = latency; }
+  // `latency` is the time from a batch to its reply.
+  void RecordRefillLatency(std::chrono::nanoseconds latency);
   // Whether IDs are being kept ahead of use.
   bool HasPrefetchedIds() const { return GetTargetCount() > 0 && !ids_.empty(); }
   // Whether a batch should be sent only for a refill.

@@ -21,7 +21,6 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-constexpr int kBatchCountPerRoundTrip = session_protocol::kMaxOutstandingBatchCount;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -99,8 +98,6 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
             *this),
       reader_(environment, link_, snapshots_),
       send_next_batches_(loop_, TurnPhase::kBatch, [this] { SendNextBatches(); }),
-      pacer_(loop_, kBatchCountPerRoundTrip, /*min_interval=*/{},
-             [this] { send_next_batches_.Schedule(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
 }
@@ -307,8 +304,6 @@ void ManagerProxy::RequestBatch() {
 void ManagerProxy::SendNextBatches() {
   while (is_batch_requested_ && session_id_ != 0 &&
          outstanding_batches_.size() < session_protocol::kMaxOutstandingBatchCount) {
-    const bool is_batch_full = unsent_batches_.size() > 1;
-    if (!is_batch_full && !pacer_.Admit(!outstanding_batches_.empty())) return;
     if (unsent_batches_.empty()) AddItem(0);
     PendingBatch& batch = *outstanding_batches_.emplace_back(std::move(unsent_batches_.front()));
     unsent_batches_.pop_front();
@@ -431,8 +426,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   CHECK(!outstanding_batches_.empty());
   PendingBatch& batch = *outstanding_batches_.front();
   last_reply_time_ = loop_.GetTime();
-  pacer_.RecordReply(batch.send_time);
-  ids_.SetRefillLatency(pacer_.GetLatency());
+  ids_.RecordRefillLatency(*last_reply_time_ - batch.send_time);
   ApplyUpdate(reply.update);
   if (reply.locks != nullptr) observer_.HandleLockView(std::move(*reply.locks));
   ids_.Add(reply.result.first_id, batch.request.batch.begin_count, batch.spare_id_count);

@@ -7,7 +7,6 @@
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/outcome_watches.h"
-#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
 #include "coordinator/transaction/table_uses.h"
@@ -138,7 +137,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
   DeferredCall send_next_batches_;
-  RequestPacer pacer_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -14,9 +14,6 @@ constexpr Duration kRoundTimeout = 250ms;
 // How far a witness may lag behind the primary before the other standby is asked.
 constexpr Duration kLateWitnessDelay = 3ms;
 constexpr size_t kMaxOutstandingRoundCount = 4;
-constexpr int kRoundCountPerRoundTrip = 2;
-// On a faster network, overlapping rounds would cost more CPU than they save latency.
-constexpr Duration kMinRoundInterval = 1500us;
 
 }  // namespace
 
@@ -29,7 +26,6 @@ struct SnapshotReader::Round {
   }
 
   uint64_t number = 0;
-  TimePoint start_time;
   Condition ended;
   std::shared_ptr<const SharedSnapshot> snapshot;
 };
@@ -40,8 +36,6 @@ SnapshotReader::SnapshotReader(NodeEnvironment& environment, PrimaryLink& primar
       primary_link_(primary_link),
       snapshots_(snapshots),
       start_round_(environment.loop, TurnPhase::kBatch, [this] { StartRound(); }),
-      pacer_(environment.loop, kRoundCountPerRoundTrip, kMinRoundInterval,
-             [this] { start_round_.Schedule(); }),
       late_witness_timer_(environment.loop.CreateTimer([this] { SwitchWitness(); })),
       timeout_timer_(environment.loop.CreateTimer([this] { FailRounds(); })) {
   for (Witness& witness : witnesses_) witness.reader = this;
@@ -67,10 +61,8 @@ void SnapshotReader::StartRound() {
   if (next_round_ == nullptr || outstanding_rounds_.size() >= kMaxOutstandingRoundCount) return;
   const bool is_primary_late = primary_reply_.round_number < last_failed_round_number_;
   if (is_primary_late || !primary_link_.IsOpen()) return FailRounds();
-  if (!pacer_.Admit(!outstanding_rounds_.empty())) return;
   if (outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
   next_round_->number = ++last_round_number_;
-  next_round_->start_time = environment_.loop.GetTime();
   outstanding_rounds_.push_back(std::exchange(next_round_, nullptr));
   primary_link_.Send(session_protocol::Request(
       session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));
@@ -144,7 +136,6 @@ void SnapshotReader::CompleteRounds() {
     if (primary_reply_.epoch != witness_reply.epoch) return FailRounds();
     const auto snapshot = snapshots_.ShareLatest(environment_.loop.GetTime());
     for (; is_next_round_within(answered_number); outstanding_rounds_.pop_front()) {
-      pacer_.RecordReply(outstanding_rounds_.front()->start_time);
       outstanding_rounds_.front()->End(snapshot);
     }
     is_available_ = true;

@@ -6,7 +6,6 @@
 
 #include "common/member_epoch.h"
 #include "common/task.h"
-#include "coordinator/transaction/request_pacer.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
@@ -82,7 +81,6 @@ class SnapshotReader final {
   std::deque<std::shared_ptr<Round>> outstanding_rounds_;
   std::shared_ptr<Round> next_round_;
   DeferredCall start_round_;
-  RequestPacer pacer_;
   std::unique_ptr<Timer> late_witness_timer_;
   std::unique_ptr<Timer> timeout_timer_;
 };
