@@ -29,8 +29,6 @@ using Frame = std::variant<Payload, Open, Reset, Ping, Pong>;
 // This much output fills its packets, so it is written without pacing.
 constexpr size_t kMaxOutputSize = size_t{32} << 10;
 constexpr Duration kPingInterval = std::chrono::milliseconds(500);
-// A busy trunk measures its round trip more often. Each answer is an extra packet.
-constexpr int kMaxWriteCountPerPing = 32;
 
 Counter remote_write_counter("node_remote_writes_total",
                              "Writes to the shared connections with other hosts.");
@@ -143,9 +141,7 @@ void Trunk::WriteWhenAllowed() {
       return write_timer_->Start(delay);
     }
     pacer_.RecordWrite(now);
-    if (!ping_time_ &&
-        (now >= next_ping_time_ || ++write_count_since_pong_ >= kMaxWriteCountPerPing)) {
-      write_count_since_pong_ = 0;
+    if (!ping_time_ && now >= next_ping_time_) {
       next_ping_time_ = now + kPingInterval;
       SendPing();
     }

@@ -111,7 +111,6 @@ class Trunk final : private LinkHandler {
   WritePacer pacer_;
   std::optional<TimePoint> ping_time_;  // Set while a ping is unanswered.
   TimePoint next_ping_time_;
-  int write_count_since_pong_ = 0;
 };
 
 }  // namespace snapshard::routing

@@ -8,17 +8,14 @@
 namespace snapshard::routing {
 
 // Limits the write rate of a connection, so that a busy one carries many messages in each packet.
-// The interval is a fraction of the smoothed round trip, so a congested path gets fewer packets. A
-// connection that has been idle does not wait.
+// The interval is a fraction of the round trip, and a connection that has been idle does not wait.
 class WritePacer {
  public:
-  // `round_trip` must exclude the pacing of both ends, or the interval would lengthen itself.
+  // Only the shortest sample counts, because pacing itself lengthens the others.
   void RecordRoundTrip(Duration round_trip) {
     min_round_trip_ = std::min(min_round_trip_, round_trip);
-    const Duration sample = std::min(round_trip - min_round_trip_, kMaxQueueingDelay);
-    queueing_delay_ += (sample - queueing_delay_) / kAveragedSampleCount;
-    interval_ = (std::min(min_round_trip_, kMaxBaseRoundTrip) + queueing_delay_) * 2 / 5;
-    if (min_round_trip_ < kMinPacedRoundTrip) interval_ = Duration::zero();
+    interval_ = std::min(min_round_trip_ / 2, kMaxInterval);
+    if (interval_ < kMinInterval) interval_ = Duration::zero();
   }
 
   // Zero or negative if a write is allowed at `now`.
@@ -26,16 +23,12 @@ class WritePacer {
   void RecordWrite(TimePoint now) { next_time_ = std::max(next_time_, now) + interval_; }
 
  private:
-  // The rest of a longer minimum is distance, which fewer packets would not shorten.
-  static constexpr Duration kMaxBaseRoundTrip = std::chrono::milliseconds(5);
-  static constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(20);
-  static constexpr int kAveragedSampleCount = 8;
-  // On a faster path, waiting would cost more in timers than it saves in packets.
-  static constexpr Duration kMinPacedRoundTrip = std::chrono::microseconds(300);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(2);
+  // A shorter wait would cost more in timers than it saves in packets.
+  static constexpr Duration kMinInterval = std::chrono::microseconds(150);
   static constexpr int kBurstSize = 2;
 
   Duration min_round_trip_ = Duration::max();
-  Duration queueing_delay_{};
   Duration interval_{};
   TimePoint next_time_;
 };

@@ -373,18 +373,14 @@ TEST(RoutingTest, DeliversAPrefixUnderRandomFaults) {
   EXPECT_GT(received_count, 0);
 }
 
-TEST(WritePacerTest, LimitsWritesByTheSmoothedRoundTrip) {
+TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
   const struct {
     std::vector<Duration> round_trips;
     int expected_write_count;
-  } kTestCases[] = {{{}, 1000},           {{100us, 10ms}, 1000},         {{2500us}, 101},
-                    {{2500us, 10ms}, 26}, {{2500us, 10ms, 2500us}, 101}, {{5ms, 1s}, 11},
-                    {{80ms}, 51}};
+  } kTestCases[] = {{{}, 1000}, {{100us}, 1000}, {{2ms}, 101}, {{2ms, 30ms}, 101}, {{80ms}, 51}};
   for (const auto& test_case : kTestCases) {
     WritePacer pacer;
-    for (const Duration round_trip : test_case.round_trips) {
-      for (int count = 0; count < 200; ++count) pacer.RecordRoundTrip(round_trip);
-    }
+    for (const Duration round_trip : test_case.round_trips) pacer.RecordRoundTrip(round_trip);
     int write_count = 0;
     for (TimePoint now(1s); now < TimePoint(1100ms); now += 100us) {
       if (pacer.GetDelay(now) > Duration::zero()) continue;
