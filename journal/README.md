@@ -27,6 +27,9 @@ promise IDs are those of the [list of promises](promises.md).
 - [Lock, check, write](locked-reads.md)
 - [Deadlock detection in place of wait-die](deadlocks.md)
 - [Locking first, and chained commits](whole-transactions.md)
+- [READ COMMITTED](read-committed.md)
+- [A hot row's handover at READ COMMITTED](interactive-hot-rows.md)
+- [Transaction IDs after a restore](restored-transaction-ids.md)
 
 ## Replication and storage
 
@@ -49,6 +52,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Keeping scans out of the way of transactions](scan-priority.md)
 - [Data that is larger than memory](larger-than-memory.md)
 - [A report that holds its snapshot for an hour](long-report.md)
+- [Finding and repairing damage in the background](scrubbing.md)
+- [The managers' second flush stays](manager-flushes.md)
 
 ## SQL
 
@@ -68,6 +73,13 @@ promise IDs are those of the [list of promises](promises.md).
 - [The system catalog](system-catalog.md)
 - [pg_dump and frameworks](dumps-and-frameworks.md)
 - [A ledger application as a trial](ledger-trial.md)
+- [One order within a statement](statement-order.md)
+- [Review of the statement order and of locking cursors](statement-order-review.md)
+- [Locking each row at its fetch](locking-cursors.md)
+- [Views as resolved trees](stored-views.md)
+- [Keys as indexes of a target list](target-list.md)
+- [Definitions that PostgreSQL refuses](portable-definitions.md)
+- [Stored settings](stored-settings.md)
 
 ## Runtime and operations
 
@@ -81,6 +93,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Creating, finding and stopping nodes](cluster-lifecycle.md)
 - [Authenticating and encrypting node links](node-security.md)
 - [Backup at one snapshot, in parallel](backup.md)
+- [Defaults for connections](connection-defaults.md)
+- [Fewer system calls and wake-ups](system-calls.md)
 
 ## Testing and measurement
 
