@@ -20,6 +20,7 @@ Three fresh clusters of each kind in alternation, 2 s each:
 | Its us per transaction | 232 | 206 |
 | 50,000/s, us per transaction | 352 | 330 |
 | One client, tps | 655 | 653 |
+| 64 groups, 8 coordinators, 2,048 clients, 5 s: thousand tps of 719fe5d0 and 22ada160 | 30, 32, 36 | 34, 38, 41 |
 
 It differs from f3ce196b in these points, which were found by reasoning and not measured by themselves:
 
@@ -43,6 +44,7 @@ It differs from f3ce196b in these points, which were found by reasoning and not 
 - **Spacing the members' turns** saves 5%, but 16 clients fell from 4,282 to 3,913 tps, 128 from 25,501 to 22,547, and 64 under Zipf 0.99 from 2,925 to 2,517.
 - **Spinning** for 40 us before a member sleeps raised the members from 147 to 174 us at 50,000/s, and gave one client nothing.
 
+A series on 64 groups with the switches ran into its timeout without output, and the cause was not found. So these options are unmeasured at that size.
 The last three were prototypes of a few lines without error handling, and are not in the history.
 
 ## What bounds a coordinator now
