@@ -1,5 +1,7 @@
 #include "sql/functions/capture_resolver.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cwctype>
@@ -14,6 +16,7 @@ namespace snapshard::sql {
 namespace {
 
 using Tokens = std::span<const PatternToken>;
+using StateStack = absl::InlinedVector<uint32_t, 32>;
 
 constexpr int kUnbounded = -1;
 constexpr int kMaxDepth = 200;
@@ -74,8 +77,10 @@ class CaptureResolver::Division {
     std::vector<int> indexes;
     for (size_t offset = match_offset_; offset < end; offset = GetNextOffset(offset)) {
       AddWork(kCharacterCost);
-      pattern_.characters_.Match(TakeCharacters(text_.substr(offset), 1), &indexes);
-      for (const int index : indexes) character_matches_[GetMatchIndex(offset, index)] = true;
+      if (!IsAscii(offset))
+        pattern_.characters_.Match(TakeCharacters(text_.substr(offset), 1), &indexes);
+      for (const int index : IsAscii(offset) ? pattern_.ascii_matches_[text_[offset]] : indexes)
+        character_matches_[GetMatchIndex(offset, index)] = true;
     }
     std::ranges::fill(groups_.subspan(1), std::string_view());
     AddPart(pattern_.root_, match_offset_, end);
@@ -132,8 +137,8 @@ class CaptureResolver::Division {
   void MarkViableStates() {
     const Node& node = *part_.node;
     viable_states_.assign(GetViableIndex(part_.end + 1, node.entry), false);
-    std::vector<uint32_t> states = {node.exit};
-    std::vector<uint32_t> earlier_states;
+    StateStack states = {node.exit};
+    StateStack earlier_states;
     for (size_t offset = part_.end; !states.empty(); states.swap(earlier_states)) {
       const size_t previous_offset = GetPreviousOffset(offset);
       while (!states.empty()) {
@@ -160,9 +165,9 @@ class CaptureResolver::Division {
   // It follows only viable states, so it reads no text beyond its result.
   size_t FindLongestEnd(const Node& node, size_t begin) const {
     size_t end = begin;
-    std::vector<size_t> visit_offsets(node.exit - node.entry + 1, SIZE_MAX);
-    std::vector<uint32_t> states = {node.entry};
-    std::vector<uint32_t> later_states;
+    absl::InlinedVector<size_t, 64> visit_offsets(node.exit - node.entry + 1, SIZE_MAX);
+    StateStack states = {node.entry};
+    StateStack later_states;
     for (size_t offset = begin; !states.empty(); states.swap(later_states)) {
       while (!states.empty()) {
         AddWork(kStateCost);
@@ -194,11 +199,16 @@ class CaptureResolver::Division {
     return neighbor.empty() || (pattern_.is_multiline_ && !IsLetter(anchor) && neighbor[0] == '\n');
   }
 
+  bool IsAscii(size_t offset) const {
+    return offset < text_.size() && static_cast<uint8_t>(text_[offset]) < 0x80;
+  }
   size_t GetNextOffset(size_t offset) const {
+    if (IsAscii(offset)) return offset + 1;
     return offset + TakeCharacters(text_.substr(offset), 1).size();
   }
   size_t GetPreviousOffset(size_t offset) const {
-    return offset == 0 ? 0 : TruncateUtf8(text_, offset - 1).size();
+    if (offset == 0) return 0;
+    return IsAscii(offset - 1) ? offset - 1 : TruncateUtf8(text_, offset - 1).size();
   }
   size_t GetMatchIndex(size_t offset, int character_index) const {
     return (offset - match_offset_) * pattern_.character_indexes_.size() + character_index;
@@ -216,7 +226,7 @@ class CaptureResolver::Division {
   std::span<std::string_view> groups_;
   size_t match_offset_;
   std::vector<bool> character_matches_;
-  std::vector<Part> pending_parts_;
+  absl::InlinedVector<Part, 8> pending_parts_;
   Part part_;  // The one being divided.
   std::vector<bool> viable_states_;
 };
@@ -235,6 +245,8 @@ CaptureResolver::CaptureResolver(Tokens tokens, const RE2::Options& options)
       characters_(options, RE2::ANCHOR_BOTH),
       root_(BuildAlternatives(tokens, 0)) {
   is_too_complex_ |= !characters_.Compile();
+  for (size_t byte = 0; byte < ascii_matches_.size() && !is_too_complex_; ++byte)
+    characters_.Match(std::string(1, static_cast<char>(byte)), &ascii_matches_[byte]);
 }
 
 Status CaptureResolver::ResolveGroups(std::string_view text,

@@ -6,6 +6,7 @@
 
 #include <re2/set.h>
 
+#include <array>
 #include <span>
 #include <string>
 #include <string_view>
@@ -66,6 +67,7 @@ class CaptureResolver {
   bool is_multiline_;
   RE2::Set characters_;
   StringMap<int> character_indexes_;
+  std::array<std::vector<int>, 128> ascii_matches_;  // The results of `characters_`, by byte.
   std::vector<State> states_;
   int depth_ = 0;
   bool is_too_complex_ = false;

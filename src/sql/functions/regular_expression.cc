@@ -164,8 +164,9 @@ Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
   std::vector<re2::StringPiece> groups(program_.NumberOfCapturingGroups() + 1);
   const auto find_match = [&](size_t offset) {
     if (padded_text) return padded_text->FindMatch(*padded_program_, offset, groups);
+    // Without groups, RE2 needs only its fastest automaton.
     return program_.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(),
-                          static_cast<int>(groups.size()));
+                          capture_resolver_ != nullptr ? 1 : static_cast<int>(groups.size()));
   };
   for (size_t offset = 0; matches.size() < max_count && find_match(offset);) {
     if (matches.size() * groups.size() > kMaxArraySize) return MakeStringSizeError();
