@@ -10,10 +10,10 @@ CREATE TABLE orders (store int, id int, customer int, PRIMARY KEY (store, id));
 CREATE TABLE lines (store int, order_id int, line int, PRIMARY KEY (store, order_id, line));
 CREATE INDEX by_customer ON orders (store, customer);
 CREATE TABLE merchants (id int PRIMARY KEY, region int);
-CREATE TABLE payments (id int PRIMARY KEY, merchant_id int, day int);
+CREATE TABLE payments (id int PRIMARY KEY, merchant_id int, day int, reference int UNIQUE);
 CREATE INDEX ON payments (merchant_id);
 INSERT INTO merchants SELECT g, g % 7 FROM generate_series(1, 500) g;
-INSERT INTO payments SELECT g, g % 500, g % 365 FROM generate_series(1, 2000) g
+INSERT INTO payments SELECT g, g % 500, g % 365, 2 * g FROM generate_series(1, 2000) g
 """
 
 
@@ -47,8 +47,28 @@ def test_correlated_join_uses_the_longest_prefixes(connection, tables):
         "EXISTS (SELECT FROM payments JOIN merchants ON region = day WHERE merchant_id = m.id)",
         "EXISTS (SELECT FROM merchants WHERE region = m.region"
         " AND NOT EXISTS (SELECT FROM payments WHERE day = m.id))",
+        "EXISTS (SELECT FROM payments WHERE reference = m.id)",
+        "NOT EXISTS (SELECT FROM payments WHERE reference = m.id AND day > region)",
+        "(SELECT day FROM payments WHERE reference = m.id) > 0",
+        "EXISTS (SELECT FROM payments p WHERE p.id = m.id AND random() < 2)",
     ],
 )
 def test_correlated_subquery_sends_no_request_per_row(connection, condition):
     plan = explain_query(connection, f"SELECT count(*) FROM merchants m WHERE {condition}")
+    assert 0 < sum(map(int, re.findall(r"requests=(\d+)", plan))) < 100, plan
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT day FROM merchants m LEFT JOIN payments ON reference = m.id",
+        "UPDATE merchants m SET region = region + 0 * day FROM payments WHERE reference = m.id",
+        "SELECT day FROM merchants m"
+        " LEFT JOIN (SELECT DISTINCT merchant_id, day FROM payments) p ON merchant_id = m.id",
+        "SELECT days FROM merchants m LEFT JOIN (SELECT merchant_id, string_agg(day::text, ',')"
+        " days FROM payments GROUP BY 1) p ON merchant_id = m.id",
+    ],
+)
+def test_join_sends_no_request_per_row(connection, statement):
+    plan = explain_query(connection, statement)
     assert 0 < sum(map(int, re.findall(r"requests=(\d+)", plan))) < 100, plan

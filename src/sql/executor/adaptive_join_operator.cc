@@ -4,6 +4,13 @@
 namespace snapshard::sql {
 namespace {
 
+// Whether each run of `node` takes a round trip.
+bool SendsRequests(const PhysicalNode& node) {
+  if (std::holds_alternative<physical::Cache>(node.operation)) return false;
+  return std::holds_alternative<physical::Remote>(node.operation) ||
+         std::ranges::any_of(node.children, SendsRequests);
+}
+
 // The sizes of the inputs are unknown, so it alternates between look-ups for some left rows and a
 // scan of the right side that costs about as much, and doubles both each time. If the scan ends
 // first, a hash join takes over. The total is within a small factor of the better method.
@@ -15,6 +22,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
     if (join_) {
       CO_RETURN_IF_ERROR(co_await join_->Produce(batch, row_count_hint));
+      joined_row_count_ += batch.GetRowCount();
       if (!join_->IsFinished()) co_return {};
       join_.reset();
       is_finished_ = input_.IsAtEnd();
@@ -30,7 +38,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
     const size_t right_column_count = join.children[1].columns.size();
     if (!right_) {
       right_.emplace(CreateOperator(join.children[1], state_), state_);
-      right_rows_.rows = RowBuffer(right_column_count, SIZE_MAX);
+      right_rows_.rows = RowBuffer(right_column_count, state_.memory_budget_bytes);
     }
     if (right_->NeedsFetch()) CO_RETURN_IF_ERROR(co_await right_->Fetch());
     co_return ReadRightRows(right_column_count);
@@ -39,34 +47,55 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
  private:
   static constexpr size_t kLookupChild = 1;
   static constexpr size_t kJoinChild = 2;
-  static constexpr size_t kLocalLookupCost = 4;  // In scanned rows.
-  static constexpr size_t kRemoteLookupCost = 16;
 
   // Returns the number of right rows that can be scanned in the time of one look-up.
   size_t GetLookupCost() const {
-    const auto* remote =
-        std::get_if<physical::RemoteApply>(&node_.children[kLookupChild].operation);
-    if (remote == nullptr) return kLocalLookupCost;
-    if (remote->call.route.kind != RouteKind::kAllGroups) return kRemoteLookupCost;
-    return kRemoteLookupCost + kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
+    using physical::AdaptiveJoin;
+    constexpr size_t kUnbatchedLookupCost = 1000;
+    size_t cost = 0;
+    for (const PhysicalNode* node = &node_.children[kLookupChild]; !node->children.empty();
+         node = node->children.data()) {
+      if (const auto* remote = std::get_if<physical::RemoteApply>(&node->operation)) {
+        cost += AdaptiveJoin::kRemoteLookupCost;
+        if (remote->call.route.kind == RouteKind::kAllGroups)
+          cost += AdaptiveJoin::kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
+      } else if (node->children.size() > 1 && SendsRequests(node->children[1])) {
+        cost += kUnbatchedLookupCost;
+      }
+    }
+    return std::max(cost, AdaptiveJoin::kLocalLookupCost);
   }
 
   OperatorPtr CreateJoin(size_t child_index, uint64_t left_row_count, OperatorPtr right = nullptr) {
-    return CreateOperator(node_.children[child_index], state_,
-                          CreateReaderOperator(input_, GetInputColumnCount(), left_row_count),
+    return CreateChain(node_.children[child_index], left_row_count, std::move(right));
+  }
+
+  // Replaces the placeholder below `node` by the next `left_row_count` input rows.
+  OperatorPtr CreateChain(const PhysicalNode& node, uint64_t left_row_count, OperatorPtr right) {
+    const PhysicalNode& left = node.children[0];
+    const bool is_placeholder = left.children.empty() || state_.coordinator == nullptr;
+    return CreateOperator(node, state_,
+                          is_placeholder
+                              ? CreateReaderOperator(input_, GetInputColumnCount(), left_row_count)
+                              : CreateChain(left, left_row_count, nullptr),
                           std::move(right));
   }
 
   // Sets `join_` once the next step is known.
   Status ReadRightRows(size_t column_count) {
+    // Each further match of a look-up may have been fetched through a secondary index.
+    const uint64_t lookup_cost =
+        left_row_count_ * GetLookupCost() +
+        (joined_row_count_ - std::min(joined_row_count_, left_row_count_)) *
+            physical::AdaptiveJoin::kLocalLookupCost;
     for (; right_->HasRow(); right_->Advance()) {
-      if (right_rows_.rows.GetRowCount() >= left_row_count_ * GetLookupCost()) {
+      if (right_rows_.rows.GetRowCount() >= lookup_cost) {
         join_ = CreateJoin(kLookupChild, left_row_count_);
         left_row_count_ *= 2;
         return {};
       }
       right_size_bytes_ += GetMemorySize(right_->GetRow()) + HashIndex::kBytesPerRow;
-      if (right_size_bytes_ > state_.memory_budget_bytes) {
+      if (right_size_bytes_ > state_.memory_budget_bytes && !operation_.may_spill) {
         right_.reset();
         right_rows_ = {};
         join_ = CreateJoin(kLookupChild, UINT64_MAX);
@@ -81,6 +110,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
   }
 
   uint64_t left_row_count_ = kBatchRowCount;  // That look-ups have handled.
+  uint64_t joined_row_count_ = 0;
   std::optional<RowReader> right_;
   SharedBuffer right_rows_;
   size_t right_size_bytes_ = 0;

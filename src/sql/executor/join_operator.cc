@@ -184,11 +184,46 @@ class MergeJoinOperator final : public JoinOperator {
   size_t next_candidate_ = 0;
 };
 
-// Hashes the right rows. If they exceed the memory budget, it sorts and merges both inputs instead.
+// Rows on disk, divided by the hash of their keys.
+class PartitionedRows {
+ public:
+  static constexpr int kPartitionBitCount = 5;
+  static constexpr size_t kPartitionCount = size_t{1} << kPartitionBitCount;
+  // The unwritten blocks of both sides take about this much.
+  static constexpr size_t kMinMemoryBudgetBytes = size_t{1} << 20;
+
+  PartitionedRows(size_t column_count, Positions keys)
+      : column_count_(column_count), keys_(keys), partitions_(kPartitionCount) {
+    const auto file = std::make_shared<SpillFile>();
+    for (SharedBuffer& partition : partitions_) partition.rows = RowBuffer(column_count, 0, file);
+  }
+
+  Status AddRow(RowView row) {
+    // The multiplication makes the partition independent of the group and of the hash table's slot.
+    const uint64_t hash = HashKeys(row, keys_) * 0x9e3779b97f4a7c15;
+    return partitions_[hash >> (64 - kPartitionBitCount)].rows.AddRow(row);
+  }
+
+  bool IsEmpty() const { return partitions_.empty(); }
+  OperatorPtr ReadLastPartition() {
+    return CreateBufferOperator(partitions_.back(), column_count_);
+  }
+  void RemoveLastPartition() { partitions_.pop_back(); }
+
+ private:
+  size_t column_count_;
+  Positions keys_;
+  std::vector<SharedBuffer> partitions_;
+};
+
+// Hashes the right rows. If they exceed the memory budget, it partitions both inputs and joins each
+// pair of partitions. If a partition is too large as well, or the budget is small, it sorts and
+// merges.
 class HashJoinOperator final : public JoinOperator {
  public:
-  HashJoinOperator(const physical::Join& operation, OperatorSetup& setup, OperatorPtr right)
-      : JoinOperator(operation, setup, std::move(right)) {
+  HashJoinOperator(const physical::Join& operation, OperatorSetup& setup, OperatorPtr right,
+                   bool may_partition)
+      : JoinOperator(operation, setup, std::move(right)), may_partition_(may_partition) {
     rows_.Reset(right_column_count_);
   }
 
@@ -199,6 +234,7 @@ class HashJoinOperator final : public JoinOperator {
       co_return {};
     }
     batch.Reset(GetColumnCount());
+    if (left_partitions_) co_return co_await JoinPartitions(batch, row_count_hint);
     // The left side goes first: without a left row, the right side is not needed.
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
     if (input_.NeedsFetch()) co_return {};
@@ -206,6 +242,10 @@ class HashJoinOperator final : public JoinOperator {
       CO_RETURN_IF_ERROR(
           co_await right_.ConsumeRows([this](auto row) { return AddRightRow(row); }));
       if (!right_.IsAtEnd()) co_return {};
+      if (right_partitions_) {
+        left_partitions_.emplace(left_column_count_, operation_.left_keys);
+        co_return {};
+      }
       if (sorter_) {
         StartMergeJoin();
         co_return {};
@@ -220,18 +260,43 @@ class HashJoinOperator final : public JoinOperator {
   Status AddRightRow(std::span<Value> row) {
     if (!IsFullJoin() && HasNullKey(row, right_keys_)) return {};
     if (sorter_) return sorter_->AddRow(row);
+    if (right_partitions_) return right_partitions_->AddRow(row);
     index_.AddRow(HashKeys(row, right_keys_));
     size_bytes_ += GetMemorySize(rows_.MoveRow(row)) + HashIndex::kBytesPerRow;
     if (IsFullJoin()) is_matched_.push_back(false);
     if (size_bytes_ <= state_.memory_budget_bytes) return {};
 
     index_ = {};
-    sorter_.emplace(MakeAscendingOrder(right_keys_), state_.memory_budget_bytes);
-    const RowBatch rows = std::exchange(rows_, {});
+    if (may_partition_) {
+      right_partitions_.emplace(right_column_count_, right_keys_);
+    } else {
+      sorter_.emplace(MakeAscendingOrder(right_keys_), state_.memory_budget_bytes);
+    }
+    RowBatch rows = std::exchange(rows_, {});
     for (size_t index = 0; index < rows.GetRowCount(); ++index) {
-      RETURN_IF_ERROR(sorter_->AddRow(rows.GetRow(index)));
+      state_.AddWork(1);
+      RETURN_IF_ERROR(AddRightRow(rows.GetRow(index)));
     }
     return {};
+  }
+
+  Task<Status> JoinPartitions(RowBatch& batch, size_t row_count_hint) {
+    if (!input_.IsAtEnd())
+      co_return co_await input_.ConsumeRows(
+          [this](auto row) { return left_partitions_->AddRow(row); });
+    if (!partition_join_) {
+      OperatorSetup setup{
+          .node = node_, .state = state_, .input = left_partitions_->ReadLastPartition()};
+      partition_join_ = std::make_unique<HashJoinOperator>(
+          operation_, setup, right_partitions_->ReadLastPartition(), /*may_partition=*/false);
+    }
+    CO_RETURN_IF_ERROR(co_await partition_join_->Produce(batch, row_count_hint));
+    if (!partition_join_->IsFinished()) co_return {};
+    partition_join_.reset();
+    left_partitions_->RemoveLastPartition();
+    right_partitions_->RemoveLastPartition();
+    is_finished_ = left_partitions_->IsEmpty();
+    co_return {};
   }
 
   void StartMergeJoin() {
@@ -247,15 +312,30 @@ class HashJoinOperator final : public JoinOperator {
         CreateSortOperator(*std::move(sorter_), nullptr, right_column_count_, state_));
   }
 
+  // Searches for several left rows in one short loop, so that their cache misses overlap.
+  void FindFirstCandidates() {
+    std::array<uint64_t, 64> hashes{};
+    const size_t row_count = std::min(hashes.size(), input_.GetBufferedRowCount());
+    for (size_t offset = 0; offset < row_count; ++offset)
+      hashes[offset] = HashKeys(input_.PeekRow(offset), operation_.left_keys);
+    for (size_t offset = row_count; offset-- > 0;) {
+      const uint32_t candidate = HasNullKey(input_.PeekRow(offset), operation_.left_keys)
+                                     ? HashIndex::kNoRow
+                                     : index_.FindFirstRow(hashes[offset]);
+      first_candidates_.push_back(candidate);
+      if (candidate != HashIndex::kNoRow) __builtin_prefetch(rows_.GetRow(candidate).data());
+    }
+  }
+
   Status Probe(RowBatch& batch, size_t row_count_hint) {
     const Positions left_keys = operation_.left_keys;
     while (input_.HasRow()) {
       const RowView left_row = input_.GetRow();
       if (!is_left_row_started_) {
         StartLeftRow();
-        next_candidate_ = HasNullKey(left_row, left_keys)
-                              ? HashIndex::kNoRow
-                              : index_.FindFirstRow(HashKeys(left_row, left_keys));
+        if (first_candidates_.empty()) FindFirstCandidates();
+        next_candidate_ = first_candidates_.back();
+        first_candidates_.pop_back();
       }
       if (next_candidate_ != HashIndex::kNoRow) {
         const uint32_t candidate =
@@ -281,14 +361,19 @@ class HashJoinOperator final : public JoinOperator {
     is_finished_ = next_unmatched_ == is_matched_.size();
   }
 
+  const bool may_partition_;
   RowBatch rows_;
   HashIndex index_;
   size_t size_bytes_ = 0;
+  std::vector<uint32_t> first_candidates_;  // Of the next left rows, in reverse order.
   uint32_t next_candidate_ = HashIndex::kNoRow;
   std::vector<bool> is_matched_;  // By row of `rows_`, for a full join.
   size_t next_unmatched_ = 0;
   std::optional<Sorter> sorter_;
   OperatorPtr merge_join_;
+  std::optional<PartitionedRows> left_partitions_;
+  std::optional<PartitionedRows> right_partitions_;
+  OperatorPtr partition_join_;
 };
 
 }  // namespace
@@ -299,7 +384,10 @@ OperatorPtr MakeOperator(const physical::Join& operation, OperatorSetup& setup) 
   if (operation.is_input_sorted) {
     return std::make_unique<MergeJoinOperator>(operation, setup, std::move(right));
   }
-  return std::make_unique<HashJoinOperator>(operation, setup, std::move(right));
+  const bool may_partition =
+      !operation.left_keys.empty() &&
+      setup.state.memory_budget_bytes >= PartitionedRows::kMinMemoryBudgetBytes;
+  return std::make_unique<HashJoinOperator>(operation, setup, std::move(right), may_partition);
 }
 
 }  // namespace snapshard::sql

@@ -245,8 +245,16 @@ struct Apply {
 };
 
 // Feeds the rows of child 0 to child 1, an Apply, until child 2, an equivalent Join, has proved to
-// be cheaper. Those two have a placeholder as their first child. It keeps the order of child 0.
-struct AdaptiveJoin {};
+// be cheaper. Those two have a placeholder as their first child.
+// On a coordinator, child 1 can be a chain of first children that ends with the placeholder.
+struct AdaptiveJoin {
+  static constexpr size_t kLocalLookupCost = 4;    // In scanned rows.
+  static constexpr size_t kRemoteLookupCost = 16;  // Within a batch.
+
+  // Otherwise it keeps the order of child 0, and uses child 2 only within the memory budget.
+  bool may_spill = false;
+  SNAPSHARD_FIELDS(may_spill)
+};
 
 // Yields one row of one column, as Subquery describes.
 struct SubqueryResult {

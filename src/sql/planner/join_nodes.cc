@@ -65,10 +65,14 @@ class JoinBuilder {
     if (!needs_apply && !is_indexed && !is_single_row && !builder_.IsLoopInvariant(right_node_)) {
       return BuildHashJoin(std::move(left));
     }
-    if (is_indexed && !needs_apply && !left_keys_.empty() && CanPlanTwice(right_node_) &&
-        !DependsOnRowOrder(right_node_) && left.row_count > kMaxRowCountForPlainLookups &&
-        !builder_.IsLoopInvariant(right_node_)) {
-      return BuildAdaptiveJoin(std::move(left));
+    if (is_indexed && !needs_apply && !left_keys_.empty() &&
+        left.row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
+      if (CanPlanTwice(right_node_) && !DependsOnRowOrder(right_node_))
+        return BuildAdaptiveJoin(std::move(left));
+      // One method must serve all left rows, so the estimates decide.
+      if (!MayStopEarly() && left.row_count * physical::AdaptiveJoin::kRemoteLookupCost >=
+                                 EstimatePlan(right_node_, {}, analysis_).cost)
+        return BuildHashJoin(std::move(left));
     }
     if (!is_lateral && IsVolatile(right_node_)) {
       AddLookups(left, builder_.MaterializeNode(right_node_, columns_));
@@ -80,6 +84,12 @@ class JoinBuilder {
 
  private:
   bool YieldsRightColumns() const { return kind_ != JoinKind::kSemi && kind_ != JoinKind::kAnti; }
+
+  // Whether reading all left rows could be wasted or observed.
+  bool MayStopEarly() const {
+    return request_.preference.has_limit || builder_.GetPlan().locks_on_demand ||
+           HasSideEffects(left_node_);
+  }
 
   // A Join cannot run a subquery for some pairs of rows.
   void RefuseGuardedSubqueries() {
@@ -266,12 +276,19 @@ class JoinBuilder {
       builder_.Gather(left);
       builder_.Gather(right);
     }
-    lookups.node.children[0] = MakePlaceholder(left).node;
+    // Gathering the placeholder has put a Remote above it.
+    PhysicalNode* input = lookups.node.children.data();
+    while (!input->children.empty() && !std::holds_alternative<physical::Remote>(input->operation))
+      input = input->children.data();
+    *input = MakePlaceholder(left).node;
 
     Subplan scanning = MakePlaceholder(left);
     AddJoin(scanning, std::move(right), std::move(join), right_column_count);
 
-    PhysicalNode adaptive{.operation = physical::AdaptiveJoin{}, .columns = lookups.node.columns};
+    // A spilled join reads all left rows first, and reorders them.
+    const bool may_spill = !is_local && lookups.order.empty() && !MayStopEarly();
+    PhysicalNode adaptive{.operation = physical::AdaptiveJoin{may_spill},
+                          .columns = lookups.node.columns};
     for (Subplan* part : {&left, &lookups, &scanning})
       adaptive.children.push_back(std::move(part->node));
     lookups.node = std::move(adaptive);

@@ -4,6 +4,7 @@
 #include "sql/functions/registry.h"
 #include "sql/planner/fragment_builder.h"
 #include "sql/planner/late_evaluation.h"
+#include "sql/planner/on_demand_locks.h"
 
 namespace snapshard::sql {
 namespace {
@@ -57,13 +58,37 @@ bool MergeIntoValues(const physical::Project& project, PhysicalNode& node) {
   return true;
 }
 
-// Returns the Remote at the bottom of a chain of nodes, if each group sends it only a few rows.
-PhysicalNode* FindSmallRemote(PhysicalNode& node) {
-  constexpr int64_t kMaxRowCount = 100;
-  if (node.children.size() != 1 || std::holds_alternative<physical::Cache>(node.operation))
-    return nullptr;
+// Whether `node` is a Remote that looks up one unique key without locking it.
+bool IsPointRead(const PhysicalNode& node) {
   const auto* remote = std::get_if<physical::Remote>(&node.operation);
-  if (remote == nullptr) return FindSmallRemote(node.children[0]);
+  return remote != nullptr && !remote->call.acquires_locks &&
+         (remote->call.route.kind == RouteKind::kKey ||
+          remote->call.route.kind == RouteKind::kAnyReplica) &&
+         YieldsAtMostOneRow(node);
+}
+
+// Such a tree yields no row for a NULL key.
+bool ReadsByRowKey(const PhysicalNode& node) {
+  if (const auto* scan = std::get_if<physical::Scan>(&node.operation))
+    return scan->row_key.has_value();
+  return (std::holds_alternative<physical::Filter>(node.operation) ||
+          std::holds_alternative<physical::Project>(node.operation)) &&
+         ReadsByRowKey(node.children[0]);
+}
+
+// Whether `node` reads one entry of a global index and then its row, without locking it.
+bool IsGlobalIndexRead(const PhysicalNode& node) {
+  const auto* remote = std::get_if<physical::RemoteApply>(&node.operation);
+  return remote != nullptr && !remote->call.acquires_locks &&
+         remote->call.route.kind == RouteKind::kKey && remote->apply.kind == ApplyKind::kInner &&
+         !remote->apply.guard && IsPointRead(node.children[0]) && ReadsByRowKey(node.children[1]);
+}
+
+// Whether `node` is a Remote to which each group sends only a few rows.
+bool IsSmallBroadcast(const PhysicalNode& node) {
+  constexpr int64_t kMaxRowCount = 100;
+  const auto* remote = std::get_if<physical::Remote>(&node.operation);
+  if (remote == nullptr) return false;
   const auto* aggregate = std::get_if<physical::Aggregate>(&node.children[0].operation);
   const auto* limit = std::get_if<physical::Limit>(&node.children[0].operation);
   const auto is_small = [](const ExpressionPtr& count) {
@@ -74,9 +99,19 @@ PhysicalNode* FindSmallRemote(PhysicalNode& node) {
                             (limit != nullptr && !limit->limit.count->value.IsNull() &&
                              is_small(limit->limit.count) && is_small(limit->limit.offset));
   return has_few_rows && !remote->call.acquires_locks &&
-                 remote->call.route.kind == RouteKind::kAllGroups
-             ? &node
-             : nullptr;
+         remote->call.route.kind == RouteKind::kAllGroups;
+}
+
+// Returns the node from which each run of `node`, the right child of `apply`, gets its rows.
+PhysicalNode& FindRowSource(PhysicalNode& node, const physical::Apply& apply,
+                            ExecutablePlan& plan) {
+  const auto* scan = std::get_if<physical::BufferScan>(&node.operation);
+  if (scan != nullptr && std::ranges::count(apply.reset_buffers, scan->buffer) > 0)
+    return FindRowSource(*plan.buffers[scan->buffer].producer, apply, plan);
+  const bool is_source = node.children.size() != 1 ||
+                         std::holds_alternative<physical::Cache>(node.operation) ||
+                         std::holds_alternative<physical::Remote>(node.operation);
+  return is_source ? node : FindRowSource(node.children[0], apply, plan);
 }
 
 // Whether each run of `right` needs only the node that has its left row.
@@ -410,11 +445,13 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
   const bool is_local =
       (!guard || CanRunOnDataNode(*guard)) && CanRunBesideLeft(left, right, apply);
   if (!is_local) Gather(left);
+  const size_t left_column_count = left.node.columns.size();
   if (right.site == Site::kCoordinator && left.row_count >= kMinLoopRowCount &&
       (!guard || CanRunOnDataNode(*guard))) {
     PrefetchRemoteRows(left, right.node, apply);
   }
   std::vector<ColumnId> columns = left.node.columns;
+  const size_t prefetched_column_count = columns.size() - left_column_count;
   if (yields_right)
     columns.insert(columns.end(), right.node.columns.begin(), right.node.columns.end());
   if (is_local) {
@@ -429,6 +466,19 @@ void PlanAssembler::AddApply(Subplan& left, ApplyKind kind, const ExpressionPtr&
   }
   Wrap(left, std::move(apply), std::move(columns));
   left.node.children.push_back(std::move(right.node));
+  if (prefetched_column_count > 0) RemoveColumns(left, left_column_count, prefetched_column_count);
+}
+
+void PlanAssembler::RemoveColumns(Subplan& plan, size_t first_position, size_t count) {
+  physical::Project project;
+  std::vector<ColumnId> columns;
+  for (size_t position = 0; position < plan.node.columns.size(); ++position) {
+    if (position >= first_position && position < first_position + count) continue;
+    const ColumnId column = columns.emplace_back(plan.node.columns[position]);
+    project.expressions.push_back(
+        MakeColumn(position, analysis_.GetStatement().columns[column].type));
+  }
+  Wrap(plan, std::move(project), std::move(columns));
 }
 
 void PlanAssembler::AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
@@ -448,27 +498,66 @@ void PlanAssembler::AddRemoteApply(Subplan& left, Subplan right, physical::Apply
 }
 
 void PlanAssembler::PrefetchRemoteRows(Subplan& left, PhysicalNode& right, physical::Apply& apply) {
-  PhysicalNode* node = FindSmallRemote(right);
-  if (node == nullptr || apply.bindings.empty()) return;
-  physical::Remote remote = std::get<physical::Remote>(std::move(node->operation));
-  physical::Apply collect = apply;
-  collect.kind = ApplyKind::kCollect;
+  if (apply.bindings.empty()) return;
+  PhysicalNode& node = FindRowSource(right, apply, plan_);
+  const bool is_global_read = IsGlobalIndexRead(node);
+  // on_demand_locks must still see that the right side yields at most one row.
+  const bool is_point_read = !plan_.locks_on_demand && (is_global_read || IsPointRead(node));
+  if (!is_point_read && !IsSmallBroadcast(node)) return;
+
+  physical::Apply collect{
+      .kind = ApplyKind::kCollect, .bindings = apply.bindings, .guard = apply.guard};
+  PhysicalNode collected{.columns = node.children.back().columns};
+  Subplan rows{.node = std::move(node.children.back())};
+  std::optional<Operation> consumer;  // Turns the collected rows into those of `node`.
+  if (is_global_read) {
+    auto& fetch = std::get<physical::RemoteApply>(node.operation);
+    for (const ParameterBinding& binding : fetch.apply.bindings)
+      collect.bindings.push_back(
+          {binding.parameter, Position(left.node.columns.size() + binding.source)});
+    PrefetchIndexEntries(left, std::move(node.children[0]), apply);
+    rows.route = std::move(fetch.call.route);
+    physical::Project project;
+    for (const ColumnId column : node.columns) {
+      // Only `fetch` reads the columns of the entry.
+      const std::optional<uint32_t> position = FindPosition(collected.columns, column);
+      project.expressions.push_back(
+          position ? MakeColumn(*position, analysis_.GetStatement().columns[column].type)
+                   : MakeBigint(std::nullopt));
+    }
+    consumer = std::move(project);
+  } else {
+    auto& remote = std::get<physical::Remote>(node.operation);
+    rows.route = std::move(remote.call.route);
+    if (!remote.merge_keys.empty()) consumer = physical::Sort{std::move(remote.merge_keys)};
+  }
   std::vector<ColumnId> columns = left.node.columns;
   columns.push_back(AddColumn("rows", TypeId::kInternal));
-  AddRemoteApply(left,
-                 {.node = std::move(node->children[0]), .route = std::move(remote.call.route)},
-                 std::move(collect), std::move(columns));
+  AddRemoteApply(left, std::move(rows), std::move(collect), std::move(columns));
 
   // Both nodes set the same parameters, but `apply` reads left rows only between its runs.
   apply.bindings.push_back({AddParameter("rows"), Position(left.node.columns.size() - 1)});
   physical::CollectedScan scan;
   scan.rows = MakeParameter(apply.bindings.back().parameter, TypeId::kInternal);
-  *node = {.operation = std::move(scan), .columns = node->columns};
-  if (!remote.merge_keys.empty()) {
-    *node = {.operation = physical::Sort{std::move(remote.merge_keys)},
-             .children = {*node},
-             .columns = node->columns};
+  collected.operation = std::move(scan);
+  if (consumer) {
+    node = {.operation = *std::move(consumer),
+            .children = {std::move(collected)},
+            .columns = node.columns};
+  } else {
+    node = {.operation = std::move(collected.operation), .columns = node.columns};
   }
+}
+
+void PlanAssembler::PrefetchIndexEntries(Subplan& left, PhysicalNode remote,
+                                         const physical::Apply& apply) {
+  std::vector<ColumnId> columns = left.node.columns;
+  columns.insert(columns.end(), remote.columns.begin(), remote.columns.end());
+  AddRemoteApply(left,
+                 {.node = std::move(remote.children[0]),
+                  .route = std::get<physical::Remote>(remote.operation).call.route},
+                 {.kind = ApplyKind::kLeft, .bindings = apply.bindings, .guard = apply.guard},
+                 std::move(columns));
 }
 
 void PlanAssembler::AddJoin(Subplan& left, Subplan right, physical::Join join,

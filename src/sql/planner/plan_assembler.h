@@ -159,8 +159,13 @@ class PlanAssembler {
   void Wrap(Subplan& plan, PhysicalNode::Operation operation, std::vector<ColumnId> columns);
   void AddRemoteApply(Subplan& left, Subplan right, physical::Apply apply,
                       std::vector<ColumnId> columns);
-  // If `right` combines a few rows from each group, fetches them for batches of left rows instead.
+  // If `right` reads a unique key or a few rows of each group, fetches them for batches of left
+  // rows instead.
   void PrefetchRemoteRows(Subplan& left, PhysicalNode& right, physical::Apply& apply);
+  // Adds the columns of `remote`, a point read, to the rows of `left`. They are NULL without a
+  // match.
+  void PrefetchIndexEntries(Subplan& left, PhysicalNode remote, const physical::Apply& apply);
+  void RemoveColumns(Subplan& plan, size_t first_position, size_t count);
   void RefuseAsync(const Expression& expression);
 
   StatementAnalysis& analysis_;
