@@ -42,6 +42,34 @@ def compare_statement(connections: list[Connection], statement: str) -> list[flo
     return [statistics.median(column) for column in zip(*samples)]
 
 
+def compare_file(
+    urls: list[str], path: Path, count: int, name_pattern: str, loads_tables: bool
+) -> dict[str, float]:
+    """Prints a table and returns its ratios by name. `urls` are Snapshard's and PostgreSQL's."""
+    text = path.read_text()
+    blocks = re.findall(r"^-- (.*)\n([^-](?:.|\n(?!--))*)", text, re.MULTILINE)
+    (_, setup), *statements = [
+        (name, block.replace(":count", str(count))) for name, block in blocks
+    ]
+    connections = [psycopg.connect(url, autocommit=True) for url in urls]
+    portable_setup = setup.replace("DISTRIBUTE BY REPLICATION", "")
+    for connection, script in zip(connections, (setup, portable_setup)):
+        connection.execute(f"SET search_path = {SCHEMA}; SET work_mem = '64MB'")
+        if loads_tables:
+            connection.execute(f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}")
+            for statement in script.splitlines():
+                connection.execute(statement)
+    print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
+    ratios = {}
+    for name, statement in statements:
+        if re.search(name_pattern, name):
+            seconds = compare_statement(connections, statement)
+            cells = " | ".join(f"{value * 1e3:.2f}" for value in seconds)
+            ratios[name] = seconds[0] / seconds[1]
+            print(f"| {name} | {cells} | {ratios[name]:.1f} |", flush=True)
+    return ratios
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("snapshard_url")
@@ -51,28 +79,8 @@ def main() -> None:
     parser.add_argument("--filter", default="", help="a pattern for the names of the statements")
     parser.add_argument("--file", type=Path, default=Path(__file__).with_name("query_families.sql"))
     options = parser.parse_args()
-    text = options.file.read_text()
-    blocks = re.findall(r"^-- (.*)\n([^-](?:.|\n(?!--))*)", text, re.MULTILINE)
-    (_, setup), *statements = [
-        (name, block.replace(":count", str(options.accounts))) for name, block in blocks
-    ]
-    connections = [
-        psycopg.connect(url, autocommit=True)
-        for url in (options.snapshard_url, options.postgresql_url)
-    ]
-    portable_setup = setup.replace("DISTRIBUTE BY REPLICATION", "")
-    for connection, script in zip(connections, (setup, portable_setup)):
-        connection.execute(f"SET search_path = {SCHEMA}; SET work_mem = '64MB'")
-        if not options.skip_load:
-            connection.execute(f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}")
-            for statement in script.splitlines():
-                connection.execute(statement)
-    print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
-    for name, statement in statements:
-        if re.search(options.filter, name):
-            seconds = compare_statement(connections, statement)
-            cells = " | ".join(f"{value * 1e3:.2f}" for value in seconds)
-            print(f"| {name} | {cells} | {seconds[0] / seconds[1]:.1f} |")
+    urls = [options.snapshard_url, options.postgresql_url]
+    compare_file(urls, options.file, options.accounts, options.filter, not options.skip_load)
 
 
 if __name__ == "__main__":
