@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -313,6 +314,24 @@ Status CoordinatorLink::Handle(const protocol::GetActivity& message) {
   context_.deadlock_detector.CollectWaits(activity);
   SendReply(
       protocol::Response{.request_id = message.request_id, .chunk = {.bytes = Encode(activity)}});
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::EstimateRowCount& message) {
+  if (message.storage_id == std::numeric_limits<StorageId>::max())
+    return MakeError(sql_state::kProtocolViolation, "storage_id {} is invalid", message.storage_id);
+  const KeyRange range = GetStorageRange(message.storage_id);
+  RunBlockingCall(
+      context_.scan_worker,
+      [&store = context_.state.GetRowStore(), range,
+       changes = context_.transactions.GetOverlay().SampleVersions(range)] {
+        return store.EstimateRowCount(range, changes);
+      },
+      lifetime_.Guard([this, request_id = message.request_id](const Result<uint64_t>& count) {
+        protocol::Response response{.request_id = request_id, .status = count.GetStatus()};
+        if (count.IsOk()) response.chunk.bytes = Encode(*count);
+        SendReply(std::move(response));
+      }));
   return {};
 }
 

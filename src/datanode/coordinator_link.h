@@ -8,6 +8,7 @@
 #include "datanode/large_response_window.h"
 #include "datanode/request.h"
 #include "rpc/network.h"
+#include "runtime/lifetime.h"
 #include "txn/data_protocol.h"
 
 namespace snapshard::datanode {
@@ -62,6 +63,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::ConfirmRelease& message);
   Status Handle(const data_protocol::Probe& message);
   Status Handle(const data_protocol::GetActivity& message);
+  Status Handle(const data_protocol::EstimateRowCount& message);
   Status Handle(const data_protocol::AcknowledgeResponse& message);
 
   Status CheckHistory(const data_protocol::Request& message);
@@ -85,6 +87,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   std::multimap<TransactionId, Reservation> reservations_;  // By age.
   std::vector<std::shared_ptr<Request>> retired_requests_;
   DeferredCall release_call_;
+  Lifetime lifetime_;
 };
 
 }  // namespace snapshard::datanode

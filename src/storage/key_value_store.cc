@@ -53,4 +53,24 @@ Status KeyValueStore::CreateCheckpoint(const Path& directory) {
   return CreateUnverifiedCheckpoint(directory);
 }
 
+Result<uint64_t> KeyValueStore::EstimateEntryCount(Keyspace keyspace, const KeyRange& range) {
+  constexpr size_t kPrefixSizeBytes = size_t{512} << 10;
+  KeyRange prefix = range;
+  uint64_t entry_count = 0;
+  size_t size_bytes = 0;
+  const auto count_entry = [&](std::string_view key, std::string_view value) {
+    if (size_bytes >= kPrefixSizeBytes) {
+      prefix.end = key;
+      return false;
+    }
+    ++entry_count;
+    size_bytes += key.size() + value.size();
+    return true;
+  };
+  RETURN_IF_ERROR(Scan(keyspace, range, ReadMode::kSequential, count_entry));
+  const uint64_t prefix_byte_count = EstimateByteCount(keyspace, prefix);
+  if (prefix.end == range.end || prefix_byte_count == 0) return entry_count;
+  return entry_count * EstimateByteCount(keyspace, range) / prefix_byte_count;
+}
+
 }  // namespace snapshard

@@ -64,6 +64,8 @@ class KeyValueStore {
                            std::string& records);
   // Does not block. For monitoring only.
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
+  // Reads a bounded prefix of `range`, and scales its count by EstimateByteCount().
+  virtual Result<uint64_t> EstimateEntryCount(Keyspace keyspace, const KeyRange& range);
   // Counts the completed file operations of flushes and compactions, for which a write can wait.
   // Does not block, and is thread-safe even during InstallCheckpoint().
   virtual uint64_t GetBackgroundIoCount() const { return 0; }
@@ -86,6 +88,10 @@ class KeyValueStore {
   // Atomically and durably replaces the contents by the checkpoint in `directory`, and consumes the
   // directory. Requires: no concurrent call.
   virtual Status InstallCheckpoint(const Path& directory) = 0;
+
+ protected:
+  // Returns 0 if the size is unknown.
+  virtual uint64_t EstimateByteCount(Keyspace /*keyspace*/, const KeyRange& /*range*/) { return 0; }
 };
 
 // Opens or creates the store in a directory: RocksDB in the binary, a model in the simulator. A

@@ -254,6 +254,27 @@ void PageTable::SplitLargePage(std::string_view key) {
   if (middle_key) SplitAt(last_key == key ? key : *middle_key);
 }
 
+ChangeSample PageTable::SampleDirtyRecords(KeyRange range) const {
+  ChangeSample sample;
+  while (dirty_size_ > 0 && !IsEmpty(range)) {
+    const std::shared_lock index_lock(index_mutex_);
+    auto slot = FindSlot(range.begin);
+    for (size_t count = 0;
+         count < kPageCountPerLock && slot != index_.end() && slot->page->begin < range.end;
+         ++count, ++slot) {
+      const std::shared_lock page_lock(slot->page->mutex);
+      if (!slot->page->has_dirty_record) continue;
+      VisitCacheRecords(slot->page->records, [&](const CacheRecord& record) {
+        if (record.is_dirty && Contains(range, record.key) && sample.CountWrite())
+          sample.DescribeWrite(record.key, !record.value);
+        return true;
+      });
+    }
+    range.begin = slot == index_.end() ? range.end : slot->page->begin;
+  }
+  return sample;
+}
+
 void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
   if (dirty_size_ == 0) return;
   std::string records;

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "storage/cache_record.h"
+#include "storage/change_sample.h"
 #include "storage/key_range.h"
 
 namespace snapshard {
@@ -41,6 +42,7 @@ class PageTable {
 
   // Adds dirty records, which need not be in key order.
   void Put(std::string_view records);
+  ChangeSample SampleDirtyRecords(KeyRange range) const;
   // Visits each once, in key order.
   void VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor);
   // Records that the underlying store has received the dirty records and then `deleted_ranges`.

@@ -333,14 +333,18 @@ class RocksDbStore final : public KeyValueStore {
   // RocksDB counts deleted keys until their compaction, so the history is compacted whatever its
   // size.
   void StartReclamation(Keyspace keyspace, const KeyRange& range) {
-    rocksdb::ColumnFamilyHandle* family = GetFamily(families_, keyspace);
+    if (EstimateByteCount(keyspace, range) >=
+        (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize))
+      reclaimer_->AddRange(GetFamily(families_, keyspace), range);
+  }
+
+  uint64_t EstimateByteCount(Keyspace keyspace, const KeyRange& range) override {
     const rocksdb::Range bounds(range.begin, range.end);
     const rocksdb::SizeApproximationOptions approximation{.include_memtables = true};
     uint64_t size = 0;
-    if (database_->GetApproximateSizes(approximation, family, &bounds, 1, &size).ok() &&
-        size >= (keyspace == Keyspace::kHistory ? 1 : kMinReclaimedSize)) {
-      reclaimer_->AddRange(family, range);
-    }
+    const rocksdb::Status status = database_->GetApproximateSizes(
+        approximation, GetFamily(families_, keyspace), &bounds, 1, &size);
+    return status.ok() ? size : 0;
   }
 
   Status ConvertStatus(const rocksdb::Status& status) {

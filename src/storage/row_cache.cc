@@ -123,6 +123,22 @@ class RowCache final : public KeyValueStore {
     return {};
   }
 
+  Result<uint64_t> EstimateEntryCount(Keyspace keyspace, const KeyRange& range) override {
+    constexpr int kMaxAttemptCount = 3;
+    const PageTable& table = GetTable(keyspace);
+    std::string value;
+    const auto has_key = [&](std::string_view key) {
+      return store_->Read(keyspace, key, ReadMode::kSequential, value);
+    };
+    for (int attempt = 1;; ++attempt) {
+      const uint64_t generation = table.GetGeneration();
+      ASSIGN_OR_RETURN(const uint64_t stored_count, store_->EstimateEntryCount(keyspace, range));
+      Result<uint64_t> count = table.SampleDirtyRecords(range).AdjustCount(stored_count, has_key);
+      // Neither part has counted the records that were written back meanwhile.
+      if (table.GetGeneration() == generation || attempt == kMaxAttemptCount) return count;
+    }
+  }
+
   uint64_t EstimateKeyCount(Keyspace keyspace) override {
     return store_->EstimateKeyCount(keyspace);
   }

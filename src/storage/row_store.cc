@@ -362,4 +362,13 @@ Status RowStore::AddSpillSweep(KeyRange& range, WriteBatch& batch) const {
                     });
 }
 
+Result<uint64_t> RowStore::EstimateRowCount(const KeyRange& range,
+                                            const ChangeSample& changes) const {
+  std::string buffer;
+  ASSIGN_OR_RETURN(const uint64_t count, store_.EstimateEntryCount(Keyspace::kRows, range));
+  return changes.AdjustCount(count, [&](std::string_view key) {
+    return store_.Read(Keyspace::kRows, key, ReadMode::kSequential, buffer);
+  });
+}
+
 }  // namespace snapshard

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "storage/bulk_load_table.h"
+#include "storage/change_sample.h"
 #include "storage/key_value_store.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -76,6 +77,8 @@ class RowStore {
   uint64_t EstimateSupersededRowCount() const {
     return store_.EstimateKeyCount(Keyspace::kHistory);
   }
+  // Includes `changes`, which the store lacks. It blocks.
+  Result<uint64_t> EstimateRowCount(const KeyRange& range, const ChangeSample& changes) const;
 
   // Adds the effect of `write_sets`, which are committed and in commit order, to `batch`.
   Status AddCommits(std::span<const WriteSet* const> write_sets,

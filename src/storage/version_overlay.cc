@@ -216,6 +216,22 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
   return kInvalidTransactionId;
 }
 
+ChangeSample VersionOverlay::SampleVersions(const KeyRange& range) const {
+  constexpr size_t kMaxVersionCount = 500'000;  // It runs on the event loop.
+  const auto is_live = [](const Entry& entry) {
+    return entry.write_set->outcome != TransactionOutcome::kAborted;
+  };
+  ChangeSample sample;
+  const auto end = entries_.lower_bound(Key(range.end));
+  auto entry = entries_.lower_bound(Key(range.begin));
+  for (size_t count = 0; count < kMaxVersionCount && entry != end; ++count, ++entry) {
+    if (!sample.CountWrite()) continue;
+    const auto newest = std::find_if(entries_.lower_bound(entry->key), std::next(entry), is_live);
+    if (newest == entry) sample.DescribeWrite(entry->key.GetBytes(), !entry->GetVersion().value);
+  }
+  return sample;
+}
+
 bool VersionOverlay::HasVersionIn(const KeyRange& range) const {
   if (HasDeferredChunks()) return true;
   const auto entry = entries_.lower_bound(Key(range.begin));

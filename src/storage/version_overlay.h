@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/change_sample.h"
 #include "storage/key_range.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
@@ -58,6 +59,9 @@ class VersionOverlay {
   // if `run` is complete.
   TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
                             RowRun& run) const;
+
+  // Samples the prepared or committed versions among the first indexed ones of `range`.
+  ChangeSample SampleVersions(const KeyRange& range) const;
 
   // Also true while HasDeferredChunks().
   bool HasVersionIn(const KeyRange& range) const;

@@ -237,6 +237,13 @@ struct GetActivity {
   SNAPSHARD_FIELDS(request_id)
 };
 
+// Answered by a Response whose chunk holds an encoded uint64_t. It needs no snapshot or lock.
+struct EstimateRowCount {
+  RequestId request_id = 0;
+  StorageId storage_id = 0;
+  SNAPSHARD_FIELDS(request_id, storage_id)
+};
+
 // Sent on the arrival of each Response that IsLarge(), also of a cancelled request. Not answered.
 struct AcknowledgeResponse {
   uint64_t chunk_size = 0;
@@ -246,7 +253,7 @@ struct AcknowledgeResponse {
 using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
                              Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
                              ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
-                             Proceed, ConfirmRelease, SetHistory>;
+                             Proceed, ConfirmRelease, SetHistory, EstimateRowCount>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {

@@ -288,6 +288,8 @@ class TransactionService {
   }
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
+  // Fails in the same way. The count is approximate, and belongs to no snapshot.
+  virtual Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters and sequences are not transactional.

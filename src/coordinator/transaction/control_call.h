@@ -11,8 +11,8 @@ namespace snapshard::coordinator {
 // A request that one Response answers, and that is never resent.
 class ControlCall final : private GroupCall {
  public:
-  using Message =
-      std::variant<data_protocol::Prepare, data_protocol::ReserveRow, data_protocol::GetActivity>;
+  using Message = std::variant<data_protocol::Prepare, data_protocol::ReserveRow,
+                               data_protocol::GetActivity, data_protocol::EstimateRowCount>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)

@@ -63,15 +63,25 @@ Task<Result<SequencePosition>> DistributedTransactionService::UpdateSequence(
   return proxy_.UpdateSequence(operation);
 }
 
-Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {
+template <typename Reply, typename Message>
+Task<Result<Reply>> DistributedTransactionService::CallPrimary(GroupId group, Message message) {
   coordinator::GroupClient& client = *groups_.at(group);
   if (!client.IsOpen()) {
     co_return MakeError(sql_state::kCannotConnectNow, "group {} has no reachable primary", group);
   }
   coordinator::WaitContext context(cluster_.loop);
-  coordinator::ControlCall call(client, data_protocol::GetActivity(), context);
+  coordinator::ControlCall call(client, message, context);
   CO_RETURN_IF_ERROR(co_await call.Wait());
-  co_return Decode<GroupActivity>(call.GetResultBytes());
+  co_return Decode<Reply>(call.GetResultBytes());
+}
+
+Task<Result<GroupActivity>> DistributedTransactionService::GetGroupActivity(GroupId group) {
+  return CallPrimary<GroupActivity>(group, data_protocol::GetActivity());
+}
+
+Task<Result<uint64_t>> DistributedTransactionService::EstimateRowCount(GroupId group,
+                                                                       StorageId storage_id) {
+  return CallPrimary<uint64_t>(group, data_protocol::EstimateRowCount{.storage_id = storage_id});
 }
 
 void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {

@@ -41,10 +41,14 @@ class DistributedTransactionService final : public TransactionService,
     return locks_.WaitForLockReleases(client_id, timeout);
   }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
+  Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) override;
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;
 
  private:
+  template <typename Reply, typename Message>
+  Task<Result<Reply>> CallPrimary(GroupId group, Message message);
+
   void HandleRoute(const session_protocol::Route& route) override;
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override;
   void HandleLockView(session_protocol::LockView view) override {

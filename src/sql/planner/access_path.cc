@@ -36,11 +36,10 @@ class PathBuilder {
         conditions_(FindKeyConditions(conjuncts, {source.columns.begin(), source.columns.end()},
                                       analysis)) {}
 
-  // `index` is null for a table without a clustered index.
-  std::optional<AccessPath> BuildPath(const IndexDefinition* index) {
+  // `index` is null for a table without a clustered index. `row_count` is that of the table.
+  std::optional<AccessPath> BuildPath(const IndexDefinition* index, double row_count) {
     AccessPath path{
         .scan = {.storage_id = table_.storage_id, .table = source_.table, .index = index}};
-    double row_count = table_.IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
     is_consumed_.assign(conjuncts_.size(), false);
     keys_.clear();
     if (index != nullptr) {
@@ -229,10 +228,13 @@ bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
                             const OrderPreference& preference, StatementAnalysis& analysis) {
   PathBuilder builder(source, conjuncts, preference, analysis);
-  AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex());
+  // The choice ignores the measured count, so that a table that has grown since keeps its index.
+  const double guessed_count =
+      source.table->IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
+  AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex(), guessed_count);
   for (const IndexDefinition& index : source.table->indexes) {
     if (index.is_clustered || index.state != BuildState::kValid) continue;
-    std::optional<AccessPath> path = builder.BuildPath(&index);
+    std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count);
     if (!path) continue;
     const bool reads_first_rows = preference.has_limit && !preference.order.empty();
     if (path->estimate.cost < best.estimate.cost ||
@@ -240,6 +242,9 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
       best = *std::move(path);
     }
   }
+  const RowCounts& row_counts = analysis.GetTableRowCounts();
+  if (const auto entry = row_counts.find(source.table->storage_id); entry != row_counts.end())
+    best.estimate = builder.BuildPath(best.scan.index, entry->second)->estimate;
   return best;
 }
 

@@ -5,7 +5,7 @@
 
 namespace snapshard::sql {
 
-// There are no statistics: estimates follow from keys and from the form of conditions.
+// Estimates follow from row counts, keys and the form of conditions. Columns have no statistics.
 struct Estimate {
   double row_count = 0;
   double cost = 0;  // In scanned rows.

@@ -14,6 +14,7 @@
 #include "common/hash_map.h"
 #include "sql/plan/plan.h"
 #include "sql/plan/visit_fields.h"
+#include "sql/planner/row_counts.h"
 
 namespace snapshard::sql {
 
@@ -155,6 +156,8 @@ class StatementAnalysis {
   }
   bool NeedsApply(const ExpressionPtr& expression);
 
+  // Has either all tables that the statement scans or none.
+  RowCounts& GetTableRowCounts() { return table_row_counts_; }
   // The estimated sizes of the WITH queries that have been optimized, by index.
   HashMap<uint32_t, double>& GetCommonTableRowCounts() { return common_table_row_counts_; }
 
@@ -170,6 +173,7 @@ class StatementAnalysis {
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;
   HashMap<uint32_t, double> common_table_row_counts_;
+  RowCounts table_row_counts_;
 };
 
 }  // namespace snapshard::sql

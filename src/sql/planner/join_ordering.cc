@@ -13,6 +13,9 @@ namespace {
 // With more relations, only the smallest one is tried as the first.
 constexpr size_t kMaxRelationCountToTryAll = 8;
 constexpr double kMinFullScanCost = 1e6;
+// In scanned rows.
+constexpr double kRoundTripCost = 1000;
+constexpr double kRowTransferCost = 2;
 
 // An IN, EXISTS or NOT EXISTS condition as a join.
 struct SubqueryJoin {
@@ -78,12 +81,28 @@ std::optional<SubqueryJoin> ConvertToJoin(const ExpressionPtr& conjunct,
   return join;
 }
 
-// Returns the share of its rows that a filtered scan yields, or 1 for any other node.
-double GetYieldedFraction(const PlanNode& node, Estimate estimate) {
-  const bool is_filtered_scan = std::holds_alternative<Filter>(node.operation) &&
-                                std::holds_alternative<TableScan>(node.children[0].operation);
-  return is_filtered_scan && estimate.cost >= kMinFullScanCost ? estimate.row_count / estimate.cost
-                                                               : 1;
+// Returns the table of a scan or of a filtered scan, or null for any other node.
+const TableReference* FindScannedTable(const PlanNode& node) {
+  const bool is_filter = std::holds_alternative<Filter>(node.operation);
+  const auto* scan = std::get_if<TableScan>(&(is_filter ? node.children[0] : node).operation);
+  return scan == nullptr ? nullptr : &scan->source;
+}
+
+// Returns the share of its rows that a filtered scan yields, or 1 if that is unknown.
+double GetYieldedFraction(const PlanNode& node, Estimate estimate, const RowCounts& row_counts) {
+  const TableReference* source = FindScannedTable(node);
+  if (source == nullptr) return 1;
+  const auto entry = row_counts.find(source->table->storage_id);
+  if (entry != row_counts.end()) return std::min(estimate.row_count / entry->second, 1.0);
+  return std::holds_alternative<Filter>(node.operation) && estimate.cost >= kMinFullScanCost
+             ? estimate.row_count / estimate.cost
+             : 1;
+}
+
+std::optional<ColumnId> FindDistributionColumn(const PlanNode& node) {
+  const TableReference* source = FindScannedTable(node);
+  if (source == nullptr || source->table->IsReplicated()) return std::nullopt;
+  return source->columns[*source->table->distribution_column];
 }
 
 // Approximates the number of calls that PostgreSQL counts for `node`, without its arguments.
@@ -279,9 +298,7 @@ class JoinOrderer {
     return true;
   }
 
-  // A filter that keeps `fraction` of the first table keeps that share of the rows that join it.
-  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right,
-                        double fraction) {
+  Conjuncts ListJoinConjuncts(const ColumnSet& left_columns, const Relation& right) const {
     AddPlanningWork(kNodeCreationCost + right.condition_indexes.size() * kNodeVisitCost);
     const auto is_available = [&](ColumnId column) {
       return left_columns.contains(column) || right.columns.contains(column);
@@ -293,25 +310,68 @@ class JoinOrderer {
         conjuncts.push_back(condition.conjunct);
       }
     }
-    const Estimate lookup =
-        conjuncts.empty() ? right.estimate : EstimatePlan(right.node, conjuncts, analysis_);
-    return EstimateJoin(left, {right.estimate.row_count * fraction, right.estimate.cost}, lookup,
-                        !conjuncts.empty());
+    return conjuncts;
   }
 
-  // Extends `order`, which has its first relation, by the cheapest step each time.
+  // Whether `right` and a left relation are hashed tables whose matching rows can be on different
+  // groups.
+  bool CrossesGroups(const ColumnSet& left_columns, const Relation& right,
+                     const Conjuncts& conjuncts) {
+    if (!Intersects(distribution_columns_, right.columns) ||
+        !Intersects(distribution_columns_, left_columns))
+      return false;
+    const auto is_distribution_key = [&](const ExpressionPtr& expression) {
+      const std::optional<ColumnId> column = GetColumn(expression);
+      return column && distribution_columns_.contains(*column);
+    };
+    return std::ranges::none_of(conjuncts, [&](const ExpressionPtr& conjunct) {
+      const std::optional<EqualityKey> key = analysis_.SplitEquality(conjunct, right.columns);
+      return key && is_distribution_key(key->inside) && is_distribution_key(key->outside);
+    });
+  }
+
+  // A filter that keeps `fraction` of the first table keeps that share of the rows that join it.
+  Estimate EstimateStep(Estimate left, const ColumnSet& left_columns, const Relation& right,
+                        const Conjuncts& conjuncts, double fraction) {
+    Estimate whole{right.estimate.row_count * fraction, right.estimate.cost};
+    if (conjuncts.empty()) return EstimateJoin(left, whole, right.estimate, false);
+    Estimate lookup = EstimatePlan(right.node, conjuncts, analysis_);
+    if (analysis_.GetTableRowCounts().empty()) return EstimateJoin(left, whole, lookup, true);
+    if (IsIndexLookup(whole, lookup)) {
+      // The ratio of the row counts replaces the guessed number of rows per key.
+      const double match_count = std::max(whole.row_count / std::max(left.row_count, 1.0), 1.0);
+      lookup.cost *= match_count / std::max(lookup.row_count, match_count);
+    }
+    if (CrossesGroups(left_columns, right, conjuncts)) {
+      lookup.cost += physical::AdaptiveJoin::kRemoteLookupCost;
+      left.cost += kRoundTripCost + left.row_count * kRowTransferCost;
+    }
+    return EstimateJoin(left, whole, lookup, true);
+  }
+
+  // Extends `order`, which has its first relation, by the cheapest step each time. A cross product
+  // multiplies the cost of all later steps, so it is the last choice.
   Estimate CompleteOrder(std::vector<size_t>& order) {
     Estimate total = relations_[order[0]].estimate;
-    const double fraction = GetYieldedFraction(relations_[order[0]].node, total);
+    const double fraction =
+        GetYieldedFraction(relations_[order[0]].node, total, analysis_.GetTableRowCounts());
     ColumnSet columns = relations_[order[0]].columns;
     std::vector<bool> is_used(relations_.size());
     for (is_used[order[0]] = true; order.size() < relations_.size(); is_used[order.back()] = true) {
       std::optional<Estimate> best;
+      bool is_best_cross_product = false;
       order.emplace_back();
       for (size_t index = 0; index < relations_.size(); ++index) {
         if (is_used[index] || !IsSubset(relations_[index].lateral_columns, columns)) continue;
-        const Estimate step = EstimateStep(total, columns, relations_[index], fraction);
-        if (best && step.cost >= best->cost) continue;
+        const Relation& right = relations_[index];
+        const Conjuncts conjuncts = ListJoinConjuncts(columns, right);
+        const Estimate step = EstimateStep(total, columns, right, conjuncts, fraction);
+        const bool is_cross_product =
+            conjuncts.empty() && right.lateral_columns.empty() && right.estimate.row_count > 1;
+        if (best &&
+            std::pair(is_cross_product, step.cost) >= std::pair(is_best_cross_product, best->cost))
+          continue;
+        is_best_cross_product = is_cross_product;
         best = step;
         order.back() = index;
       }
@@ -325,6 +385,8 @@ class JoinOrderer {
 
   std::vector<size_t> ChooseOrder() {
     for (Relation& relation : relations_) {
+      if (const auto column = FindDistributionColumn(relation.node))
+        distribution_columns_.insert(*column);
       for (size_t index = 0; index < conditions_.size(); ++index) {
         if (Intersects(conditions_[index].columns, relation.columns))
           relation.condition_indexes.push_back(index);
@@ -387,6 +449,7 @@ class JoinOrderer {
   StatementAnalysis& analysis_;
   const ColumnSet& order_columns_;
   ColumnSet columns_;
+  ColumnSet distribution_columns_;  // Of the relations that are hashed tables.
   std::vector<Relation> relations_;
   std::vector<Condition> conditions_;
   Conjuncts final_conjuncts_;

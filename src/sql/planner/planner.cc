@@ -1,5 +1,6 @@
 #include "sql/planner/planner.h"
 
+#include <ranges>
 #include <set>
 
 #include "sql/planner/estimation.h"
@@ -70,9 +71,26 @@ void MarkPartlyReadLocks(BoundStatement& statement, bool has_row_limit) {
   }
 }
 
+void VisitScannedTables(BoundStatement& statement,
+                        absl::FunctionRef<void(const TableDefinition&)> visit) {
+  VisitTrees(statement, [&](const PlanNode& root) {
+    VisitNodes(root, [&](const PlanNode& node) {
+      if (const auto* scan = std::get_if<TableScan>(&node.operation)) visit(*scan->source.table);
+    });
+  });
+}
+
+// While all tables are small, every plan is fast, and the guesses give one that tolerates growth.
+bool AreRowCountsUsable(const RowCounts& row_counts) {
+  const auto counts = std::views::values(row_counts);
+  return !row_counts.empty() && std::ranges::min(counts) > 0 &&
+         std::ranges::max(counts) > kMinTableRowCount;
+}
+
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog,
-                                 bool locks_on_demand = false) {
+                                 const RowCounts& row_counts, bool locks_on_demand = false) {
   StatementAnalysis analysis(statement);
+  if (AreRowCountsUsable(row_counts)) analysis.GetTableRowCounts() = row_counts;
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
     root = PushDownPredicates(std::move(root), {}, analysis);
@@ -94,19 +112,22 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
 }
 
 Result<std::shared_ptr<const ExecutablePlan>> BuildOnDemandPlan(BoundStatement& statement,
-                                                                const Catalog& catalog) {
+                                                                const Catalog& catalog,
+                                                                const RowCounts& row_counts) {
   MarkPartlyReadLocks(statement, /*has_row_limit=*/true);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, /*locks_on_demand=*/true));
+  ASSIGN_OR_RETURN(ExecutablePlan plan,
+                   BuildPlan(statement, catalog, row_counts, /*locks_on_demand=*/true));
   PreventReadAhead(plan);
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }
 
-Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog) {
+Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Catalog& catalog,
+                                             const RowCounts& row_counts) {
   std::optional<BoundStatement> variant = BroadcastNotInLists(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlan(statement, catalog, row_counts));
   if (variant) {
     auto fallback = std::make_shared<const ExecutablePlan>(std::move(plan));
-    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog));
+    ASSIGN_OR_RETURN(plan, BuildPlan(*variant, catalog, row_counts));
     plan.fallback = std::move(fallback);
   }
   return plan;
@@ -115,20 +136,40 @@ Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Ca
 }  // namespace
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
-                                                            const Catalog& catalog) {
+                                                            const Catalog& catalog,
+                                                            const RowCounts& stored_counts,
+                                                            GroupId group_count) {
+  RowCounts row_counts = stored_counts;
+  VisitScannedTables(statement, [&](const TableDefinition& table) {
+    const auto entry = stored_counts.find(table.storage_id);
+    if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
+      row_counts[table.storage_id] = std::max(entry->second / group_count, kMinTableRowCount);
+  });
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
   std::optional<BoundStatement> locking_query;
   if (LocksWithoutWriting(statement)) locking_query = statement;
-  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog));
+  ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog, row_counts));
   if (locking_query) {
     const bool is_single_row = YieldsAtMostOneRow(plan.root);
     plan.max_row_count = is_single_row ? MakeBigint(1) : FindMaxRowCount(locking_query->root);
     if (!is_single_row || plan.has_limited_lock_input) {
-      ASSIGN_OR_RETURN(plan.on_demand_variant, BuildOnDemandPlan(*locking_query, catalog));
+      ASSIGN_OR_RETURN(plan.on_demand_variant,
+                       BuildOnDemandPlan(*locking_query, catalog, row_counts));
     }
   }
   return std::make_shared<const ExecutablePlan>(std::move(plan));
+}
+
+RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts) {
+  RowCounts selected;
+  size_t scan_count = 0;
+  VisitScannedTables(statement, [&](const TableDefinition& table) {
+    ++scan_count;
+    const auto entry = row_counts.find(table.storage_id);
+    selected[table.storage_id] = entry == row_counts.end() ? 0 : entry->second;
+  });
+  return scan_count < 2 ? RowCounts() : selected;
 }
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,

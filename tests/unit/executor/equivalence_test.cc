@@ -77,6 +77,68 @@ TEST(EquivalenceTest, ResultsDoNotDependOnMemoryGroupsOrResends) {
   }
 }
 
+TEST(EquivalenceTest, ResultsDoNotDependOnRowCounts) {
+  TestDatabase database(3);
+  ASSERT_EQ(database.Run(kSchema), "2500");
+  for (const std::string_view statement : kStatements) {
+    if (!statement.starts_with("SELECT")) continue;
+    database.SetRowCounts({0});
+    const std::string expected = database.Run(statement);
+    for (const std::vector<double>& row_counts : {std::vector{1e3, 1e10}, {1e10, 1e3}}) {
+      database.SetRowCounts(row_counts);
+      EXPECT_TRUE(database.Run(statement) == expected) << statement << database.GetLastPlan();
+    }
+  }
+}
+
+TEST(EquivalenceTest, PartitionedJoinsEqualThoseInMemory) {
+  TestDatabase reference(1);
+  TestDatabase spilling(2, /*memory_budget_bytes=*/1 << 20);
+  spilling.GetCluster().restarts_reads = true;
+  for (TestDatabase* database : {&reference, &spilling}) {
+    ASSERT_EQ(database->Run(R"(
+      CREATE TABLE t (id int PRIMARY KEY, k int, u int UNIQUE);
+      INSERT INTO t SELECT g, CASE WHEN g % 2 = 0 THEN 2 WHEN g % 7 > 0 THEN g * 3 END, nullif(g + 9, 99)
+        FROM generate_series(1, 40000) g)"),
+              "40000");
+  }
+  for (const std::string_view condition : {"y.id = x.k", "y.k = x.id", "y.u = x.k"}) {
+    for (const std::string_view join :
+         {"JOIN t y ON (", "LEFT JOIN t y ON (", "FULL JOIN t y ON (",
+          "WHERE EXISTS (SELECT FROM t y WHERE", "WHERE NOT EXISTS (SELECT FROM t y WHERE"}) {
+      const std::string query = fmt::format(
+          "SELECT count(*), sum(x.id), sum({}.u) FROM t x {} {} AND (x.id + y.id) % 5 > 0)",
+          join.starts_with("WHERE") ? "x" : "y", join, condition);
+      const std::string expected = reference.Run(query);
+      EXPECT_THAT(expected, testing::Not(testing::HasSubstr(": ")));
+      EXPECT_EQ(spilling.Run(query), expected) << query;
+    }
+  }
+  const std::string_view ordered =
+      "SELECT x.id, y.u FROM t x LEFT JOIN t y ON y.id = x.k ORDER BY x.id";
+  EXPECT_TRUE(spilling.Run(ordered) == reference.Run(ordered));
+}
+
+TEST(EquivalenceTest, BatchedGlobalIndexLookupsEqualScans) {
+  TestDatabase database(3);
+  ASSERT_EQ(database.Run(R"(
+    CREATE TABLE t (id int PRIMARY KEY, k int, u int UNIQUE);
+    INSERT INTO t SELECT g, nullif(g % 1700, 4), nullif(g * 2, 10) FROM generate_series(1, 3000) g)"),
+            "3000");
+  for (const std::string_view query :
+       {"SELECT x.id, y.* FROM t x LEFT JOIN t y ON {} = x.k AND y.k < x.id - 9 ORDER BY 1",
+        "SELECT x.id, y.id FROM t x JOIN t y ON {} = x.k ORDER BY x.id LIMIT 30",
+        "SELECT sum(id) FROM t x WHERE NOT EXISTS (SELECT FROM t y WHERE {} = x.k)",
+        "SELECT sum(id) FROM t x WHERE EXISTS (SELECT FROM t y WHERE {} = x.k AND random() < y.k)",
+        "SELECT id, CASE WHEN k > 0 THEN (SELECT y.id / x.k FROM t y WHERE {} = 5000 / x.k) END "
+        "FROM t x ORDER BY 1"}) {
+    const std::string expected = database.Run(fmt::format(fmt::runtime(query), "y.u + 0"));
+    EXPECT_THAT(expected, testing::Not(testing::HasSubstr(": ")));
+    EXPECT_TRUE(database.Run(fmt::format(fmt::runtime(query), "y.u")) == expected)
+        << database.GetLastPlan();
+  }
+}
+
 // These inputs are longer than a slice, so the operators pause and resume.
 TEST(EquivalenceTest, PausesDoNotChangeResults) {
   const struct {

@@ -63,7 +63,10 @@ Result<PreparedQuery> TestDatabase::PrepareQuery(const ast::Statement& statement
     ASSIGN_OR_RETURN(query.parameters.emplace_back(),
                      ParseText(bound.statement.parameter_types[index], parameters[index], {}));
   }
-  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_));
+  RowCounts row_counts = SelectRowCounts(bound.statement, {});
+  size_t index = 0;
+  for (auto& [storage_id, count] : row_counts) count = row_counts_[index++ % row_counts_.size()];
+  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_, row_counts));
   return query;
 }
 

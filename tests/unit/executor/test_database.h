@@ -31,6 +31,8 @@ class TestDatabase final : private VirtualTableSource {
   Result<PreparedQuery> Prepare(std::string_view text, const std::vector<std::string>& parameters);
   std::unique_ptr<Execution> Start(const PreparedQuery& query, Transaction& transaction);
 
+  // The planner gets these counts in turn for the tables of each join, whatever their real sizes.
+  void SetRowCounts(std::vector<double> row_counts) { row_counts_ = std::move(row_counts); }
   MemoryCluster& GetCluster() { return cluster_; }
   // The output of EXPLAIN for the last statement.
   const std::string& GetLastPlan() const { return last_plan_; }
@@ -48,6 +50,7 @@ class TestDatabase final : private VirtualTableSource {
   std::shared_ptr<const Catalog> catalog_;
   AccessContext access_{.role = "test", .is_administrator = true};
   std::string last_plan_;
+  std::vector<double> row_counts_ = {0};
 };
 
 }  // namespace snapshard::sql

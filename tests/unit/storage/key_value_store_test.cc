@@ -8,6 +8,7 @@
 #include <rocksdb/table.h>
 
 #include <array>
+#include <cmath>
 #include <fstream>
 #include <latch>
 #include <map>
@@ -190,6 +191,29 @@ TEST(KeyValueStoreTest, RowCacheMatchesModel) {
         AddRowCache(CreateMemoryStoreFactory(GetSystemFileSystem()), options);
     CheckAgainstModel(factory);
   }));
+}
+
+TEST(KeyValueStoreTest, EstimatesTheEntriesOfARange) {
+  for (const size_t max_dirty_size : {size_t{1}, size_t{1} << 30}) {
+    const TemporaryDirectory directory;
+    const auto store = *AddRowCache(CreateRocksDbFactory(GetSystemFileSystem()),
+                                    {.max_dirty_size = max_dirty_size})(directory.GetPath());
+    const auto insertions = store->CreateBatch();
+    for (int key = 100'000; key < 300'000; ++key)
+      insertions->Put(Keyspace::kRows, std::to_string(key), std::string(30, 'v'));
+    ASSERT_TRUE(store->Write(*insertions).IsOk());
+    const auto estimate_count = [&](const KeyRange& range) {
+      return static_cast<double>(*store->EstimateEntryCount(Keyspace::kRows, range));
+    };
+    EXPECT_NEAR(std::log2(estimate_count({"1", "2"}) / 100'000), 0, 1);
+    ASSERT_TRUE(store->Flush().IsOk());
+    EXPECT_NEAR(estimate_count({"1", "2"}), 100'000, 20'000);
+    const auto deletion = store->CreateBatch();
+    deletion->Delete(Keyspace::kRows, "100007");
+    ASSERT_TRUE(store->Write(*deletion).IsOk());
+    EXPECT_EQ(estimate_count({"100", "101"}), 999);
+    EXPECT_EQ(estimate_count({"4", "5"}), 0);
+  }
 }
 
 // One writer increments every value, round after round, while readers admit and evict pages.

@@ -148,7 +148,7 @@ void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
 }
 
 Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
-    const PlanningInputs& inputs) const {
+    const PlanningInputs& inputs, const sql::RowCounts& row_counts, GroupId group_count) const {
   // The charge of a large text includes a part for the plan of each statement.
   PlanningScope scope(memory_charge_ != nullptr
                           ? memory_charge_->GetSize() * node_->text_size / std::ssize(*text_)
@@ -170,12 +170,17 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
       .command = bound.command,
       .benefits_from_literals = BenefitsFromLiterals(bound.statement),
-      .view_ids = std::move(bound.view_ids)});
-  ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog));
+      .view_ids = std::move(bound.view_ids),
+      .row_counts = sql::SelectRowCounts(bound.statement, row_counts)});
+  ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
+                                                     planned->row_counts, group_count));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   planned->request_pattern = sql::GetRequestPattern(*planned->plan);
+  // A session acts on these properties before StartQuery(), so no other plan may take over there.
+  if (planned->locks_all_reads || planned->request_pattern != sql::RequestPattern::kOther)
+    planned->row_counts.clear();
   if (const int64_t size = scope.GetAllocatedSize(); size >= PlanMemory::kMinSize) {
     planned->memory = std::make_unique<PlanMemory>(size, scope.ReleaseCharge(),
                                                    text_->size() <= StatementCache::kMaxTextSize);

@@ -15,6 +15,7 @@
 #include "pgwire/backend_messages.h"
 #include "sql/binder/binder.h"
 #include "sql/executor/request_pattern.h"
+#include "sql/planner/row_counts.h"
 
 namespace snapshard {
 
@@ -83,6 +84,7 @@ struct PlannedStatement {
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
   std::vector<ObjectId> view_ids;
+  sql::RowCounts row_counts;  // It is replaced when one of them changes, but stays valid.
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
 
@@ -115,7 +117,9 @@ class ParsedStatement {
   void StorePlan(std::shared_ptr<const PlannedStatement> plan);
   // Thread-safe. Requires: the statement has a query or is a COPY, and the caller is a job of
   // stoppable_job.h.
-  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
+  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs,
+                                                             const sql::RowCounts& row_counts,
+                                                             GroupId group_count) const;
 
  private:
   std::shared_ptr<const std::string> text_;

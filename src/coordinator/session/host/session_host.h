@@ -7,6 +7,7 @@
 
 #include "coordinator/session/cache/catalog_cache.h"
 #include "coordinator/session/cache/literal_extractor.h"
+#include "coordinator/session/cache/row_count_cache.h"
 #include "coordinator/session/cache/statement_cache.h"
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/background_thread.h"
@@ -33,6 +34,7 @@ class SessionHost {
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
   BackgroundThread& GetFormattingThread() { return formatting_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
+  RowCountCache& GetRowCountCache() { return row_count_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
   LatencyRecorder& GetLatencyRecorder() { return latency_recorder_; }
@@ -58,6 +60,7 @@ class SessionHost {
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};
   CatalogCache catalog_cache_{environment_.loop};
+  RowCountCache row_count_cache_{environment_.loop, transaction_service_, environment_.group_count};
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};

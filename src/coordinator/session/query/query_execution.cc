@@ -26,15 +26,48 @@ std::string_view GetCommandName(sql::CommandKind command) {
 Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
     SessionState& session, std::shared_ptr<const ParsedStatement> statement,
     const PlanningInputs& inputs) {
+  const RowCountCache& cache = session.host.GetRowCountCache();
   auto job = [statement = std::move(statement), catalog = inputs.catalog, access = inputs.access,
               types = std::vector(inputs.declared_types.begin(), inputs.declared_types.end()),
-              time_zone = inputs.time_zone, allows_parameters = inputs.allows_parameters] {
-    return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters});
+              time_zone = inputs.time_zone, allows_parameters = inputs.allows_parameters,
+              row_counts = cache.GetCounts(), group_count = cache.GetGroupCount()] {
+    return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters}, row_counts,
+                                 group_count);
   };
   auto task = session.host.GetBackgroundThread().Run(std::move(job));
   // A system view plans within a computation, which only its own context may interrupt.
   if (Computation::GetCurrent() != nullptr) co_return co_await std::move(task);
   co_return co_await session.interrupter.RunInterruptibly(std::move(task));
+}
+
+Task<Result<std::shared_ptr<const PlannedStatement>>> CreateAndStorePlan(
+    SessionState& session, std::shared_ptr<ParsedStatement> statement,
+    const PlanningInputs& inputs) {
+  const RowCountCache& cache = session.host.GetRowCountCache();
+  Result<std::shared_ptr<const PlannedStatement>> plan = nullptr;
+  if (statement->GetNode().text_size >= BackgroundThread::kMinTextSize ||
+      !TryWithBoundedCost(kMaxOnLoopPlanningCost, [&] {
+        plan = statement->CreatePlan(inputs, cache.GetCounts(), cache.GetGroupCount());
+      })) {
+    if (session.is_starting_early) {
+      co_return MakeError(sql_state::kStatementTooComplex,
+                          "statement is too complex to start early");
+    }
+    plan = co_await PlanInBackground(session, statement, inputs);
+  }
+  if (plan.IsOk()) statement->StorePlan(*plan);
+  co_return plan;
+}
+
+// Neither an early statement nor the query of a system view can wait for a measurement.
+bool CanFollowRowCounts(const SessionState& session, const PlannedStatement& plan) {
+  return !plan.row_counts.empty() && !session.is_starting_early &&
+         Computation::GetCurrent() == nullptr;
+}
+
+bool HasCurrentRowCounts(SessionState& session, const PlannedStatement& plan) {
+  return !CanFollowRowCounts(session, plan) ||
+         session.host.GetRowCountCache().CheckCounts(plan.row_counts);
 }
 
 bool HasSameResult(const ParsedStatement& statement, const PlannedStatement& old_plan,
@@ -85,6 +118,20 @@ void RecordEffectiveRoles(SessionState& session) {
 sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStatement& prepared) {
   const sql::TimeZone& session_zone = session.variables.GetValues().time_zone;
   return prepared.plan != nullptr ? prepared.plan->time_zone.value_or(session_zone) : session_zone;
+}
+
+Task<Status> ReplacePlan(SessionState& session, PreparedStatement& prepared) {
+  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
+  const sql::AccessContext& access = session.GetAccessContext();
+  for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
+  const PlanningInputs inputs{catalog, access, prepared.parameter_types,
+                              GetLiteralTimeZone(session, prepared)};
+  CO_ASSIGN_OR_RETURN(auto plan, co_await GetPlan(session, prepared.statement, inputs));
+  if (prepared.plan != nullptr && !HasSameResult(*prepared.statement, *prepared.plan, *plan)) {
+    co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
+  }
+  prepared.plan = std::move(plan);
+  co_return Status();
 }
 
 // Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
@@ -189,19 +236,17 @@ void ConfigureLockWaits(SessionState& session) {
 Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
     SessionState& session, std::shared_ptr<ParsedStatement> statement,
     const PlanningInputs& inputs) {
-  if (auto plan = statement->FindPlan(inputs)) [[likely]]
+  std::shared_ptr<const PlannedStatement> plan = statement->FindPlan(inputs);
+  if (plan != nullptr && HasCurrentRowCounts(session, *plan)) [[likely]]
     co_return plan;
-  Result<std::shared_ptr<const PlannedStatement>> plan = nullptr;
-  if (statement->GetNode().text_size >= BackgroundThread::kMinTextSize ||
-      !TryWithBoundedCost(kMaxOnLoopPlanningCost, [&] { plan = statement->CreatePlan(inputs); })) {
-    if (session.is_starting_early) {
-      co_return MakeError(sql_state::kStatementTooComplex,
-                          "statement is too complex to start early");
-    }
-    plan = co_await PlanInBackground(session, statement, inputs);
+  if (plan == nullptr) {
+    CO_ASSIGN_OR_RETURN(plan, co_await CreateAndStorePlan(session, statement, inputs));
   }
-  if (plan.IsOk()) statement->StorePlan(*plan);
-  co_return plan;
+  if (!CanFollowRowCounts(session, *plan)) co_return plan;
+  RowCountCache& cache = session.host.GetRowCountCache();
+  co_await cache.WaitForFirstCounts(plan->row_counts);
+  if (cache.CheckCounts(plan->row_counts)) co_return plan;
+  co_return co_await CreateAndStorePlan(session, statement, inputs);
 }
 
 bool CanUseCachedSnapshot(SessionState& session, const PlannedStatement& plan) {
@@ -276,19 +321,10 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
 }
 
 Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared) {
-  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
-  const sql::AccessContext& access = session.GetAccessContext();
-  if (prepared.plan != nullptr && prepared.plan->IsValidFor(catalog, access)) [[likely]]
+  if (prepared.plan != nullptr &&
+      prepared.plan->IsValidFor(session.block.GetCatalog(), session.GetAccessContext())) [[likely]]
     co_return Status();
-  for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
-  const PlanningInputs inputs{catalog, access, prepared.parameter_types,
-                              GetLiteralTimeZone(session, prepared)};
-  CO_ASSIGN_OR_RETURN(auto plan, co_await GetPlan(session, prepared.statement, inputs));
-  if (prepared.plan != nullptr && !HasSameResult(*prepared.statement, *prepared.plan, *plan)) {
-    co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
-  }
-  prepared.plan = std::move(plan);
-  co_return Status();
+  co_return co_await ReplacePlan(session, prepared);
 }
 
 Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prepared) {
@@ -388,6 +424,8 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                         ExecutionOptions options) {
   CO_RETURN_IF_ERROR(co_await FinishParameters(session, portal, prepared));
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
+  if (!HasCurrentRowCounts(session, *prepared.plan)) [[unlikely]]
+    CO_RETURN_IF_ERROR(co_await ReplacePlan(session, prepared));
   // Each run of a repeatable statement reads the catalogs of its own snapshot.
   const bool is_repeatable = IsRepeatable(session.block, *prepared.plan);
   auto virtual_tables = prepared.plan->plan->reads_system_tables && !is_repeatable

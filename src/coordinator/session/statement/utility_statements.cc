@@ -346,6 +346,7 @@ class UtilityRunner {
   Task<Status> Run(const ast::Maintenance& statement) {
     portal_.command_tag = statement.command_tag;
     if (statement.command_tag == "VACUUM") CO_RETURN_IF_ERROR(RefuseBlock("VACUUM"));
+    if (statement.command_tag != "CHECKPOINT") session_.host.GetRowCountCache().ClearCounts();
     for (const ast::QualifiedName& table : statement.tables) {
       CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
       CO_RETURN_IF_ERROR(
