@@ -47,6 +47,8 @@ def test_correlated_join_uses_the_longest_prefixes(connection, tables):
         "EXISTS (SELECT FROM payments JOIN merchants ON region = day WHERE merchant_id = m.id)",
         "EXISTS (SELECT FROM merchants WHERE region = m.region"
         " AND NOT EXISTS (SELECT FROM payments WHERE day = m.id))",
+        "(SELECT count(*) FROM payments p JOIN merchants o ON o.id = p.id"
+        " WHERE merchant_id = m.id) > 0",
         "EXISTS (SELECT FROM payments WHERE reference = m.id)",
         "NOT EXISTS (SELECT FROM payments WHERE reference = m.id AND day > region)",
         "(SELECT day FROM payments WHERE reference = m.id) > 0",

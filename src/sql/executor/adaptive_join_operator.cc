@@ -1,15 +1,9 @@
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
+#include "sql/executor/request_pattern.h"
 
 namespace snapshard::sql {
 namespace {
-
-// Whether each run of `node` takes a round trip.
-bool SendsRequests(const PhysicalNode& node) {
-  if (std::holds_alternative<physical::Cache>(node.operation)) return false;
-  return std::holds_alternative<physical::Remote>(node.operation) ||
-         std::ranges::any_of(node.children, SendsRequests);
-}
 
 // The sizes of the inputs are unknown, so it alternates between look-ups for some left rows and a
 // scan of the right side that costs about as much, and doubles both each time. If the scan ends
@@ -47,11 +41,12 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
  private:
   static constexpr size_t kLookupChild = 1;
   static constexpr size_t kJoinChild = 2;
+  static constexpr size_t kUnbatchedLookupCost = 1000;
+  static constexpr size_t kFirstUnbatchedRowCount = 8;
 
   // Returns the number of right rows that can be scanned in the time of one look-up.
   size_t GetLookupCost() const {
     using physical::AdaptiveJoin;
-    constexpr size_t kUnbatchedLookupCost = 1000;
     size_t cost = 0;
     for (const PhysicalNode* node = &node_.children[kLookupChild]; !node->children.empty();
          node = node->children.data()) {
@@ -59,7 +54,7 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
         cost += AdaptiveJoin::kRemoteLookupCost;
         if (remote->call.route.kind == RouteKind::kAllGroups)
           cost += AdaptiveJoin::kLocalLookupCost * state_.coordinator->transaction.GetGroupCount();
-      } else if (node->children.size() > 1 && SendsRequests(node->children[1])) {
+      } else if (node->children.size() > 1 && SendsRequestsInEachRun(node->children[1])) {
         cost += kUnbatchedLookupCost;
       }
     }
@@ -109,7 +104,9 @@ class AdaptiveJoinOperator final : public ReadingOperator<physical::AdaptiveJoin
     return {};
   }
 
-  uint64_t left_row_count_ = kBatchRowCount;  // That look-ups have handled.
+  // That look-ups have handled.
+  uint64_t left_row_count_ =
+      GetLookupCost() < kUnbatchedLookupCost ? kBatchRowCount : kFirstUnbatchedRowCount;
   uint64_t joined_row_count_ = 0;
   std::optional<RowReader> right_;
   SharedBuffer right_rows_;

@@ -108,4 +108,11 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   return values->rows.size() == 1 ? RequestPattern::kOrderedAtOnce : RequestPattern::kOrdered;
 }
 
+bool SendsRequestsInEachRun(const PhysicalNode& node) {
+  if (std::holds_alternative<physical::Cache>(node.operation)) return false;
+  return std::holds_alternative<physical::Remote>(node.operation) ||
+         std::holds_alternative<physical::RemoteApply>(node.operation) ||
+         std::ranges::any_of(node.children, SendsRequestsInEachRun);
+}
+
 }  // namespace snapshard::sql

@@ -6,6 +6,8 @@
 
 namespace snapshard::sql {
 
+struct PhysicalNode;
+
 // How a plan uses the data nodes, which decides whether it can overlap other statements of its
 // transaction. A group runs the requests that acquire locks in order, so a statement that sends
 // only such requests may start as soon as its predecessors have sent all of theirs.
@@ -28,5 +30,8 @@ bool HasNonWaitingLock(const ExecutablePlan& plan);
 
 // Whether another plan can run under a row limit, whose pattern is kOther.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
+
+// Whether each run of the tree, as the right child of an Apply, takes a round trip.
+bool SendsRequestsInEachRun(const PhysicalNode& node);
 
 }  // namespace snapshard::sql

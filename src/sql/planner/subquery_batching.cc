@@ -1,5 +1,6 @@
 #include "sql/planner/subquery_batching.h"
 
+#include "sql/executor/request_pattern.h"
 #include "sql/planner/predicate_pushdown.h"
 
 namespace snapshard::sql {
@@ -67,13 +68,6 @@ std::optional<JoinChain> MatchJoinChain(const Subquery& subquery, const PlanBuil
   if (chain.aggregate == nullptr && !std::ranges::all_of(chain.steps, is_unique))
     return std::nullopt;
   return chain;
-}
-
-bool SendsRequestsInEachRun(const PhysicalNode& node) {
-  if (std::holds_alternative<physical::Cache>(node.operation)) return false;
-  return std::holds_alternative<physical::Remote>(node.operation) ||
-         std::holds_alternative<physical::RemoteApply>(node.operation) ||
-         std::ranges::any_of(node.children, SendsRequestsInEachRun);
 }
 
 bool ForbidsReadAhead(const PhysicalNode& node, const ExecutablePlan& plan) {
@@ -150,7 +144,10 @@ void AddCorrelatedSubquery(PlanBuilder& builder, Subplan& plan, const Subquery& 
     return add_apply(plan);
   Subplan trial = MakePlaceholder(plan);
   add_apply(trial);
-  if (!SendsRequestsInEachRun(trial.node.children[1])) return add_apply(plan);
+  // A Project above the Apply removes the columns of its prefetched rows.
+  const bool has_projection = std::holds_alternative<physical::Project>(trial.node.operation);
+  const PhysicalNode& apply = has_projection ? trial.node.children[0] : trial.node;
+  if (!SendsRequestsInEachRun(apply.children[1])) return add_apply(plan);
   AddJoinChain(builder, plan, subquery, *std::move(chain), guard);
 }
 
