@@ -64,7 +64,7 @@ def test_correlated_subquery_sends_no_request_per_row(connection, condition):
     "statement",
     [
         "SELECT day FROM merchants m LEFT JOIN payments ON reference = m.id",
-        "UPDATE merchants m SET region = region + 0 * day FROM payments WHERE reference = m.id",
+        "UPDATE merchants m SET region = region + 0 * day FROM payments WHERE reference = m.id + 0",
         "SELECT day FROM merchants m"
         " LEFT JOIN (SELECT DISTINCT merchant_id, day FROM payments) p ON merchant_id = m.id",
         "SELECT days FROM merchants m LEFT JOIN (SELECT merchant_id, string_agg(day::text, ',')"
