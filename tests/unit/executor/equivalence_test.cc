@@ -130,8 +130,8 @@ TEST(EquivalenceTest, BatchedGlobalIndexLookupsEqualScans) {
         "SELECT x.id, y.id FROM t x JOIN t y ON {} = x.k ORDER BY x.id LIMIT 30",
         "SELECT sum(id) FROM t x WHERE NOT EXISTS (SELECT FROM t y WHERE {} = x.k)",
         "SELECT sum(id) FROM t x WHERE EXISTS (SELECT FROM t y WHERE {} = x.k AND random() < y.k)",
-        "SELECT id, CASE WHEN k > 0 THEN (SELECT y.id / x.k FROM t y WHERE {} = 5000 / x.k) END "
-        "FROM t x ORDER BY 1"}) {
+        R"(SELECT id, CASE WHEN k > 0 THEN (SELECT y.id / x.k FROM t y WHERE {} = 5000 / x.k) END
+           FROM t x ORDER BY 1)"}) {
     const std::string expected = database.Run(fmt::format(fmt::runtime(query), "y.u + 0"));
     EXPECT_THAT(expected, testing::Not(testing::HasSubstr(": ")));
     EXPECT_TRUE(database.Run(fmt::format(fmt::runtime(query), "y.u")) == expected)
