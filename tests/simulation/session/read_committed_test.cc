@@ -271,9 +271,43 @@ TEST_F(ReadCommittedTest, StatementsThatLockOnBothGroupsDoNotFailEachOther) {
 TEST_F(ReadCommittedTest, ParallelLocksDoNotFailAYoungerTransactionThatLocksInOrder) {
   RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
   RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
-  StartQuery(*client_, "SELECT balance FROM accounts WHERE id IN (1, 2) ORDER BY id FOR UPDATE");
+  StartQuery(*client_, "UPDATE accounts SET balance = 0 WHERE id IN (1, 2)");
   EXPECT_EQ(other_client_->RunQuery(FormatAddition(2, 2) + "; COMMIT"), "102;UPDATE 1;COMMIT;Z;");
-  EXPECT_EQ(client_->AwaitReplies(), "101;102;SELECT 2;Z;");
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder) {
+  StartQuery(*other_client_, fmt::format("SELECT pg_sleep(0.1); {}; {}", FormatAddition(1, 10),
+                                         FormatAddition(2, 10)));
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  simulation_.RunFor(200ms);
+
+  EXPECT_EQ(client_->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "101;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(2, 1));
+  StartQuery(*client_,
+             "SELECT balance FROM accounts WHERE id IN (1, 2) ORDER BY id DESC FOR UPDATE");
+  EXPECT_EQ(RunInNewSession("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "1;SELECT 1;Z;");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(client_->AwaitReplies(), "101;100;SELECT 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, DeadlockVictimsDoNotRetakeASharedLockInTurn) {
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  std::vector<std::unique_ptr<SqlClient>> sharers;
+  for (int id = 3; id < 23; ++id) {
+    SqlClient& sharer = *sharers.emplace_back(cluster_.LogIn());
+    RunSuccessfully(sharer, kBegin);
+    if (id % 2 == 0) RunSuccessfully(sharer, fmt::format("INSERT INTO accounts VALUES ({})", id));
+    StartQuery(sharer, "SELECT balance FROM accounts WHERE id < 3 FOR SHARE");
+  }
+  client_->SendQuery("UPDATE accounts SET balance = 7; COMMIT");
+  simulation_.RunFor(5s);
+  ASSERT_EQ(client_->TakeReplies(), "UPDATE 2;COMMIT;Z;");
+  for (const auto& sharer : sharers) EXPECT_EQ(sharer->AwaitReplies(), "7;7;SELECT 2;Z;");
 }
 
 TEST_F(ReadCommittedTest, ShortMigrationDoesNotFailTheHolderOfAContendedRow) {
