@@ -117,7 +117,8 @@ std::string AddViewOption(std::string statement, bool has_legacy_nullif) {
   for (size_t offset = 0; offset < statement.size(); ++offset) {
     if (statement[offset] == '"') is_quoted = !is_quoted;
     if (!is_quoted && std::string_view(statement).substr(offset).starts_with(" AS "))
-      return statement.insert(offset, has_legacy_nullif ? " WITH (legacy_nullif)" : " WITH (legacy_syntax)");
+      return statement.insert(
+          offset, has_legacy_nullif ? " WITH (legacy_nullif)" : " WITH (legacy_syntax)");
   }
   return statement;
 }
@@ -159,8 +160,7 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
   size_t statement_count = 0;
   for (const std::string& saved_statement : manifest.statements_before_data) {
     const std::string statement = AddIdentitySequenceTypes(saved_statement);
-    RETURN_IF_ERROR(rejected.RunStatements(
-        {AddViewOption(statement, manifest.has_legacy_nullif)}));
+    RETURN_IF_ERROR(rejected.RunStatements({AddViewOption(statement, manifest.has_legacy_nullif)}));
     // Of two concurrent restores, only the one that creates the first object continues.
     if (rejected.GetOmittedStatementCount() == ++statement_count)
       RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));

@@ -73,7 +73,9 @@ def test_psql_shows_the_database_and_the_distribution(urls):
     assert "public|entries|hash|account_id|f" in run_psql(
         urls[0], "-Atc", "TABLE snapshard_distribution"
     )
-    assert "SELECT id, balance FROM accounts;" in run_psql(urls[0], "-c", r"\d+ balances")
+    definition = "SELECT accounts.id,\n    accounts.balance\n   FROM accounts;"
+    for url in urls:
+        assert definition in run_psql(url, "-c", r"\d+ balances")
 
 
 def test_psql_copies_a_spreadsheet(urls, tmp_path):

@@ -318,10 +318,10 @@ void TreeConverter::ConvertIndirection(const A_Indirection& node, ast::Expressio
       const auto& indices = CastNode<A_Indices>(step);
       const auto* previous = result.get() == operand ? nullptr : result->GetIf<ast::Subscript>();
       const bool continues_slice = previous != nullptr && previous->is_slice;
-      outer->node =
-          ast::Subscript{std::move(result), indices.is_slice,
-                         ConvertExpression(indices.is_slice ? indices.lidx : indices.uidx),
-                         ConvertExpression(indices.is_slice ? indices.uidx : nullptr), continues_slice};
+      outer->node = ast::Subscript{
+          std::move(result), indices.is_slice,
+          ConvertExpression(indices.is_slice ? indices.lidx : indices.uidx),
+          ConvertExpression(indices.is_slice ? indices.uidx : nullptr), continues_slice};
     } else {
       outer->node = ast::FieldSelection{std::move(result), ConvertScalar(step)};
     }
