@@ -228,8 +228,6 @@ class Transaction {
   virtual void ClearInterrupt() = 0;
   // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
   virtual Task<Status> RunComputation(Task<Status> task) = 0;
-  // Whether a computation has been suspended although it waits for no stream.
-  virtual bool IsPreempted() const = 0;
 
   // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
   // only if the transaction can never commit.

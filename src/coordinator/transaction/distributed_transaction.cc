@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "common/scoped_value.h"
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/fragment_stream.h"
 #include "coordinator/transaction/read_committed_statement.h"
@@ -209,7 +208,6 @@ void DistributedTransaction::EndStatement() {
 // The holder of a global lock may need a reserved row, so a wait for one gives them up.
 Task<Status> DistributedTransaction::WaitForTables(const TableAccessSet& accesses) {
   reservations_.Release();
-  const ScopedValue is_waiting(is_waiting_for_tables_, true);
   while (const auto version = attempt_.snapshot.FindUncheckedCatalogVersion()) {
     CO_ASSIGN_OR_RETURN(const auto snapshot, co_await cluster_.proxy.TakeSnapshot());
     CO_RETURN_IF_ERROR(CheckCatalogIsUnchanged(*snapshot));

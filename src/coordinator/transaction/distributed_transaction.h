@@ -86,9 +86,6 @@ class DistributedTransaction final : public Transaction {
   Task<Status> RunComputation(Task<Status> task) override {
     return computations_.Run(std::move(task));
   }
-  bool IsPreempted() const override {
-    return is_waiting_for_tables_ || computations_.IsPreempted();
-  }
 
   Task<Status> Commit() override;
   void Abort() override { commit_.Abort(); }
@@ -133,7 +130,6 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
-  bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};
 };

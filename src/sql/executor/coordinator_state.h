@@ -32,6 +32,10 @@ struct PendingWrite {
 
 // The part of an execution's state that exists only on a coordinator.
 struct CoordinatorState {
+  void ReportLastRequest() {
+    if (handle_last_request) std::exchange(handle_last_request, nullptr)();
+  }
+
   const ExecutablePlan* plan = nullptr;
   Transaction& transaction;
   VirtualTableSource& virtual_tables;
@@ -44,6 +48,7 @@ struct CoordinatorState {
   std::optional<CommandId> lock_command_id;
   bool uses_latest_snapshot = false;
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
+  Function<void()> handle_last_request;  // May be null.
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.
   size_t pending_write_size_bytes = 0;

@@ -87,6 +87,10 @@ class StatementExecution final : public Execution {
     return coordinator_.transaction.RunComputation(ComputeBatch(batch, row_count_hint));
   }
 
+  void SetLastRequestHandler(Function<void()> handler) override {
+    coordinator_.handle_last_request = std::move(handler);
+  }
+
   bool IsFinished() const override { return is_finished_; }
   bool HasLockedRowsAhead() const override {
     return withholds_rows_ || (plan_->buffers_locked_rows && coordinator_.lock_command_id);
@@ -157,6 +161,7 @@ class StatementExecution final : public Execution {
     if (!plan_->insertion_steps.empty())
       CO_RETURN_IF_ERROR(co_await RunInsertionSteps(/*is_root_finished=*/true));
     if (!plan_->deferred_steps.empty()) CO_RETURN_IF_ERROR(co_await RunDeferredSteps());
+    coordinator_.ReportLastRequest();
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
     state_.ClearBuffers();

@@ -98,6 +98,11 @@ class Execution {
   // a locking cursor, where 0 only waits for its tables and `batch` starts empty.
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
+  // `handler` is called within ReadBatch() once the execution only awaits requests that acquire
+  // locks and that it has sent. It must not run an execution. Requires: this is a result of Start().
+  virtual void SetLastRequestHandler(Function<void()> /*handler*/) {
+    Panic("the execution cannot report its last request");
+  }
   // Whether all rows have been returned. It can become true with the last rows.
   virtual bool IsFinished() const = 0;
   // Whether the last ReadRows() may have locked or written rows that only a later one returns.

@@ -16,8 +16,7 @@ Status RemoveRowLocation(const Status& status, const CoordinatorState& coordinat
   return error;
 }
 
-// Short transactions share the link, and would wait behind the large requests of all sessions. This
-// does not await, because a pipeline starts its next statement unless this one is preempted.
+// Short transactions share the link, and would wait behind the large requests of all sessions.
 void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t request_size) {
   constexpr size_t kMinLargeRequestSize = size_t{32} << 10;
   constexpr size_t kMaxQueuedSize = size_t{512} << 10;

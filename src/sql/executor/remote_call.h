@@ -36,6 +36,14 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
                                           std::string arguments, bool is_last_request,
                                           ExecutionState& state);
 
+// Follows the last SendRequest() of a run of `call`.
+inline void FinishRequests(const physical::RemoteCall& call, CoordinatorState& coordinator) {
+  // A deferred step or an insertion step can run several times.
+  const ExecutablePlan& plan = *coordinator.plan;
+  if (call.is_last && call.acquires_locks && plan.deferred_steps.empty() && plan.insertion_steps.empty())
+    coordinator.ReportLastRequest();
+}
+
 // Whether the result of `group` is not a copy of another group's result.
 inline bool IsResultUsed(const Route& route, GroupId group) {
   return route.kind != RouteKind::kEveryReplica || group == 0;

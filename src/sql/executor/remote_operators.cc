@@ -57,7 +57,9 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
     return {};
   }
 
-  Task<Status> ReceiveAll() { return GroupStream::ReceiveAll(streams_, file_, state_); }
+  Task<Status> ReceiveAll() {
+    FinishRequests(operation_.call, *state_.coordinator);
+    return GroupStream::ReceiveAll(streams_, file_, state_); }
 
   std::vector<GroupStream> streams_;
 
@@ -202,6 +204,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
               : std::max(row_count_hint, std::min(2 * round_row_count_, kBatchRowCount));
       if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(round_row_count_));
       CO_RETURN_IF_ERROR(StartRound());
+      if (input_.IsAtEnd()) FinishRequests(operation_.call, *state_.coordinator);
       if (operation_.call.acquires_locks) {
         CO_RETURN_IF_ERROR(co_await GroupStream::ReceiveAll(streams_, file_, state_));
       }

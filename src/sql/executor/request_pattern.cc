@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/catalog_functions.h"
 #include "sql/executor/executable_plan.h"
 
 namespace snapshard::sql {
@@ -11,18 +12,74 @@ bool UsesSession(const ExpressionPtr& expression) {
   return expression->Has(Expression::kCoordinatorOnly);
 }
 
-// Skips the nodes that compute one row from one row, without the session.
+bool NeedsCoordinator(const FunctionDefinition& function) {
+  return function.is_coordinator_only ||
+         std::holds_alternative<AsyncFunction>(function.implementation);
+}
+
+// Skips the nodes that compute one row from one row.
 const PhysicalNode& SkipProjections(const PhysicalNode& node) {
-  const auto* project = std::get_if<physical::Project>(&node.operation);
-  const bool is_skipped = project != nullptr
-                              ? std::ranges::none_of(project->expressions, UsesSession)
-                              : std::holds_alternative<physical::ComputeKey>(node.operation);
+  const bool is_skipped = std::holds_alternative<physical::Project>(node.operation) ||
+                          std::holds_alternative<physical::ComputeKey>(node.operation);
   return is_skipped ? SkipProjections(node.children[0]) : node;
 }
 
-bool IsOrdered(const physical::RemoteCall& call) {
-  return call.acquires_locks && !(call.route.key && UsesSession(*call.route.key));
+const physical::RemoteCall* FindRemoteCall(const PhysicalNode& node) {
+  if (const auto* remote = std::get_if<physical::Remote>(&node.operation)) return &remote->call;
+  const auto* apply = std::get_if<physical::RemoteApply>(&node.operation);
+  return apply == nullptr ? nullptr : &apply->call;
 }
+
+bool IsSingleRound(const ExecutablePlan& plan) {
+  if (!plan.initial_steps.empty() || !plan.insertion_steps.empty() || !plan.deferred_steps.empty())
+    return false;
+  const PhysicalNode& node = SkipProjections(plan.root);
+  if (!std::holds_alternative<physical::RemoteApply>(node.operation))
+    return std::holds_alternative<physical::Remote>(node.operation);
+  const auto* values = std::get_if<physical::Values>(&SkipProjections(node.children[0]).operation);
+  // Several rows can take several rounds.
+  return values != nullptr && values->rows.size() == 1;
+}
+
+// Finds what the trees of a plan do, other than sending requests that acquire locks.
+struct PlanInspector {
+  // `precedes_request` is true within the input of a RemoteApply.
+  void InspectNode(const PhysicalNode& node, bool precedes_request) {
+    const physical::RemoteCall* call = FindRemoteCall(node);
+    has_read_request |= call != nullptr && !call->acquires_locks;
+    has_other_session_use |= std::holds_alternative<physical::VirtualTableScan>(node.operation);
+    if (const auto* scan = std::get_if<physical::FunctionScan>(&node.operation)) {
+      for (const physical::FunctionScan::Call& scan_call : scan->calls)
+        has_other_session_use |= scan_call.function.definition->is_coordinator_only;
+    }
+    VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+      if (expression == nullptr || !UsesSession(expression)) return;
+      has_other_session_use |= !precedes_request;
+      InspectSessionUse(*expression);
+    });
+    for (const PhysicalNode& child : node.children)
+      InspectNode(child, precedes_request || call != nullptr);
+  }
+
+  void InspectSessionUse(const Expression& expression) {
+    const FunctionDefinition* function = expression.function.definition;
+    const std::string_view name = function == nullptr ? std::string_view() : function->name;
+    if (name == "nextval" || name == kNextIdentityFunctionName || name == "currval" ||
+        name == "lastval") {
+      uses_sequences = true;
+    } else if ((function != nullptr && NeedsCoordinator(*function)) ||
+               std::ranges::none_of(expression.arguments, UsesSession)) {
+      has_other_session_use = true;
+    }
+    for (const ExpressionPtr& argument : expression.arguments) {
+      if (UsesSession(argument)) InspectSessionUse(*argument);
+    }
+  }
+
+  bool has_read_request = false;
+  bool uses_sequences = false;
+  bool has_other_session_use = false;  // Also of a sequence, if that can follow the last request.
+};
 
 // Adds the scans of `node` to `unlocked_scan_count`, and subtracts the nodes that lock a scanned
 // row. Returns false if it reads in any other way.
@@ -65,7 +122,7 @@ bool WaitsForAllLocks(const PhysicalNode& node) {
          std::ranges::all_of(node.children, WaitsForAllLocks);
 }
 
-bool TestAllRoots(const ExecutablePlan& plan, bool (*predicate)(const PhysicalNode&)) {
+bool TestAllRoots(const ExecutablePlan& plan, const auto& predicate) {
   return predicate(plan.root) &&
          std::ranges::all_of(plan.initial_steps, predicate, &InitialStep::node) &&
          std::ranges::all_of(plan.insertion_steps, predicate, &InsertionStep::node) &&
@@ -89,23 +146,18 @@ bool HasOnDemandVariant(const ExecutablePlan& plan) {
 }
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
-  if (!plan.initial_steps.empty() || !plan.deferred_steps.empty() || HasNonWaitingLock(plan))
-    return RequestPattern::kOther;
-  const PhysicalNode& node = SkipProjections(plan.root);
-  if (const auto* remote = std::get_if<physical::Remote>(&node.operation)) {
-    return IsOrdered(remote->call) ? RequestPattern::kOrderedAtOnce : RequestPattern::kOther;
-  }
-  const auto* apply = std::get_if<physical::RemoteApply>(&node.operation);
-  if (apply == nullptr || !IsOrdered(apply->call) ||
-      (apply->apply.guard && UsesSession(*apply->apply.guard))) {
-    return RequestPattern::kOther;
-  }
-  const auto* values = std::get_if<physical::Values>(&SkipProjections(node.children[0]).operation);
-  const auto uses_session = [](const auto& row) { return std::ranges::any_of(row, UsesSession); };
-  if (values == nullptr || std::ranges::any_of(values->rows, uses_session))
-    return RequestPattern::kOther;
-  // Several rows can take several rounds.
-  return values->rows.size() == 1 ? RequestPattern::kOrderedAtOnce : RequestPattern::kOrdered;
+  if (!plan.acquires_locks || plan.fallback != nullptr || HasNonWaitingLock(plan)) return {};
+  PlanInspector inspector;
+  const auto inspect_tree = [&](const PhysicalNode& root) {
+    inspector.InspectNode(root, /*precedes_request=*/false);
+    return !inspector.has_other_session_use;
+  };
+  if (!TestAllRoots(plan, inspect_tree)) return {};
+  const bool can_start_early = !inspector.has_read_request && !inspector.uses_sequences &&
+                               std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
+  return {.allows_early_successor = true,
+          .can_start_early = can_start_early,
+          .is_single_round = can_start_early && IsSingleRound(plan)};
 }
 
 }  // namespace snapshard::sql

@@ -9,12 +9,13 @@ namespace snapshard::sql {
 // How a plan uses the data nodes, which decides whether it can overlap other statements of its
 // transaction. A group runs the requests that acquire locks in order, so a statement that sends
 // only such requests may start as soon as its predecessors have sent all of theirs.
-enum class RequestPattern : uint8_t {
-  kOther,
-  // Every request acquires locks, and none depends on a result or on the session.
-  kOrdered,
-  // Also, the first ReadBatch() sends all of them before it suspends, unless it is preempted.
-  kOrderedAtOnce,
+struct RequestPattern {
+  // It waits for all its locks, and does not use the session after its last request.
+  bool allows_early_successor = false;
+  // Also, every request acquires locks, and it does not use the session at all.
+  bool can_start_early = false;
+  // Also, no request depends on the result of another.
+  bool is_single_round = false;
 };
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);
@@ -26,7 +27,7 @@ bool LocksAllReads(const ExecutablePlan& plan);
 // Whether the plan locks rows with NOWAIT or SKIP LOCKED. Its result depends on when it runs.
 bool HasNonWaitingLock(const ExecutablePlan& plan);
 
-// Whether another plan can run under a row limit, whose pattern is kOther.
+// Whether another plan can run under a row limit, which cannot overlap other statements.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
 
 }  // namespace snapshard::sql

@@ -40,6 +40,14 @@ class ContentionFixture : public testing::Test {
     });
   }
 
+  // Makes coordinator 0 keep IDs ahead of use, so that it can begin without the manager.
+  void PrefetchIds() {
+    for (int count = 0; count < 300; ++count) {
+      RunSuccessfully(*client_, "SELECT 1");
+      simulation_.RunFor(std::chrono::milliseconds(1));
+    }
+  }
+
   // Sends `query`, and lets it run as far as it gets without a timeout.
   void StartQuery(SqlClient& client, std::string_view query) {
     client.SendQuery(query);

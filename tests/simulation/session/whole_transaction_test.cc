@@ -9,14 +9,6 @@ using namespace std::chrono_literals;
 
 class WholeTransactionTest : public ContentionFixture {
  protected:
-  // Makes coordinator 0 keep IDs ahead of use, so that it can begin without the manager.
-  void PrefetchIds() {
-    for (int count = 0; count < 300; ++count) {
-      RunSuccessfully(*client_, "SELECT 1");
-      simulation_.RunFor(1ms);
-    }
-  }
-
   // Starts `query` on coordinator 0 before that can have heard of the commit of `earlier_query`.
   std::string RunWithOutdatedMirror(std::string_view earlier_query, std::string_view query) {
     PrefetchIds();

@@ -190,7 +190,6 @@ class MemoryTransaction final : public Transaction {
   // Without concurrent transactions and timers, these have nothing to do.
   Task<Status> TakeLatestSnapshot() override { co_return {}; }
   Task<Status> RunComputation(Task<Status> task) override { return task; }
-  bool IsPreempted() const override { return false; }
   void ExposeId() override {}
   void SetLockTimeout(std::chrono::milliseconds) override {}
   void ImportSnapshot(Snapshot) override {}

@@ -288,7 +288,7 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
          .is_awaited = can_start_early && IsSyncNext(state_.connection),
          .has_row_limit = message.row_limit != 0 && portal->result != nullptr}));
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
-        SendRequestsAtOnce(state_, *portal))
+        StartRequests(state_, *portal))
       StartExecutesEarly();
     if (message.row_limit != 0 && IsFetchOrLockingExecute(*portal)) {
       // The row limit only splits the result, which later writes and fetches must not change.
@@ -301,6 +301,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     co_return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)",
                         message.portal_name);
   }
+  while (!state_.sending_statement.expired() && co_await WaitForLastRequest(state_, *portal))
+    StartExecutesEarly();
   CO_ASSIGN_OR_RETURN(
       const std::optional<Completion> completion,
       co_await RunPortal(state_, *portal,
@@ -326,6 +328,7 @@ void Session::StartExecutesEarly() {
   for (size_t count = 0, index = 0; count < kMaxEarlyStatementCount; ++count) {
     Portal* portal = CreateNextPortal(index, unnamed_statement);
     if (portal == nullptr) return;
+    if (portal->IsStartedEarly()) continue;
     const bool is_last =
         CanMarkLastStatement() &&
         Lookahead(state_, messages_, index, unnamed_statement.get()).IsCommitNext();
@@ -345,7 +348,7 @@ Portal* Session::CreateNextPortal(size_t& index,
   if (ClientMessage* parse = match_message(frontend::kParse)) {
     // The snapshot has been taken, so preparing a statement does not wait.
     if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
-        parse->parsed_text == nullptr || !RunSynchronously(PrepareParsedText(*parse)).IsOk()) {
+        parse->parsed_text == nullptr || (parse->prepared == nullptr && !RunSynchronously(PrepareParsedText(*parse)).IsOk())) {
       return nullptr;
     }
     unnamed_statement = parse->prepared;
@@ -357,6 +360,7 @@ Portal* Session::CreateNextPortal(size_t& index,
       !execute->execute.portal_name.empty()) {
     return nullptr;
   }
+  if (bind->portal != nullptr && bind->portal->IsStartedEarly()) return bind->portal.get();
   const auto* prepared = bind->bind.statement_name.empty() && unnamed_statement != nullptr
                              ? &unnamed_statement
                              : state_.prepared_statements.Find(bind->bind.statement_name);

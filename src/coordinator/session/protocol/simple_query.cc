@@ -114,7 +114,7 @@ void Session::StartSimpleStatementsEarly(SimpleQuery& query, size_t first_index)
   const ScopedValue is_starting_early(state_.is_starting_early, true);
   const size_t end_index =
       std::min(query.parsed->statements.size(), first_index + kMaxEarlyStatementCount);
-  for (size_t index = first_index; index < end_index; ++index) {
+  for (size_t index = first_index + query.early_portals.size(); index < end_index; ++index) {
     Portal portal;
     // The snapshot has been taken, so preparing a statement does not wait.
     if (!RunSynchronously(PrepareSimpleStatement(query, index, portal)).IsOk() ||
@@ -144,10 +144,12 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
     const bool has_other_statements = statements.size() > 1 || executed_statement_count_ > 0;
     CO_RETURN_IF_ERROR(co_await StartPortal(
         state_, portal, {IsLastSimpleStatement(query, statement_index), has_other_statements}));
-    if (statement_index + 1 < statements.size() && SendRequestsAtOnce(state_, portal)) {
+    if (statement_index + 1 < statements.size() && StartRequests(state_, portal)) {
       StartSimpleStatementsEarly(query, statement_index + 1);
     }
   }
+  while (!state_.sending_statement.expired() && co_await WaitForLastRequest(state_, portal))
+    StartSimpleStatementsEarly(query, statement_index + 1);
   if (portal.result != nullptr) {
     if (const auto* fetch = statement->GetNode().GetIf<sql::ast::Fetch>()) {
       portal.result_formats = (*state_.portals.Get(fetch->cursor_name, "cursor"))->result_formats;

@@ -11,7 +11,7 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
   }
   next_row_index_ = 0;
   if (started_refill_ != nullptr) {
-    while (!started_refill_->task.IsDone()) co_await started_refill_->is_done.Wait();
+    while (!started_refill_->task.IsDone()) co_await started_refill_->progress.Wait();
     const std::unique_ptr<StartedRefill> refill = std::move(started_refill_);
     batch_ = std::move(refill->batch);
     co_return FinishRead(refill->task.TakeResult());
@@ -21,15 +21,19 @@ Task<Status> PortalRows::Refill(uint64_t needed_row_count) {
   co_return LoadStoredRow();
 }
 
-void PortalRows::StartRefill(EventLoop& loop) {
-  started_refill_ = std::make_unique<StartedRefill>(loop);
+void PortalRows::StartRefill(Condition& progress) {
+  started_refill_ = std::make_unique<StartedRefill>(progress);
+  execution_->SetLastRequestHandler([this] {
+    has_sent_last_request_ = true;
+    started_refill_->progress.NotifyAll();
+  });
   started_refill_->task = RunStartedRefill();
   started_refill_->task.Start();
 }
 
 Task<Status> PortalRows::RunStartedRefill() {
   Status status = co_await execution_->ReadBatch(started_refill_->batch);
-  started_refill_->is_done.NotifyAll();
+  started_refill_->progress.NotifyAll();
   co_return status;
 }
 

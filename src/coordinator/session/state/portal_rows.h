@@ -32,7 +32,13 @@ class PortalRows {
   // Requires: !HasBufferedRow() && CanRefill(). After an error, every later call fails.
   Task<Status> Refill(uint64_t needed_row_count = UINT64_MAX);
   // Starts the first Refill() now; the next call of Refill() awaits it. Requires: nothing was read.
-  void StartRefill(EventLoop& loop);
+  // `progress` is notified when the result of one of the next three functions changes.
+  void StartRefill(Condition& progress);
+  bool IsRefillRunning() const {
+    return started_refill_ != nullptr && !started_refill_->task.IsDone();
+  }
+  bool HasSentLastRequest() const { return has_sent_last_request_; }
+  bool MaySendRequests() const { return IsRefillRunning() && !has_sent_last_request_; }
   Task<Status> SkipRows(uint64_t row_count);
   // Makes every later read fail with 55000, and returns `error`.
   Status RecordFailure(Status error);
@@ -55,10 +61,10 @@ class PortalRows {
 
  private:
   struct StartedRefill {
-    explicit StartedRefill(EventLoop& loop) : is_done(loop) {}
+    explicit StartedRefill(Condition& progress) : progress(progress) {}
 
     sql::RowBatch batch;
-    Condition is_done;
+    Condition& progress;
     Task<Status> task;
   };
 
@@ -80,6 +86,7 @@ class PortalRows {
   uint64_t first_safe_serial_number_ = 0;
   const char* failure_reason_ = nullptr;
   bool acquires_locks_ = false;
+  bool has_sent_last_request_ = false;
 };
 
 }  // namespace snapshard

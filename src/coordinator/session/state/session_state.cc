@@ -214,6 +214,8 @@ Task<Status> SessionState::WaitForClient(Task<> wait) {
 Task<Status> SessionState::PreventRetry() {
   // The wait for the statements that were started early is subject to timeouts and cancellation.
   if (block.IsWhole()) BeginStatement();
+  while (IsStatementSending()) co_await refill_progress.Wait();
+  sending_statement.reset();
   CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
   block.PreventRepetition();
   connection.RemoveCheckpoint();

@@ -88,6 +88,10 @@ class SessionState final : public sql::FunctionHost,
   Task<Status> DrainOutput();
   // Precedes an action of an open transaction that a retry could not undo.
   Task<Status> PreventRetry() override;
+  bool IsStatementSending() const {
+    const std::shared_ptr<PortalRows> rows = sending_statement.lock();
+    return rows != nullptr && rows->MaySendRequests();
+  }
   // For start-up and COPY. The message is consumed, and valid until the next read.
   Task<Result<pgwire::Message>> ReadMessage(size_t max_body_size);
   Task<Status> WaitForInput();
@@ -108,6 +112,7 @@ class SessionState final : public sql::FunctionHost,
   SessionVariables variables;
   SessionRoles roles;
   PreparedStatements prepared_statements;
+  Condition refill_progress{host.GetLoop()};  // For PortalRows::StartRefill().
   Portals portals;
   SessionLocks advisory_locks;
   // The part of their counts that the running statement has added.
@@ -115,6 +120,8 @@ class SessionState final : public sql::FunctionHost,
   TransactionBlock block;
   // Statements are being started before their turn, so planning fails instead of waiting.
   bool is_starting_early = false;
+  // In a whole transaction, the statement whose last request lets the next one start early.
+  std::weak_ptr<PortalRows> sending_statement;
 
  private:
   Task<Result<std::vector<sql::Row>>> ReadView(std::shared_ptr<const sql::Catalog> catalog,

@@ -5,47 +5,58 @@
 namespace snapshard {
 namespace {
 
-sql::RequestPattern GetRequestPattern(const SessionState& session,
-                                      const PreparedStatement& prepared) {
-  using enum sql::RequestPattern;
-  if (prepared.statement->GetNode().GetIf<sql::ast::Query>() == nullptr) return kOther;
+bool CanOverlap(const SessionState& session, const PreparedStatement& prepared) {
+  if (prepared.statement->GetNode().GetIf<sql::ast::Query>() == nullptr) return false;
   const PlannedStatement& plan = *prepared.plan;
-  // A statement with its own snapshot may run again, before any later one. A whole transaction can
-  // start to use those at any message, so its statements must have sent all their requests.
+  // A statement with its own snapshot may run again, before any later one.
   if (session.block.IsReadCommitted() &&
-      (!session.block.IsWhole() || !plan.locks_all_reads || plan.has_ordered_locks ||
-       plan.request_pattern != kOrderedAtOnce))
-    return kOther;
-  return plan.request_pattern;
+      (!session.block.IsWhole() || !plan.locks_all_reads || plan.has_ordered_locks))
+    return false;
+  return plan.request_pattern.allows_early_successor;
+}
+
+bool CanStartEarly(const SessionState& session, const PreparedStatement& prepared) {
+  return CanOverlap(session, prepared) && prepared.plan->request_pattern.can_start_early;
 }
 
 }  // namespace
 
-bool SendRequestsAtOnce(SessionState& session, Portal& portal) {
+bool StartRequests(SessionState& session, Portal& portal) {
   // After a rollback to a savepoint, the failure of a statement that was never due would persist.
   if (session.block.HasSavepoints() || portal.bind_visibility ||
-      GetRequestPattern(session, *portal.prepared) != sql::RequestPattern::kOrderedAtOnce) {
+      !CanOverlap(session, *portal.prepared)) {
     return false;
   }
-  portal.rows->StartRefill(session.host.GetLoop());
-  return !session.block.GetTransaction().IsPreempted();
+  portal.rows->StartRefill(session.refill_progress);
+  if (portal.rows->HasSentLastRequest()) return true;
+  // Otherwise the next statement could arrive after the timestamp with which it would start.
+  if (session.block.IsWhole()) session.sending_statement = portal.rows;
+  return false;
 }
 
 bool StartEarly(SessionState& session, Portal& portal, bool is_last_statement) {
   CHECK(session.is_starting_early);  // So nothing below waits.
   PreparedStatement& prepared = *portal.prepared;
-  if (GetRequestPattern(session, prepared) == sql::RequestPattern::kOther ||
-      !RunSynchronously(RefreshPlan(session, prepared)).IsOk() ||
-      GetRequestPattern(session, prepared) == sql::RequestPattern::kOther ||
-      RunSynchronously(NeedsConfirmedSnapshot(session, prepared)) ||
-      !RunSynchronously(
-           StartQuery(session, portal, prepared, {portal.parameters, is_last_statement}))
-           .IsOk()) {
-    return false;
+  return CanStartEarly(session, prepared) &&
+         RunSynchronously(RefreshPlan(session, prepared)).IsOk() &&
+         CanStartEarly(session, prepared) &&
+         !RunSynchronously(NeedsConfirmedSnapshot(session, prepared)) &&
+         RunSynchronously(
+             StartQuery(session, portal, prepared, {portal.parameters, is_last_statement}))
+             .IsOk() &&
+         StartRequests(session, portal);
+}
+
+Task<bool> WaitForLastRequest(SessionState& session, const Portal& portal) {
+  while (session.IsStatementSending() && portal.rows->IsRefillRunning())
+    co_await session.refill_progress.Wait();
+  if (portal.rows == nullptr || !portal.rows->IsRefillRunning()) {
+    // A later statement is still awaited in the turns up to its own.
+    if (session.sending_statement.lock() == portal.rows) session.sending_statement.reset();
+    co_return false;
   }
-  portal.rows->StartRefill(session.host.GetLoop());
-  return !session.block.GetTransaction().IsPreempted() &&
-         GetRequestPattern(session, prepared) == sql::RequestPattern::kOrderedAtOnce;
+  const std::shared_ptr<PortalRows> rows = std::exchange(session.sending_statement, {}).lock();
+  co_return rows != nullptr && rows->HasSentLastRequest();
 }
 
 }  // namespace snapshard

@@ -16,12 +16,16 @@ namespace snapshard {
 // Every reply wakes every waiting execution of its transaction, so the cost is quadratic in this.
 inline constexpr size_t kMaxEarlyStatementCount = 64;
 
-// Returns whether the statements after the started `portal` may start now. If so, the portal's
-// requests have been sent.
-bool SendRequestsAtOnce(SessionState& session, Portal& portal);
+// Sends the requests of the started `portal` if later statements can overlap it. Returns whether
+// the next one may start now.
+bool StartRequests(SessionState& session, Portal& portal);
 
-// Starts `portal`, whose predecessor has sent its requests, unless its plan does not allow that or
-// it fails. Returns whether another one may follow.
+// Starts `portal`, whose predecessor has sent its last request, unless its plan does not allow that
+// or it fails. Returns whether the next one may start now.
 bool StartEarly(SessionState& session, Portal& portal, bool is_last_statement);
+
+// Returns true once `session.sending_statement` has sent its last request, so that the next one may
+// start. Returns false if it fails, or as soon as the current `portal` has its result.
+Task<bool> WaitForLastRequest(SessionState& session, const Portal& portal);
 
 }  // namespace snapshard

@@ -57,7 +57,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
       is_plan_valid() && block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan));
   if (is_started)
     is_started = (co_await StartQuery(session, portal, prepared, {portal.parameters})).IsOk();
-  if (is_started) portal.rows->StartRefill(session.host.GetLoop());
+  if (is_started) portal.rows->StartRefill(session.refill_progress);
   CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
   portal.rows.reset();
@@ -150,7 +150,7 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     co_return co_await RunUtilityStatement(session, portal, position);
   }
   if (position.is_awaited &&
-      portal.prepared->plan->request_pattern == sql::RequestPattern::kOrderedAtOnce &&
+      portal.prepared->plan->request_pattern.is_single_round &&
       session.block.TakeProvisionalSnapshot()) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
