@@ -99,7 +99,8 @@ class Execution {
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // `handler` is called within ReadBatch() once the execution only awaits requests that acquire
-  // locks and that it has sent. It must not run an execution. Requires: this is a result of Start().
+  // locks and that it has sent. It must not run an execution. Requires: this is a result of
+  // Start().
   virtual void SetLastRequestHandler(Function<void()> /*handler*/) {
     Panic("the execution cannot report its last request");
   }
