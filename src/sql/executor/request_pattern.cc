@@ -160,4 +160,11 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
           .is_single_round = can_start_early && IsSingleRound(plan)};
 }
 
+bool SendsRequestsInEachRun(const PhysicalNode& node) {
+  if (std::holds_alternative<physical::Cache>(node.operation)) return false;
+  return std::holds_alternative<physical::Remote>(node.operation) ||
+         std::holds_alternative<physical::RemoteApply>(node.operation) ||
+         std::ranges::any_of(node.children, SendsRequestsInEachRun);
+}
+
 }  // namespace snapshard::sql
