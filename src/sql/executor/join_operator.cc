@@ -184,46 +184,11 @@ class MergeJoinOperator final : public JoinOperator {
   size_t next_candidate_ = 0;
 };
 
-// Rows on disk, divided by the hash of their keys.
-class PartitionedRows {
- public:
-  static constexpr int kPartitionBitCount = 5;
-  static constexpr size_t kPartitionCount = size_t{1} << kPartitionBitCount;
-  // The unwritten blocks of both sides take about this much.
-  static constexpr size_t kMinMemoryBudgetBytes = size_t{1} << 20;
-
-  PartitionedRows(size_t column_count, Positions keys)
-      : column_count_(column_count), keys_(keys), partitions_(kPartitionCount) {
-    const auto file = std::make_shared<SpillFile>();
-    for (SharedBuffer& partition : partitions_) partition.rows = RowBuffer(column_count, 0, file);
-  }
-
-  Status AddRow(RowView row) {
-    // The multiplication makes the partition independent of the group and of the hash table's slot.
-    const uint64_t hash = HashKeys(row, keys_) * 0x9e3779b97f4a7c15;
-    return partitions_[hash >> (64 - kPartitionBitCount)].rows.AddRow(row);
-  }
-
-  bool IsEmpty() const { return partitions_.empty(); }
-  OperatorPtr ReadLastPartition() {
-    return CreateBufferOperator(partitions_.back(), column_count_);
-  }
-  void RemoveLastPartition() { partitions_.pop_back(); }
-
- private:
-  size_t column_count_;
-  Positions keys_;
-  std::vector<SharedBuffer> partitions_;
-};
-
-// Hashes the right rows. If they exceed the memory budget, it partitions both inputs and joins each
-// pair of partitions. If a partition is too large as well, or the budget is small, it sorts and
-// merges.
+// Hashes the right rows. If they exceed the memory budget, it sorts and merges both inputs instead.
 class HashJoinOperator final : public JoinOperator {
  public:
-  HashJoinOperator(const physical::Join& operation, OperatorSetup& setup, OperatorPtr right,
-                   bool may_partition)
-      : JoinOperator(operation, setup, std::move(right)), may_partition_(may_partition) {
+  HashJoinOperator(const physical::Join& operation, OperatorSetup& setup, OperatorPtr right)
+      : JoinOperator(operation, setup, std::move(right)) {
     rows_.Reset(right_column_count_);
   }
 
@@ -234,7 +199,6 @@ class HashJoinOperator final : public JoinOperator {
       co_return {};
     }
     batch.Reset(GetColumnCount());
-    if (left_partitions_) co_return co_await JoinPartitions(batch, row_count_hint);
     // The left side goes first: without a left row, the right side is not needed.
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
     if (input_.NeedsFetch()) co_return {};
@@ -242,10 +206,6 @@ class HashJoinOperator final : public JoinOperator {
       CO_RETURN_IF_ERROR(
           co_await right_.ConsumeRows([this](auto row) { return AddRightRow(row); }));
       if (!right_.IsAtEnd()) co_return {};
-      if (right_partitions_) {
-        left_partitions_.emplace(left_column_count_, operation_.left_keys);
-        co_return {};
-      }
       if (sorter_) {
         StartMergeJoin();
         co_return {};
@@ -260,43 +220,18 @@ class HashJoinOperator final : public JoinOperator {
   Status AddRightRow(std::span<Value> row) {
     if (!IsFullJoin() && HasNullKey(row, right_keys_)) return {};
     if (sorter_) return sorter_->AddRow(row);
-    if (right_partitions_) return right_partitions_->AddRow(row);
     index_.AddRow(HashKeys(row, right_keys_));
     size_bytes_ += GetMemorySize(rows_.MoveRow(row)) + HashIndex::kBytesPerRow;
     if (IsFullJoin()) is_matched_.push_back(false);
     if (size_bytes_ <= state_.memory_budget_bytes) return {};
 
     index_ = {};
-    if (may_partition_) {
-      right_partitions_.emplace(right_column_count_, right_keys_);
-    } else {
-      sorter_.emplace(MakeAscendingOrder(right_keys_), state_.memory_budget_bytes);
-    }
-    RowBatch rows = std::exchange(rows_, {});
+    sorter_.emplace(MakeAscendingOrder(right_keys_), state_.memory_budget_bytes);
+    const RowBatch rows = std::exchange(rows_, {});
     for (size_t index = 0; index < rows.GetRowCount(); ++index) {
-      state_.AddWork(1);
-      RETURN_IF_ERROR(AddRightRow(rows.GetRow(index)));
+      RETURN_IF_ERROR(sorter_->AddRow(rows.GetRow(index)));
     }
     return {};
-  }
-
-  Task<Status> JoinPartitions(RowBatch& batch, size_t row_count_hint) {
-    if (!input_.IsAtEnd())
-      co_return co_await input_.ConsumeRows(
-          [this](auto row) { return left_partitions_->AddRow(row); });
-    if (!partition_join_) {
-      OperatorSetup setup{
-          .node = node_, .state = state_, .input = left_partitions_->ReadLastPartition()};
-      partition_join_ = std::make_unique<HashJoinOperator>(
-          operation_, setup, right_partitions_->ReadLastPartition(), /*may_partition=*/false);
-    }
-    CO_RETURN_IF_ERROR(co_await partition_join_->Produce(batch, row_count_hint));
-    if (!partition_join_->IsFinished()) co_return {};
-    partition_join_.reset();
-    left_partitions_->RemoveLastPartition();
-    right_partitions_->RemoveLastPartition();
-    is_finished_ = left_partitions_->IsEmpty();
-    co_return {};
   }
 
   void StartMergeJoin() {
@@ -361,7 +296,6 @@ class HashJoinOperator final : public JoinOperator {
     is_finished_ = next_unmatched_ == is_matched_.size();
   }
 
-  const bool may_partition_;
   RowBatch rows_;
   HashIndex index_;
   size_t size_bytes_ = 0;
@@ -371,9 +305,6 @@ class HashJoinOperator final : public JoinOperator {
   size_t next_unmatched_ = 0;
   std::optional<Sorter> sorter_;
   OperatorPtr merge_join_;
-  std::optional<PartitionedRows> left_partitions_;
-  std::optional<PartitionedRows> right_partitions_;
-  OperatorPtr partition_join_;
 };
 
 }  // namespace
@@ -384,10 +315,7 @@ OperatorPtr MakeOperator(const physical::Join& operation, OperatorSetup& setup) 
   if (operation.is_input_sorted) {
     return std::make_unique<MergeJoinOperator>(operation, setup, std::move(right));
   }
-  const bool may_partition =
-      !operation.left_keys.empty() &&
-      setup.state.memory_budget_bytes >= PartitionedRows::kMinMemoryBudgetBytes;
-  return std::make_unique<HashJoinOperator>(operation, setup, std::move(right), may_partition);
+  return std::make_unique<HashJoinOperator>(operation, setup, std::move(right));
 }
 
 }  // namespace snapshard::sql

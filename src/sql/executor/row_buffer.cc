@@ -16,9 +16,8 @@ constexpr size_t kMaxCachedBlockSizeBytes = 256 << 10;
 
 }  // namespace
 
-RowBuffer::RowBuffer(size_t column_count, size_t memory_budget_bytes,
-                     std::shared_ptr<SpillFile> shared_file)
-    : memory_budget_bytes_(memory_budget_bytes), shared_file_(std::move(shared_file)) {
+RowBuffer::RowBuffer(size_t column_count, size_t memory_budget_bytes)
+    : memory_budget_bytes_(memory_budget_bytes) {
   memory_rows_.Reset(column_count);
 }
 
@@ -38,7 +37,6 @@ Status RowBuffer::AddRow(RowView row) {
   }
   if (!overflow_) {
     overflow_ = std::make_unique<Overflow>();
-    overflow_->file = shared_file_ ? shared_file_ : std::make_shared<SpillFile>();
     overflow_->last_rows.Reset(row.size());
     overflow_->cache.resize(kCachedBlockCount);
   }
@@ -54,7 +52,7 @@ Status RowBuffer::WriteBlock() {
     RETURN_IF_ERROR(AdmitRowEncoding(rows.GetRow(index)));
     AppendRow(rows.GetRow(index), overflow_->bytes);
   }
-  ASSIGN_OR_RETURN(const SpillFile::Extent extent, overflow_->file->Append(overflow_->bytes));
+  ASSIGN_OR_RETURN(const SpillFile::Extent extent, overflow_->file.Append(overflow_->bytes));
   overflow_->blocks.push_back({row_count_ - rows.GetRowCount(), extent});
   rows.Resize(0);
   overflow_->last_rows_size_bytes = 0;
@@ -75,7 +73,7 @@ Result<RowView> RowBuffer::GetSpilledRow(size_t index) {
     if (blocks[block_index].extent.size > kMaxCachedBlockSizeBytes) {
       for (DecodedBlock& block : overflow_->cache) block = {};
     }
-    RETURN_IF_ERROR(overflow_->file->Read(blocks[block_index].extent, overflow_->bytes));
+    RETURN_IF_ERROR(overflow_->file.Read(blocks[block_index].extent, overflow_->bytes));
     decoded.rows.Reset(memory_rows_.GetColumnCount());
     for (std::string_view input = overflow_->bytes; !input.empty();) {
       RETURN_IF_ERROR(ReadRow(input, decoded.rows.AddRow()));

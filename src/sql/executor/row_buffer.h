@@ -13,9 +13,7 @@ namespace snapshard::sql {
 class RowBuffer {
  public:
   RowBuffer() = default;
-  // Several buffers can spill to one `shared_file`. Without it, the buffer creates its own.
-  RowBuffer(size_t column_count, size_t memory_budget_bytes,
-            std::shared_ptr<SpillFile> shared_file = nullptr);
+  RowBuffer(size_t column_count, size_t memory_budget_bytes);
 
   size_t GetRowCount() const { return row_count_; }
   void Clear();
@@ -38,7 +36,7 @@ class RowBuffer {
     RowBatch rows;
   };
   struct Overflow {
-    std::shared_ptr<SpillFile> file;
+    SpillFile file;
     std::vector<Block> blocks;
     RowBatch last_rows;  // Those after the last block.
     size_t last_rows_size_bytes = 0;
@@ -53,7 +51,6 @@ class RowBuffer {
   size_t memory_size_bytes_ = 0;
   size_t row_count_ = 0;
   RowBatch memory_rows_;
-  std::shared_ptr<SpillFile> shared_file_;
   std::unique_ptr<Overflow> overflow_;
 };
 

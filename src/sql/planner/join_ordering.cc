@@ -15,7 +15,7 @@ constexpr size_t kMaxRelationCountToTryAll = 8;
 constexpr double kMinFullScanCost = 1e6;
 // In scanned rows.
 constexpr double kRoundTripCost = 1000;
-constexpr double kRowTransferCost = 2;
+constexpr double kRowTransferCost = 8;  // To the coordinator, and into its hash table.
 
 // An IN, EXISTS or NOT EXISTS condition as a join.
 struct SubqueryJoin {
@@ -337,14 +337,15 @@ class JoinOrderer {
     if (conjuncts.empty()) return EstimateJoin(left, whole, right.estimate, false);
     Estimate lookup = EstimatePlan(right.node, conjuncts, analysis_);
     if (analysis_.GetTableRowCounts().empty()) return EstimateJoin(left, whole, lookup, true);
-    if (IsIndexLookup(whole, lookup)) {
-      // The ratio of the row counts replaces the guessed number of rows per key.
-      const double match_count = std::max(whole.row_count / std::max(left.row_count, 1.0), 1.0);
-      lookup.cost *= match_count / std::max(lookup.row_count, match_count);
-    }
+    // The ratio of the row counts replaces the guessed number of rows per key.
+    const double match_count =
+        std::min(lookup.row_count, std::max(whole.row_count / std::max(left.row_count, 1.0), 1.0));
+    if (IsIndexLookup(whole, lookup) && match_count < lookup.row_count)
+      lookup.cost *= match_count / lookup.row_count;
     if (CrossesGroups(left_columns, right, conjuncts)) {
-      lookup.cost += physical::AdaptiveJoin::kRemoteLookupCost;
-      left.cost += kRoundTripCost + left.row_count * kRowTransferCost;
+      lookup.cost += physical::AdaptiveJoin::kRemoteLookupCost + match_count * kRowTransferCost;
+      whole.cost += right.estimate.row_count * kRowTransferCost;
+      left.cost += kRoundTripCost;
     }
     return EstimateJoin(left, whole, lookup, true);
   }

@@ -91,7 +91,7 @@ TEST(EquivalenceTest, ResultsDoNotDependOnRowCounts) {
   }
 }
 
-TEST(EquivalenceTest, PartitionedJoinsEqualThoseInMemory) {
+TEST(EquivalenceTest, SpilledJoinsEqualThoseInMemory) {
   TestDatabase reference(1);
   TestDatabase spilling(2, /*memory_budget_bytes=*/1 << 20);
   spilling.GetCluster().restarts_reads = true;
