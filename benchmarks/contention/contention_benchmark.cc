@@ -8,7 +8,6 @@
 #include <list>
 
 #include "bench/histogram.h"
-#include "common/metrics.h"
 #include "simulation/session/harness/sql_cluster.h"
 
 namespace snapshard::simulation {
@@ -20,6 +19,7 @@ constexpr int64_t kInitialBalance = 1'000'000'000;
 // Accounts up to 0 are the shared ones.
 constexpr int64_t kMerchantId = 0;
 constexpr int64_t kSharedAccountCount = 1000;
+constexpr uint64_t kCacheMissPeriod = 1000;
 constexpr Duration kPollInterval = 200us;
 constexpr Duration kWarmUpDuration = 1s;
 
@@ -28,29 +28,32 @@ struct Options {
   GroupId group_count = 16;
   int64_t account_count = 400'000;
   uint64_t round_trip_us = 4000;
+  uint64_t outlier_period = 200;
+  uint64_t max_outlier_ms = 16;
+  uint16_t coordinator_count = 8;
+  uint64_t slow_coordinator_delay_us = 3000;
   double duration_seconds = 2;
   size_t connection_count = 2000;
   double transfer_rate = 4500;
   double hold_rate = 4500;
   double merchant_rate = 0;
+  size_t merchant_connection_count = 400;
   uint64_t merchant_failure_percent = 0;
+  bool is_merchant_nearly_empty = false;
+  bool is_merchant_interactive = false;
+  uint64_t transfer_failure_percent = 0;
   uint64_t interactive_percent = 0;
   uint64_t hot_account_count = 250;
   double zipf_exponent = 0;
   std::vector<uint64_t> fee_account_counts;
   bool updates_all_accounts = false;
+  bool breaks_links = false;
 };
 
 using Statements = std::vector<std::string>;
+using Amounts = std::map<int64_t, int64_t, std::greater<>>;  // By account.
 
-struct TrafficClass {
-  std::string_view name;
-  double rate = 0;
-  Function<Statements()> generate_statements;
-  TimePoint next_arrival_time;
-  bench::Histogram latencies_us;
-  uint64_t retry_count = 0;
-};
+struct TrafficClass;
 
 struct Payment {
   TrafficClass* traffic_class = nullptr;
@@ -61,6 +64,22 @@ struct Payment {
   std::unique_ptr<SqlClient> client;
 };
 
+struct ConnectionPool {
+  std::deque<std::unique_ptr<SqlClient>> idle_clients;
+  std::list<Payment> backlog;
+};
+
+struct TrafficClass {
+  std::string_view name;
+  double rate = 0;
+  uint64_t interactive_percent = 0;
+  ConnectionPool* pool = nullptr;
+  Function<Statements()> generate_statements;
+  TimePoint next_arrival_time;
+  bench::Histogram latencies_us;
+  uint64_t retry_count = 0;
+};
+
 std::string FormatUpdate(int64_t account_id, int64_t amount) {
   return fmt::format("UPDATE accounts SET balance = balance + {} WHERE id = {}", amount,
                      account_id);
@@ -68,12 +87,9 @@ std::string FormatUpdate(int64_t account_id, int64_t amount) {
 
 // They include the warm-up.
 void PrintCounters() {
-  const std::string metrics = FormatMetrics(std::array<std::string_view, 2>{"coordinator", "data"});
-  for (const char* name : {"coordinator_retries", "data_deadlocks", "data_deadlock_probes"}) {
-    const std::string prefix = fmt::format("\nsnapshard_{}_total ", name);
-    const size_t offset = metrics.find(prefix);
-    if (offset != std::string::npos)
-      fmt::print("{} {}; ", name, std::stoull(metrics.substr(offset + prefix.size())));
+  for (const char* name : {"coordinator_retries", "data_deadlocks", "data_deadlock_probes",
+                           "data_trials", "data_trial_mispredictions"}) {
+    fmt::print("{} {}; ", name, GetCounterValue(fmt::format("{}_total", name)));
   }
   fmt::print("\n");
   std::fflush(stdout);
@@ -83,13 +99,17 @@ class ContentionBenchmark {
  public:
   explicit ContentionBenchmark(const Options& options)
       : options_(options),
-        cluster_({.simulation = {.seed = options.seed,
-                                 .group_count = options.group_count,
-                                 .packet_delay = {options.round_trip_us * 250ns, 5ms},
-                                 .flush_delay = {450us, 5ms}},
-                  .replication = {},
-                  .coordinator_count = 1,
-                  .loop_count = 4}) {
+        cluster_(
+            {.simulation = {.seed = options.seed,
+                            .group_count = options.group_count,
+                            .packet_delay = {options.round_trip_us * 250ns,
+                                             options.max_outlier_ms * 1ms, options.outlier_period},
+                            .flush_delay = {450us, 5ms}},
+             .replication = {},
+             .cache_miss_period = kCacheMissPeriod,
+             .has_row_cache = false,
+             .coordinator_count = options.coordinator_count,
+             .loop_count = 2}) {
     for (int64_t rank = 1; options.zipf_exponent > 0 && rank <= options.account_count; ++rank) {
       zipf_sums_.push_back((rank > 1 ? zipf_sums_.back() : 0) +
                            std::pow(rank, -options.zipf_exponent));
@@ -101,17 +121,27 @@ class ContentionBenchmark {
         "INSERT INTO accounts SELECT generate_series({}, {}), {}",
         -kSharedAccountCount, options.account_count, kInitialBalance));
     CHECK_EQ(replies.find("error"), std::string::npos);
-    while (idle_clients_.size() < options.connection_count)
-      idle_clients_.push_back(cluster_.LogIn());
+    if (options.is_merchant_nearly_empty) {
+      const Statements payout =
+          FormatPayment({{kMerchantId, -kInitialBalance}, {1, kInitialBalance}});
+      administrator_->RunQuery(fmt::format("{}", fmt::join(payout, ";")));
+    }
+    OpenConnections(pool_, options.connection_count);
+    if (options.merchant_rate > 0)
+      OpenConnections(merchant_pool_, options.merchant_connection_count);
+    cluster_.GetNode(GetCoordinatorId(0)).GetHost().extra_delay =
+        options.slow_coordinator_delay_us * 1us;
   }
 
   void Run() {
     const TimePoint start_time = GetTime();
     std::array<TrafficClass, 3> classes = {{
-        {"transfer", options_.transfer_rate, [this] { return GenerateTransfer(); }, start_time},
-        {"hold", options_.hold_rate, [this] { return GenerateHold(); }, start_time},
-        {"merchant", options_.merchant_rate, [this] { return GenerateMerchantPayment(); },
-         start_time},
+        {"transfer", options_.transfer_rate, options_.interactive_percent, &pool_,
+         [this] { return GenerateTransfer(); }, start_time},
+        {"hold", options_.hold_rate, options_.interactive_percent, &pool_,
+         [this] { return GenerateHold(); }, start_time},
+        {"merchant", options_.merchant_rate, options_.is_merchant_interactive ? 100U : 0U,
+         &merchant_pool_, [this] { return GenerateMerchantPayment(); }, start_time},
     }};
     RunTraffic(classes, kWarmUpDuration);
     for (TrafficClass& traffic_class : classes) {
@@ -123,10 +153,11 @@ class ContentionBenchmark {
     });
     if (options_.updates_all_accounts)
       administrator_->SendQuery("UPDATE accounts SET balance = balance");
+    if (options_.breaks_links)
+      cluster_.simulation.GetNetwork().BreakLinks(cluster_.GetNode(GetCoordinatorId(0)).GetHost());
     RunTraffic(classes, std::chrono::round<Duration>(options_.duration_seconds * 1s));
     PrintResults(classes);
     PrintCounters();
-    backlog_.clear();
     running_payments_.clear();
     CHECK_EQ(cluster_.LogIn()->RunQuery(
                  fmt::format("SELECT sum(balance - {0}), sum((id + {1}) * (balance - {0})) - "
@@ -137,6 +168,12 @@ class ContentionBenchmark {
 
  private:
   TimePoint GetTime() const { return TimePoint(cluster_.simulation.GetTime()); }
+  void OpenConnections(ConnectionPool& pool, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      pool.idle_clients.push_back(
+          cluster_.LogIn(GetCoordinatorId(index % options_.coordinator_count)));
+    }
+  }
   double GenerateFraction() { return std::ldexp(random_.Generate() >> 11, -53); }
 
   int64_t ChooseAccount() {
@@ -154,7 +191,7 @@ class ContentionBenchmark {
   }
 
   // Locks the accounts in descending order, so the shared ones come last.
-  Statements FormatPayment(const std::map<int64_t, int64_t, std::greater<>>& amounts) {
+  Statements FormatPayment(const Amounts& amounts) {
     Statements statements;
     statements.reserve(2 * amounts.size());
     for (const auto& [account_id, amount] : amounts)
@@ -164,16 +201,26 @@ class ContentionBenchmark {
     return statements;
   }
 
-  Statements GenerateTransfer() {
-    std::map<int64_t, int64_t, std::greater<>> amounts;
-    amounts[ChooseAccount()] -= 1 + std::ssize(options_.fee_account_counts);
-    amounts[ChooseAccount()] += 1;
+  Statements FormatPaymentWithFees(int64_t payer_id, int64_t payee_id, int64_t amount) {
+    Amounts amounts{{payer_id, -amount - std::ssize(options_.fee_account_counts)}};
+    amounts[payee_id] += amount;
     uint64_t offset = 0;
     for (const uint64_t account_count : options_.fee_account_counts) {
       amounts[-static_cast<int64_t>(offset + random_.GenerateBetween(1, account_count))] += 1;
       offset += account_count;
     }
     return FormatPayment(amounts);
+  }
+
+  int64_t GenerateAmount(uint64_t failure_percent) {
+    return random_.GenerateBelow(100) < failure_percent ? 3 * kInitialBalance : 1;
+  }
+
+  Statements GenerateTransfer() {
+    const int64_t payer_id = ChooseAccount();
+    const int64_t payee_id = ChooseAccount();
+    return FormatPaymentWithFees(payer_id, payee_id,
+                                 GenerateAmount(options_.transfer_failure_percent));
   }
 
   Statements GenerateHold() {
@@ -183,22 +230,28 @@ class ContentionBenchmark {
   }
 
   Statements GenerateMerchantPayment() {
-    const bool fails = random_.GenerateBelow(100) < options_.merchant_failure_percent;
-    const int64_t amount = fails ? 2 * kInitialBalance : 1;
+    const int64_t amount = GenerateAmount(options_.merchant_failure_percent);
     const auto account_id =
         static_cast<int64_t>(random_.GenerateBetween(1, options_.account_count));
-    return FormatPayment({{kMerchantId, -amount}, {account_id, amount}});
+    const bool is_deposit = options_.is_merchant_nearly_empty && random_.IsOneIn(2);
+    return is_deposit ? FormatPaymentWithFees(account_id, kMerchantId, amount)
+                      : FormatPaymentWithFees(kMerchantId, account_id, amount);
+  }
+
+  void StartPayments(ConnectionPool& pool) {
+    for (; !pool.backlog.empty() && !pool.idle_clients.empty(); pool.idle_clients.pop_front()) {
+      running_payments_.splice(running_payments_.end(), pool.backlog, pool.backlog.begin());
+      Payment& payment = running_payments_.back();
+      payment.client = std::move(pool.idle_clients.front());
+      payment.client->SendQuery(payment.requests.front());
+    }
   }
 
   void RunTraffic(std::span<TrafficClass> classes, Duration duration) {
     for (const TimePoint start_time = GetTime(); GetTime() < start_time + duration;) {
       for (TrafficClass& traffic_class : classes) AddArrivals(traffic_class);
-      for (; !backlog_.empty() && !idle_clients_.empty(); idle_clients_.pop_front()) {
-        running_payments_.splice(running_payments_.end(), backlog_, backlog_.begin());
-        Payment& payment = running_payments_.back();
-        payment.client = std::move(idle_clients_.front());
-        payment.client->SendQuery(payment.requests.front());
-      }
+      StartPayments(pool_);
+      StartPayments(merchant_pool_);
       cluster_.simulation.RunFor(kPollInterval);
       running_payments_.remove_if([this](Payment& payment) { return AdvancePayment(payment); });
       if (const std::string replies = administrator_->TakeReplies(); !replies.empty()) {
@@ -212,10 +265,11 @@ class ContentionBenchmark {
       Statements requests = traffic_class.generate_statements();
       requests.insert(requests.begin(), "BEGIN");
       requests.emplace_back("COMMIT");
-      if (random_.GenerateBelow(100) >= options_.interactive_percent) {
+      if (random_.GenerateBelow(100) >= traffic_class.interactive_percent) {
         requests = {fmt::format("{}", fmt::join(requests, ";"))};
       }
-      backlog_.push_back({&traffic_class, traffic_class.next_arrival_time, std::move(requests)});
+      traffic_class.pool->backlog.push_back(
+          {&traffic_class, traffic_class.next_arrival_time, std::move(requests)});
       traffic_class.next_arrival_time +=
           std::chrono::round<Duration>(-std::log1p(-GenerateFraction()) / traffic_class.rate * 1s);
     }
@@ -240,7 +294,7 @@ class ContentionBenchmark {
       return false;
     }
     payment.traffic_class->latencies_us.Record((GetTime() - payment.arrival_time) / 1us);
-    idle_clients_.push_back(std::move(payment.client));
+    payment.traffic_class->pool->idle_clients.push_back(std::move(payment.client));
     return true;
   }
 
@@ -251,13 +305,14 @@ class ContentionBenchmark {
       if (traffic_class.rate == 0) continue;
       total_count += latencies.GetCount();
       const auto count = static_cast<double>(latencies.GetCount());
-      fmt::print("{}: {:.0f}/s, p50 {} ms, p99 {} ms, {:.2f}% client retries\n", traffic_class.name,
-                 count / options_.duration_seconds, latencies.GetQuantile(0.5) / 1000,
-                 latencies.GetQuantile(0.99) / 1000,
+      fmt::print("{}: {:.0f}/s, p50 {} ms, p99 {} ms, max {} ms, {:.2f}% client retries\n",
+                 traffic_class.name, count / options_.duration_seconds,
+                 latencies.GetQuantile(0.5) / 1000, latencies.GetQuantile(0.99) / 1000,
+                 latencies.GetQuantile(1) / 1000,
                  static_cast<double>(100 * traffic_class.retry_count) / count);
     }
     fmt::print("{} unfinished, {:.1f} data messages per transaction\n",
-               backlog_.size() + running_payments_.size(),
+               pool_.backlog.size() + merchant_pool_.backlog.size() + running_payments_.size(),
                static_cast<double>(message_count_) / static_cast<double>(total_count));
   }
 
@@ -268,8 +323,8 @@ class ContentionBenchmark {
   std::unique_ptr<SqlClient> administrator_ = cluster_.LogIn();
   std::vector<double> zipf_sums_;
   uint64_t last_entry_id_ = 0;
-  std::deque<std::unique_ptr<SqlClient>> idle_clients_;
-  std::list<Payment> backlog_;
+  ConnectionPool pool_;
+  ConnectionPool merchant_pool_;
   std::list<Payment> running_payments_;
 };
 
@@ -285,23 +340,38 @@ int main(int argument_count, char** arguments) {
   app.add_option("--accounts", options.account_count)->check(CLI::PositiveNumber);
   app.add_option("--round-trip-us", options.round_trip_us,
                  "The mean; a packet's delay varies by half");
+  app.add_option("--outlier-period", options.outlier_period,
+                 "One in this many messages is delayed further, and its link with it")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--max-outlier-ms", options.max_outlier_ms);
+  app.add_option("--coordinators", options.coordinator_count)->check(CLI::PositiveNumber);
+  app.add_option("--slow-coordinator-delay-us", options.slow_coordinator_delay_us,
+                 "Added to each message from the first coordinator");
   app.add_option("--duration", options.duration_seconds, "Simulated seconds");
   app.add_option("--connections", options.connection_count);
   app.add_option("--transfer-rate", options.transfer_rate);
   app.add_option("--hold-rate", options.hold_rate);
   app.add_option("--merchant-rate", options.merchant_rate, "Payments out of one account");
+  app.add_option("--merchant-connections", options.merchant_connection_count);
+  app.add_flag("--merchant-interactive", options.is_merchant_interactive);
+  app.add_flag("--merchant-nearly-empty", options.is_merchant_nearly_empty,
+               "Half of its payments are deposits, and its CHECK declines many of the others");
   app.add_option("--merchant-failure-percent", options.merchant_failure_percent,
                  "They violate a CHECK");
+  app.add_option("--transfer-failure-percent", options.transfer_failure_percent,
+                 "They violate the payer's CHECK");
   app.add_option("--interactive-percent", options.interactive_percent, "The others arrive whole");
   app.add_option("--hot-accounts", options.hot_account_count, "They get 10% of the selections")
       ->check(CLI::PositiveNumber);
   app.add_option("--zipf", options.zipf_exponent, "An exponent, in place of the hot accounts");
   app.add_option("--fee-accounts", options.fee_account_counts,
-                 "Sets of which each transfer credits one account")
+                 "Sets of which each payment credits one account")
       ->check(CLI::Range(1, 250))
       ->expected(1, 4);
   app.add_flag("--update-all", options.updates_all_accounts,
                "Update all accounts beside the traffic");
+  app.add_flag("--break-links", options.breaks_links,
+               "Reset one coordinator's links after the warm-up, which aborts its transactions");
   CLI11_PARSE(app, argument_count, arguments);
   snapshard::simulation::ContentionBenchmark(options).Run();
 }

@@ -16,9 +16,11 @@ Counter dependency_counter("data_commit_dependencies_total",
 
 }  // namespace
 
-CommitChains::CommitChains(EventLoop& loop, LockTable& locks, const LocalTransactions& transactions)
+CommitChains::CommitChains(EventLoop& loop, LockTable& locks, ClaimOrder& claim_order,
+                           const LocalTransactions& transactions)
     : loop_(loop),
       locks_(locks),
+      claim_order_(claim_order),
       transactions_(transactions),
       stall_timer_(loop.CreateTimer([this] { CloseStalledChains(); })) {}
 
@@ -36,6 +38,7 @@ void CommitChains::PassLocksOn(LocalTransaction& transaction) {
                    LockMode::kNoKeyUpdate);
   }
   locks_.AppendToChains(transaction.owner);
+  claim_order_.ReleaseClaims(transaction);
   if (decision_deadlines_.empty()) stall_timer_->Start(kStallTimeout);
   decision_deadlines_.emplace_back(loop_.GetTime() + kStallTimeout, transaction.GetId());
 }
@@ -49,9 +52,22 @@ std::optional<RowVersion> CommitChains::JoinChain(LocalTransaction& transaction,
     LocalTransaction& predecessor = *transactions_.at(member->transaction_id);
     predecessor.dependent_ids.push_back(transaction.GetId());
     transaction.must_abort |= predecessor.must_abort;
+    if (!transaction.IsOrdered()) claim_order_.RaiseTimestamp(transaction, predecessor.timestamp);
     dependency_counter.Increment();
   }
-  for (; member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
+  return FindChainVersion(transaction, key);
+}
+
+bool CommitChains::IsInOrder(const LocalTransaction& transaction, std::string_view key) const {
+  const LockOwner* member = locks_.FindPrecedingChainMember(key, transaction.owner);
+  return member == nullptr ||
+         transactions_.at(member->transaction_id)->timestamp < transaction.timestamp;
+}
+
+std::optional<RowVersion> CommitChains::FindChainVersion(const LocalTransaction& transaction,
+                                                         std::string_view key) const {
+  for (const LockOwner* member = locks_.FindPrecedingChainMember(key, transaction.owner);
+       member != nullptr; member = locks_.FindPrecedingChainMember(key, *member)) {
     const WriteBuffer::Write* write = transactions_.at(member->transaction_id)->writes.Find(key);
     if (write != nullptr) return write->row.GetVersion(member->transaction_id);
   }
@@ -88,6 +104,13 @@ void CommitChains::ReleaseRowsBehindPredecessors(LocalTransaction& transaction) 
       return entry == transactions_.end() || LockTable::IsInChain(lock, entry->second->owner);
     });
     if (has_all) locks_.UndoAcquisition(lock.key, owner, index);
+  }
+  // The next claim must not get its turn while the row is locked.
+  LockOwner& claims = transaction.claims;
+  for (size_t index = claims.acquisitions.GetSize(); index-- > 0;) {
+    const RowLock& lock = *claims.acquisitions[index].lock;
+    if (LockTable::FindHolder(lock, owner) == nullptr)
+      locks_.UndoAcquisition(lock.key, claims, index);
   }
 }
 

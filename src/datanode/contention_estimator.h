@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "runtime/event_loop.h"
@@ -14,20 +15,23 @@ class ContentionEstimator {
  public:
   using Level = data_protocol::ContentionLevel;
 
-  // From 32 requests per second, a row counts as contended even while it is unlocked.
-  static constexpr Level kMinHotLevel = 6;
-
   explicit ContentionEstimator(EventLoop& loop) : loop_(loop) {}
 
   // Counts a request, and returns the row's level, which is at least 1.
   Level RecordRequest(std::string_view key);
+  // Whether the row counts as contended even while it is unlocked.
   bool IsHot(std::string_view key) const;
+
+  // Records that a transaction has failed on the row although its trial succeeded.
+  void RecordMisprediction(std::string_view key);
+  bool HasRecentMisprediction(std::string_view key) const;
 
  private:
   struct Entry {
     uint64_t key_hash = 0;
     double rate = 0;  // It decays with a time constant of one second.
     TimePoint update_time;
+    std::optional<TimePoint> misprediction_time;
   };
 
   double GetCurrentRate(const Entry& entry) const;

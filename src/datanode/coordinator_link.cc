@@ -132,8 +132,12 @@ Status CoordinatorLink::CheckHistory(const protocol::Request& message) {
 // An abort that is ignored arrives with a heartbeat reply.
 bool CoordinatorLink::MayAbort(TransactionId transaction_id) const {
   if (history_id_ == context_.history_guard.GetPosition().history_id) return true;
-  const LocalTransaction* transaction = context_.transactions.Find(transaction_id);
-  return transaction != nullptr && transaction->owner.link_id == link_id_;
+  return FindOwnTransaction(transaction_id) != nullptr;
+}
+
+LocalTransaction* CoordinatorLink::FindOwnTransaction(TransactionId transaction_id) const {
+  LocalTransaction* transaction = context_.transactions.Find(transaction_id);
+  return transaction == nullptr || transaction->owner.link_id != link_id_ ? nullptr : transaction;
 }
 
 Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
@@ -188,8 +192,7 @@ Status CoordinatorLink::Handle(const protocol::Prepare& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
-  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
-  if (transaction != nullptr && transaction->owner.link_id == link_id_) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
     context_.transactions.WithdrawPrepare(*transaction);
   }
   return {};
@@ -223,11 +226,28 @@ Status CoordinatorLink::Handle(const protocol::Fetch& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::RequestTimestamp& message) {
+  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
+  if (transaction == nullptr) return {};
+  context_.transactions.GetClaimOrder().RaiseTimestamp(*transaction, message.min_timestamp);
+  transaction->is_timestamp_requested = true;
+  transaction->changed.NotifyAll();
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::WithdrawTimestamp& message) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id))
+    context_.transactions.GetClaimOrder().WithdrawProposal(*transaction);
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Proceed& message) {
-  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
-  if (transaction == nullptr || transaction->owner.link_id != link_id_) return {};
-  transaction->max_level = message.max_level;
-  transaction->may_chain |= message.may_chain;
+  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
+  if (transaction == nullptr) return {};
+  // An ordered transaction keeps the timestamp with which it runs.
+  if (!transaction->IsOrdered())
+    context_.transactions.GetClaimOrder().RaiseTimestamp(*transaction, message.timestamp);
+  transaction->policy = message.policy;
   transaction->may_chain_elsewhere = message.may_chain_elsewhere;
   transaction->lock_release = message.lock_release;
   transaction->changed.NotifyAll();

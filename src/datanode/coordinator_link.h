@@ -51,6 +51,8 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::ClearFragments& message);
   Status Handle(const data_protocol::Execute& message);
   Status Handle(const data_protocol::Fetch& message);
+  Status Handle(const data_protocol::RequestTimestamp& message);
+  Status Handle(const data_protocol::WithdrawTimestamp& message);
   Status Handle(const data_protocol::Proceed& message);
   Status Handle(const data_protocol::Cancel& message);
   Status Handle(const data_protocol::RollBackToCommand& message);
@@ -66,6 +68,8 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
 
   Status CheckHistory(const data_protocol::Request& message);
   bool MayAbort(TransactionId transaction_id) const;
+  // Returns null unless the transaction's requests have arrived on this link.
+  LocalTransaction* FindOwnTransaction(TransactionId transaction_id) const;
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void SendLargeResponses();
   void ReleaseReservations(TransactionId age);

@@ -73,6 +73,11 @@ void DeadlockDetector::Watch::StartProbes() {
   if (!ConfirmWait()) return;
   const Duration wait_time = detector_.loop_.GetTime() - start_time_;
   timer_->Start(std::clamp(wait_time / 4, kMinProbeInterval, kMaxProbeInterval));
+  for (const LockOwner* claim : LockTable::ListRevocableClaims(request_)) {
+    detector_.send_probe_(
+        claim->link_id,
+        {.target_age = claim->age, .target_id = claim->transaction_id, .revokes_claim = true});
+  }
   const uint64_t probe_id = ++detector_.last_probe_id_;
   for (const LockOwner* blocker : SelectBlockers()) {
     const Probe::Wait wait = DescribeWait(*blocker);

@@ -20,6 +20,9 @@ namespace snapshard::datanode {
 // queue in order of age sends nothing. The request of the youngest member fails.
 //
 // A probe follows the earliest holder of a shared lock, and all of them once the wait has lasted.
+//
+// Claims would form many cycles at once while the chains of two rows drain. So a waiter also ends
+// the younger transactions that hold a claim on its row and wait for another lock.
 class DeadlockDetector {
  public:
   // Sends the probes of a waiting request. The request outlives it.

@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -33,6 +34,26 @@ class TransactionUser : public boost::intrusive::list_base_hook<
 
 enum class TransactionPhase : uint8_t { kActive, kPreparing, kPrepared };
 
+// A run of a transaction's requests that only claims its exclusive locks, and whose writes and
+// results are discarded. It finds the rows that they need, and predicts whether they succeed.
+struct Trial {
+  void RecordResult(data_protocol::TrialResult new_result) {
+    result = std::max(result, new_result);
+  }
+  // Its remaining requests are skipped.
+  void Stop() { result = data_protocol::TrialResult::kUnknownLocks; }
+  bool IsStopped() const { return result == data_protocol::TrialResult::kUnknownLocks; }
+
+  // As of the start of its first request.
+  size_t write_count = 0;
+  size_t acquisition_count = 0;
+
+  uint32_t next_request_index = 0;
+  data_protocol::ContentionLevel level = 0;
+  data_protocol::TrialResult result = data_protocol::TrialResult::kSuccess;
+  bool has_failed = false;
+};
+
 // What a primary holds for a transaction, from its first locking request until its outcome.
 struct LocalTransaction {
   // The state before the first request of a command.
@@ -46,6 +67,10 @@ struct LocalTransaction {
   LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age,
                    uint64_t link_id)
       : owner{.transaction_id = transaction_id, .age = age, .link_id = link_id},
+        claims{.transaction_id = transaction_id,
+               .age = age,
+               .link_id = link_id,
+               .chain_position = LockOwner::kUnorderedClaimPosition},
         start_time(loop.GetTime()),
         changed(loop) {
     lock_request.owner = &owner;
@@ -53,11 +78,22 @@ struct LocalTransaction {
   }
 
   TransactionId GetId() const { return owner.transaction_id; }
+  bool IsOrdered() const { return policy == data_protocol::ContentionPolicy::kOrdered; }
+  bool HasProposal() const { return claims.chain_position != LockOwner::kUnorderedClaimPosition; }
+  bool ExcludesWriters(const LockTable& locks, std::string_view key) const {
+    return locks.ExcludesWriters(key, owner) || (trial && locks.ExcludesWriters(key, claims));
+  }
+  void RecordFailure(const Status& status, CommandId command_id) {
+    if (status.IsOk() || !failure.IsOk()) return;
+    failure = status;
+    failed_command_id = command_id;
+  }
   bool HasMoreToPrepare() const {
     return next_write_key || next_acquisition_index < owner.acquisitions.GetSize();
   }
 
   LockOwner owner;
+  LockOwner claims;
   HistoryPosition history_position;  // Of its first request. Empty if it is inherited.
   LockRequest lock_request;          // Locking requests run one at a time, so they share this.
   WriteBuffer writes;
@@ -79,10 +115,12 @@ struct LocalTransaction {
   bool is_provisional = false;
   bool is_awaited = false;  // A request waits for its decision.
 
-  data_protocol::ContentionLevel held_level = 0;  // The highest among its rows.
+  std::optional<Trial> trial;  // Until its first request starts again.
+  bool is_predicted_to_succeed = false;
+  bool is_timestamp_requested = false;
+  data_protocol::OrderTimestamp timestamp = 0;
   // As of the coordinator's latest Proceed.
-  data_protocol::ContentionLevel max_level = 0;
-  bool may_chain = false;
+  data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
   bool may_chain_elsewhere = false;
   // A predecessor has aborted, or it has withdrawn a prepare whose locks it had passed on.
@@ -109,8 +147,8 @@ struct LocalTransaction {
   uint32_t withdrawn_part_count = 0;  // Proposed, and not applied yet.
 
   boost::intrusive::list<TransactionUser, boost::intrusive::constant_time_size<false>> users;
-  // Notified when next_request_index, the phase, lock_request, spills or rollback_target changes,
-  // and at the end.
+  // Notified when next_request_index, the phase, lock_request, spills, trial, policy or
+  // rollback_target changes, when its claims are next in order, and at the end.
   Condition changed;
 };
 

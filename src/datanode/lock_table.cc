@@ -18,9 +18,13 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
 constexpr size_t kMaxBlockerCandidateCount = 32;
-constexpr uint8_t kFirstChainingQueueIndex = 8;
-constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
-                                   LockMode::kUpdate};
+constexpr size_t kMaxRevokedClaimCount = 256;
+// The locks of an owner with up to this many are found without the table.
+constexpr size_t kMaxScannedAcquisitionCount = 8;
+constexpr uint8_t kQueueCountPerBypass = 8;
+constexpr std::array kLockModes = {LockMode::kNoKeyUpdate, LockMode::kUpdate, LockMode::kKeyShare,
+                                   LockMode::kShare};  // The most common first.
+constexpr std::array kExclusiveModes = {LockMode::kNoKeyUpdate, LockMode::kUpdate};
 
 Counter examined_waiter_counter("data_lock_waiter_checks_total",
                                 "Waiting lock requests that were examined after a release.");
@@ -46,8 +50,10 @@ uint8_t ComputeQueueIndex(const LockRequest& request) {
     return holder != request.lock->holders.end() && holder->owner->age == request.owner->age &&
            AreConflicting(holder->mode, request.mode);
   });
-  return (request.may_chain ? kFirstChainingQueueIndex : 0) + 2 * static_cast<int>(request.mode) +
-         (is_upgrade ? 1 : 0);
+  const bool is_claim_upgrade =
+      request.owner->IsClaim() && LockTable::FindHolder(*request.lock, *request.owner) != nullptr;
+  return kQueueCountPerBypass * static_cast<int>(request.bypass) +
+         2 * static_cast<int>(request.mode) + (is_upgrade || is_claim_upgrade ? 1 : 0);
 }
 
 void EnqueueRequest(LockRequest& request) {
@@ -73,12 +79,22 @@ void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode) {
   lock.holders.insert(holder);
 }
 
+// As LockTable::FindHolder(), but spares most owners the search among a long chain's holders.
+const LockHolder* FindOwnHolder(const RowLock& lock, const LockOwner& owner) {
+  const size_t count = owner.acquisitions.GetSize();
+  bool may_hold = count > kMaxScannedAcquisitionCount;
+  for (size_t index = 0; index < count && !may_hold; ++index)
+    may_hold = owner.acquisitions[index].lock == &lock;
+  return may_hold ? LockTable::FindHolder(lock, owner) : nullptr;
+}
+
 void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
-  const LockHolder* holder = LockTable::FindHolder(lock, owner);
+  const LockHolder* holder = FindOwnHolder(lock, owner);
   if (holder == nullptr) {
     owner.acquisitions.Append({&lock, std::nullopt});
     owner.total_key_size += lock.key.size();
     lock.holders.insert({&owner, mode});
+    lock.claim_count += owner.IsClaim() ? 1 : 0;
   } else if (holder->mode < mode) {
     owner.acquisitions.Append({&lock, holder->mode});
     ChangeMode(lock, *holder, mode);
@@ -92,17 +108,27 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
+bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
+  return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims
+                                 : bypass != LockBypass::kNone && IsChainMember(holder);
+}
+
+bool IsOwnLock(const LockOwner& holder, const LockOwner& requester) {
+  if (holder.is_reservation && holder.age == requester.age) return true;
+  return &holder == &requester || (holder.transaction_id == requester.transaction_id &&
+                                   (holder.IsClaim() || requester.IsClaim()));
+}
+
 // Calls `visit` with the owner of each conflicting holder, until it returns false.
-void VisitConflictingOwners(const LockRequest& request, bool skips_chain, auto visit) {
+void VisitConflictingOwners(const LockRequest& request, LockBypass bypass, auto visit) {
   const auto& holders = request.lock->holders;
   for (auto holder = holders.begin();
        holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
     const LockOwner* owner = holder->owner;
-    if (skips_chain && IsChainMember(*holder)) {
+    if (IsBypassed(*holder, bypass)) {
       const LockOwner before_chain{.chain_position = 0};
       holder = holders.lower_bound({&before_chain, holder->mode});
-    } else if (owner == request.owner ||
-               (owner->is_reservation && owner->age == request.owner->age)) {
+    } else if (IsOwnLock(*owner, *request.owner)) {
       ++holder;
     } else {
       if (!visit(owner)) return;
@@ -112,10 +138,10 @@ void VisitConflictingOwners(const LockRequest& request, bool skips_chain, auto v
 }
 
 // Returns the earliest arrival among the first `candidate_count` conflicting holders, or null.
-const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_chain,
+const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass bypass,
                                       size_t candidate_count = 1) {
   const LockOwner* earliest = nullptr;
-  VisitConflictingOwners(request, skips_chain, [&](const LockOwner* owner) {
+  VisitConflictingOwners(request, bypass, [&](const LockOwner* owner) {
     if (earliest == nullptr || owner->arrival_index < earliest->arrival_index) earliest = owner;
     return --candidate_count > 0;
   });
@@ -124,17 +150,48 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, bool skips_cha
 
 bool CanJoinChain(const LockRequest& request) {
   RowLock& lock = *request.lock;
-  if (!request.may_chain || lock.chain_length >= kMaxChainLength || lock.closing_member_count > 0)
+  if (request.bypass == LockBypass::kChainAndClaimsAlways) return true;
+  // A claim waits for a full chain later, when that wait cannot be part of a cycle.
+  if ((request.bypass == LockBypass::kChain && lock.chain_length >= kMaxChainLength) ||
+      lock.closing_member_count > 0) {
     return false;
-  for (auto head = lock.waiters.begin(); head != lock.waiters.end() && !head->may_chain;
-       head = FindNextQueue(*head)) {
+  }
+  for (auto head = lock.waiters.begin();
+       head != lock.waiters.end() && head->bypass < request.bypass; head = FindNextQueue(*head)) {
     if (head->owner->age < request.owner->age) return false;
   }
   return true;
 }
 
 bool IsGrantable(const LockRequest& request) {
-  return FindConflictingOwner(request, CanJoinChain(request)) == nullptr;
+  const LockBypass bypass = CanJoinChain(request) ? request.bypass : LockBypass::kNone;
+  return FindConflictingOwner(request, bypass) == nullptr;
+}
+
+// Returns the strongest bypass, up to the request's own, that leaves a conflicting holder. Chain
+// members wait for no lock, so they are the least useful blockers.
+LockBypass ChooseBlockerBypass(const LockRequest& request) {
+  for (const LockBypass bypass :
+       {std::max(request.bypass, LockBypass::kChain), LockBypass::kChain}) {
+    if (FindConflictingOwner(request, bypass) != nullptr) return bypass;
+  }
+  return LockBypass::kNone;
+}
+
+// Returns the ordered claim with the lowest position, or null.
+const LockOwner* FindFirstClaim(const RowLock& lock) {
+  const LockOwner chain_end{.chain_position = LockOwner::kFirstClaimPosition - 1};
+  const LockOwner* first = nullptr;
+  uint64_t first_position = LockOwner::kUnorderedClaimPosition;
+  for (const LockMode mode : kExclusiveModes) {
+    auto holder = lock.holders.lower_bound({&chain_end, mode});
+    if (holder == lock.holders.begin()) continue;
+    --holder;
+    if (holder->mode != mode || holder->owner->chain_position >= first_position) continue;
+    first = holder->owner;
+    first_position = first->chain_position;
+  }
+  return first;
 }
 
 // Returns the oldest waiter that conflicts with no holder, or null.
@@ -157,20 +214,22 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
   return oldest;
 }
 
-void ServeWaiters(RowLock& lock) {
+}  // namespace
+
+void LockTable::ServeWaiters(RowLock& lock) {
   while (LockRequest* request = FindGrantableWaiter(lock)) {
     GrantLock(lock, *request->owner, request->mode);
     request->Complete(LockResult::kGranted);
   }
+  if (lock.claim_count == 0) return;
+  if (const LockOwner* first = FindFirstClaim(lock)) handle_first_claim_(*first);
 }
-
-}  // namespace
 
 LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   RowLock& lock = GetOrCreateLock(key);
   request.lock = &lock;
   if (request.owner->arrival_index == 0) request.owner->arrival_index = ++last_arrival_index_;
-  const LockHolder* holder = FindHolder(lock, *request.owner);
+  const LockHolder* holder = FindOwnHolder(lock, *request.owner);
   if (holder != nullptr && holder->mode >= request.mode)
     return request.result = LockResult::kGranted;
   if (IsGrantable(request)) {
@@ -200,6 +259,7 @@ void LockTable::ReleaseAfter(LockOwner& owner, size_t acquisition_count) {
     } else {
       owner.total_key_size -= lock->key.size();
       RemoveHolder(*lock, holder);
+      lock->claim_count -= owner.IsClaim() ? 1 : 0;
     }
     ServeWaiters(*lock);
     if (lock->holders.empty()) RemoveLock(*lock);
@@ -228,7 +288,24 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
   FindHolder(*acquisition.lock, source)->owner = &target;
 }
 
-void LockTable::AppendToChains(LockOwner& owner) {
+void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
+
+void LockTable::OrderClaims(LockOwner& owner, std::optional<uint64_t> timestamp) {
+  const uint64_t position =
+      timestamp ? LockOwner::kFirstClaimPosition + *timestamp : LockOwner::kUnorderedClaimPosition;
+  if (position != owner.chain_position) MoveHolders(owner, position);
+}
+
+bool LockTable::AreClaimsNext(const LockOwner& owner) {
+  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
+    const RowLock& lock = *owner.acquisitions[index].lock;
+    if (lock.closing_member_count > 0 || lock.chain_length >= kMaxChainLength) return false;
+    if (lock.claim_count > 1 && FindFirstClaim(lock) != &owner) return false;
+  }
+  return true;
+}
+
+void LockTable::MoveHolders(LockOwner& owner, uint64_t chain_position) {
   // The position is part of the holders' order.
   absl::InlinedVector<std::pair<RowLock*, LockHolder>, 4> holders;
   for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
@@ -236,12 +313,12 @@ void LockTable::AppendToChains(LockOwner& owner) {
     if (!previous_mode)
       RemoveHolder(*lock, holders.emplace_back(lock, *FindHolder(*lock, owner)).second);
   }
-  owner.chain_position = ++last_chain_position_;
+  owner.chain_position = chain_position;
   for (const auto& [lock, holder] : holders) {
     lock->holders.insert(holder);
     lock->chain_length += IsChainMember(holder) ? 1 : 0;
-    ServeWaiters(*lock);
   }
+  for (const auto& [lock, holder] : holders) ServeWaiters(*lock);
 }
 
 void LockTable::CloseChains(LockOwner& owner) {
@@ -259,8 +336,11 @@ bool LockTable::IsInChain(const RowLock& lock, const LockOwner& owner) {
 
 const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,
                                                      const LockOwner& owner) const {
-  const auto& holders = FindLock({HashKey(key), key})->holders;
-  const LockOwner preceding_position{.chain_position = owner.chain_position - 1};
+  const RowLock* lock = FindLock({HashKey(key), key});
+  if (lock == nullptr || lock->chain_length == 0) return nullptr;
+  const auto& holders = lock->holders;
+  const LockOwner preceding_position{
+      .chain_position = std::min(owner.chain_position, LockOwner::kFirstClaimPosition) - 1};
   const LockOwner* member = nullptr;
   for (const LockMode mode : {LockMode::kNoKeyUpdate, LockMode::kUpdate}) {
     const auto holder = holders.lower_bound({&preceding_position, mode});
@@ -272,29 +352,50 @@ const LockOwner* LockTable::FindPrecedingChainMember(std::string_view key,
 }
 
 const LockOwner* LockTable::FindBlocker(const LockRequest& request) {
-  const LockOwner* owner =
-      FindConflictingOwner(request, /*skips_chain=*/true, kMaxBlockerCandidateCount);
-  return owner != nullptr ? owner : FindConflictingOwner(request, /*skips_chain=*/false);
+  const LockBypass bypass = ChooseBlockerBypass(request);
+  return FindConflictingOwner(request, bypass,
+                              bypass == LockBypass::kNone ? 1 : kMaxBlockerCandidateCount);
 }
 
 std::vector<const LockOwner*> LockTable::ListBlockers(const LockRequest& request) {
+  const LockBypass bypass = ChooseBlockerBypass(request);
+  if (bypass == LockBypass::kNone) return {FindBlocker(request)};
   std::vector<const LockOwner*> blockers;
-  VisitConflictingOwners(request, /*skips_chain=*/true, [&](const LockOwner* owner) {
+  VisitConflictingOwners(request, bypass, [&](const LockOwner* owner) {
     blockers.push_back(owner);
     return true;
   });
-  if (blockers.empty()) blockers.push_back(FindBlocker(request));
   return blockers;
 }
 
 void LockTable::GrantIfUnblocked(LockRequest& request) {
-  if (FindConflictingOwner(request, /*skips_chain=*/false) != nullptr) return;
+  if (!IsGrantable(request)) return;
   GrantLock(*request.lock, *request.owner, request.mode);
   request.Complete(LockResult::kGranted);
 }
 
+std::vector<const LockOwner*> LockTable::ListRevocableClaims(const LockRequest& request) {
+  std::vector<const LockOwner*> claims;
+  const RowLock& lock = *request.lock;
+  if (lock.claim_count == 0 || request.bypass >= LockBypass::kChainAndClaims) return claims;
+  const LockOwner next_age{.transaction_id = std::numeric_limits<TransactionId>::max(),
+                           .age = request.owner->age + 1,
+                           .chain_position = LockOwner::kUnorderedClaimPosition};
+  for (const LockMode mode : kExclusiveModes) {
+    if (!AreConflicting(mode, request.mode)) continue;
+    for (auto holder = lock.holders.lower_bound({&next_age, mode});
+         holder != lock.holders.end() && holder->mode == mode &&
+         holder->owner->chain_position == next_age.chain_position &&
+         claims.size() < kMaxRevokedClaimCount;
+         ++holder) {
+      claims.push_back(holder->owner);
+    }
+  }
+  return claims;
+}
+
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {
-  const LockHolder* holder = owner.acquisitions.GetSize() == 0 ? nullptr : FindHolder(key, owner);
+  const LockHolder* holder = FindHolder(key, owner);
   return holder != nullptr && holder->mode != LockMode::kKeyShare;
 }
 
@@ -304,6 +405,13 @@ const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {
 }
 
 const LockHolder* LockTable::FindHolder(std::string_view key, const LockOwner& owner) const {
+  if (owner.acquisitions.GetSize() <= kMaxScannedAcquisitionCount) {
+    for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index) {
+      const RowLock& lock = *owner.acquisitions[index].lock;
+      if (lock.key == key) return FindHolder(lock, owner);
+    }
+    return nullptr;
+  }
   const RowLock* lock = FindLock({HashKey(key), key});
   return lock == nullptr ? nullptr : FindHolder(*lock, owner);
 }

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "common/functional.h"
 #include "common/hash_map.h"
@@ -21,17 +22,24 @@ namespace snapshard::datanode {
 
 struct RowLock;
 
-// One attempt of a transaction, or a reservation for its next attempt. It must outlive its locks,
-// unless the table is destroyed with it.
+// One attempt of a transaction, its claims, or a reservation for its next attempt. It must outlive
+// its locks, unless the table is destroyed with it.
+//
+// A claim is an exclusive lock that is shared with other claims and with the row's chain. It is the
+// right to join that chain later without a wait for any other kind of holder.
 struct LockOwner {
   struct Acquisition {
     RowLock* lock;
     std::optional<LockMode> previous_mode;
   };
 
+  // The positions of claims follow those of all chain members.
+  static constexpr uint64_t kFirstClaimPosition = uint64_t{1} << 62;
+  static constexpr uint64_t kUnorderedClaimPosition = UINT64_MAX - 1;
   static constexpr uint64_t kNotChained = UINT64_MAX;
 
-  bool IsChained() const { return chain_position != kNotChained; }
+  bool IsChained() const { return chain_position < kFirstClaimPosition; }
+  bool IsClaim() const { return !IsChained() && chain_position != kNotChained; }
 
   TransactionId transaction_id = kInvalidTransactionId;
   TransactionId age = kInvalidTransactionId;  // The ID of the first attempt. Lower is older.
@@ -42,7 +50,7 @@ struct LockOwner {
   bool is_releasing = false;   // It has ended, and its locks are being released in slices.
   bool closes_chains = false;  // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;  // Set by its first LockTable::Acquire().
-  uint64_t chain_position = kNotChained;      // Set by LockTable::AppendToChains().
+  uint64_t chain_position = kNotChained;      // Changed by AppendToChains() and OrderClaims().
   SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
   size_t total_key_size = 0;                  // Of its locks. Maintained by the LockTable.
 };
@@ -72,6 +80,15 @@ enum class LockResult : uint8_t {
   kDeadlockAfterReordering,
 };
 
+// The exclusive holders that a request does not wait for.
+enum class LockBypass : uint8_t {
+  kNone,
+  // These two apply unless the chain is closed, or an older request waits that bypasses less.
+  kChain,
+  kChainAndClaims,
+  kChainAndClaimsAlways,  // For a transaction whose claims are next in order. It never waits.
+};
+
 // Destroying a request that waits withdraws it.
 struct LockRequest
     : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -90,7 +107,7 @@ struct LockRequest
   LockOwner* owner = nullptr;
   LockMode mode = LockMode::kUpdate;
   bool may_wait = true;
-  bool may_chain = false;  // Requires: `mode` is exclusive.
+  LockBypass bypass = LockBypass::kNone;  // Any other value requires an exclusive `mode`.
   // Called when `result` changes from kWaiting. It must not call the LockTable.
   Function<void()> handle_result;
 
@@ -102,9 +119,12 @@ struct LockRequest
 };
 
 struct RowLock {
+  bool IsContended() const { return holders.size() > 1 || !waiters.empty(); }
+
   std::string key;
   size_t hash = 0;
   uint32_t chain_length = 0;
+  uint32_t claim_count = 0;
   uint32_t closing_member_count = 0;  // The chain grows only while it is 0.
   // Never empty. Equal holders are a transaction and its spilled batches or late requests.
   absl::btree_multiset<LockHolder> holders;
@@ -115,6 +135,11 @@ struct RowLock {
 // for other waiters. A grant or a release examines a bounded number of holders and waiters.
 class LockTable {
  public:
+  // `handle_first_claim` is called with the first ordered claim of a row whose holders have
+  // changed. It must not change the table.
+  explicit LockTable(Function<void(const LockOwner&)> handle_first_claim = nullptr)
+      : handle_first_claim_(std::move(handle_first_claim)) {}
+
   // Sets and returns request.result. Requires: the owner has no other request that waits.
   LockResult Acquire(std::string_view key, LockRequest& request);
 
@@ -130,15 +155,20 @@ class LockTable {
   // `acquisition_count`. The other acquisitions keep their order.
   void UndoAcquisition(std::string_view key, LockOwner& owner, size_t acquisition_count);
 
-  // Makes `owner` the last member of the chain of each row that it holds exclusively. A request
-  // with `may_chain` does not wait for a chain, unless that is closed or full or an older request
-  // waits for it. Requires: `owner` acquires no further lock.
+  // Makes `owner` the last member of the chain of each row that it holds exclusively. Requires:
+  // `owner` acquires no further lock.
   void AppendToChains(LockOwner& owner);
+  // Moves the claims of `owner` to `timestamp`, which no other claim has, or behind all that have
+  // one.
+  void OrderClaims(LockOwner& owner, std::optional<uint64_t> timestamp);
+  // Whether no claim precedes those of `owner` on any row, and none of their chains is full or
+  // closed.
+  static bool AreClaimsNext(const LockOwner& owner);
   // Closes the chains of `owner` until it has released its locks.
   static void CloseChains(LockOwner& owner);
   static bool IsInChain(const RowLock& lock, const LockOwner& owner);
   // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
-  // null. Requires: `owner` holds `key`.
+  // null.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
 
   // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
@@ -151,9 +181,11 @@ class LockTable {
   static const LockOwner* FindBlocker(const LockRequest& request);
   // Returns all such holders outside the chain, or else FindBlocker(). Requires: that is not null.
   static std::vector<const LockOwner*> ListBlockers(const LockRequest& request);
-  // Grants a waiting request that has no blocker. A request can be left so, behind a blocked one,
-  // if the row is reserved for its age while it waits.
+  // Grants a waiting request that has no blocker. A request can be left so if the row is reserved
+  // for its age while it waits, or if an older waiter withdraws.
   static void GrantIfUnblocked(LockRequest& request);
+  // Returns the younger claims without a timestamp that a waiting request cannot bypass.
+  static std::vector<const LockOwner*> ListRevocableClaims(const LockRequest& request);
   // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
   bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
   // Returns null if nobody holds `key`.
@@ -190,6 +222,10 @@ class LockTable {
   RowLock* FindLock(const SearchKey& key) const;
   RowLock& GetOrCreateLock(std::string_view key);
   void RemoveLock(const RowLock& lock);
+  void MoveHolders(LockOwner& owner, uint64_t chain_position);
+  void ServeWaiters(RowLock& lock);
+
+  Function<void(const LockOwner&)> handle_first_claim_;
 
   // Partitioned by hash, so that one rehash moves only a small part of millions of locks.
   static constexpr size_t kPartitionCount = 256;

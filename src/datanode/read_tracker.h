@@ -14,15 +14,16 @@ namespace snapshard::datanode {
 // writers. A plan reads a row before it locks it, so the keys are checked before each response.
 class ReadTracker {
  public:
-  // The request may lock `key` later.
-  void RecordKey(std::string_view key) {
+  // The request may lock `key` later. A trial reads a hot row's newest version without the lock.
+  void RecordKey(std::string_view key, bool is_newest_version = false) {
+    has_snapshot_read_ |= !is_newest_version;
     has_unlocked_read_ |= keys_.size() == kMaxKeyCount;
     if (!has_unlocked_read_) keys_.emplace_back(key);
   }
   void RecordUnlockedRead() { has_unlocked_read_ = true; }
   bool HasRecordedUnlockedRead() const { return has_unlocked_read_; }
   // The request has locked a row whose newest version the snapshot does not see.
-  void RecordNewerVersion() { has_outdated_key_ |= !keys_.empty(); }
+  void RecordNewerVersion() { has_outdated_key_ |= has_snapshot_read_ && !keys_.empty(); }
 
   // The request has read the newest version of `key`.
   void RecordNewestRead(std::string_view key) {
@@ -31,13 +32,14 @@ class ReadTracker {
   }
   bool HasSeveralKeys() const { return has_several_keys_; }
 
+  void RequireRestart() { has_outdated_key_ = true; }
   // Whether the reads are outdated, but would not be if the request ran again with its locks.
   bool NeedsRestart() const { return has_outdated_key_ && !has_unlocked_read_; }
 
   bool HasUnlockedRead(const LockTable& locks, const LocalTransaction* transaction) {
     has_unlocked_read_ |=
         has_outdated_key_ || std::ranges::any_of(keys_, [&](const std::string& key) {
-          return !locks.ExcludesWriters(key, transaction->owner);
+          return !transaction->ExcludesWriters(locks, key);
         });
     keys_.clear();
     return has_unlocked_read_;
@@ -51,6 +53,7 @@ class ReadTracker {
   std::string first_newest_key_;
   bool has_several_keys_ = false;
   bool has_unlocked_read_ = false;
+  bool has_snapshot_read_ = false;
   bool has_outdated_key_ = false;
 };
 

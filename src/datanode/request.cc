@@ -1,8 +1,10 @@
 #include "datanode/request.h"
 
 #include "common/query_memory.h"
+#include "datanode/dry_run_access.h"
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
+#include "datanode/trial.h"
 
 namespace snapshard::datanode {
 
@@ -69,7 +71,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
       (message_.acquires_locks && transaction->phase != TransactionPhase::kActive)) {
     return MakeError(sql_state::kSerializationFailure,
                      "transaction {} has lost its locks and writes on group {}", transaction_id,
-                     context_.environment.node_id.group);
+                     GetGroup());
   }
   transaction_ = transaction;
   transaction->users.push_back(*this);
@@ -82,9 +84,11 @@ Status Request::JoinTransaction(uint64_t link_id) {
 }
 
 bool Request::HasTurn() const {
-  return transaction_ == nullptr ||
-         (transaction_->next_request_index >= message_.locking_request_count &&
-          !transaction_->rollback_target);
+  if (transaction_ == nullptr) return true;
+  if (MustJoinTrial())
+    return is_locking_ && transaction_->trial->next_request_index == message_.locking_request_count;
+  return transaction_->next_request_index >= message_.locking_request_count &&
+         !transaction_->rollback_target;
 }
 
 bool Request::MustDrainSpills() const {
@@ -99,31 +103,57 @@ Task<> Request::DrainSpills() {
   }
 }
 
-Task<> Request::PauseForContention(data_protocol::ContentionLevel level) {
-  owner_.SendReply(data_protocol::RowContended{request_id_, level});
-  const TimePoint start_time = GetLoop().GetTime();
-  while (transaction_->max_level < level) co_await transaction_->changed.Wait();
-  RecordLockWait(GetLoop().GetTime() - start_time);
+Status Request::CheckTransaction() const {
+  RETURN_IF_ERROR(transaction_->failure);
+  if (!is_early_prepare_ || TransactionTable::CanWithdrawPrepare(*transaction_)) return {};
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   "the transaction is too large for an early prepare");
+}
+
+void Request::StartTrial() {
+  is_in_trial_ = true;
+  transaction_->trial = {.write_count = initial_write_count_,
+                         .acquisition_count = initial_acquisition_count_,
+                         .next_request_index = message_.locking_request_count};
+}
+
+void Request::EndTrialRun(const Result<ResultChunk>& result) {
+  Trial& trial = *transaction_->trial;
+  if (!result.IsOk()) trial.RecordResult(data_protocol::TrialResult::kPossibleFailure);
+  trial.has_failed |= !result.IsOk();
+  if (HasUnlockedRead() || (result.IsOk() && !result->is_last)) trial.Stop();
+  read_tracker_ = {};
+  // The retry of a deadlock's victim reserves the row, or it would close the same cycle again.
+  if (transaction_->failure.IsOk()) conflict_key_.clear();
+  TransactionTable::AdvanceTrial(*transaction_);
 }
 
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   Result<ResultChunk> result = ResultChunk();
-  if (transaction_ != nullptr) {
-    while (!HasTurn()) co_await transaction_->changed.Wait();
-    if (!transaction_->failure.IsOk()) co_return Finish(transaction_->failure);
-    if (is_early_prepare_ && !TransactionTable::CanWithdrawPrepare(*transaction_)) {
-      co_return Finish(MakeError(sql_state::kProgramLimitExceeded,
-                                 "the transaction is too large for an early prepare"));
+  while (true) {
+    if (transaction_ != nullptr) {
+      while (!HasTurn()) co_await transaction_->changed.Wait();
+      if (Status status = CheckTransaction(); !status.IsOk()) co_return Finish(std::move(status));
+      if (MustDrainSpills()) co_await DrainSpills();
+      is_in_trial_ = MustJoinTrial();
+      if (is_locking_ && !is_in_trial_)
+        TransactionTable::StartRequest(*transaction_, message_.command_id);
+      // Only an ordered transaction keeps the locks of its trial.
+      if (!transaction_->IsOrdered()) required_version_ = 0;
     }
-    if (MustDrainSpills()) co_await DrainSpills();
-    if (is_locking_) TransactionTable::StartRequest(*transaction_, message_.command_id);
-  }
-  if (fragment_ != nullptr) {
-    // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
-    Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
-    result = co_await computation;
-    co_await ResumeOnLoop();
+    if (fragment_ != nullptr && !(is_in_trial_ && transaction_->trial->IsStopped())) {
+      // If a checkpoint fails it on a worker, its frames must still be destroyed on the loop.
+      Task<Result<ResultChunk>> computation = computations_.Run(RunFragment(message_.arguments));
+      result = co_await computation;
+      co_await ResumeOnLoop();
+    }
+    if (!is_in_trial_) break;
+    EndTrialRun(result);
+    if (transaction_->next_request_index != message_.locking_request_count) continue;
+    const TimePoint start_time = GetLoop().GetTime();
+    co_await ConcludeTrial(*this, owner_);
+    RecordLockWait(GetLoop().GetTime() - start_time);
   }
   // The coordinator never commits such a request, so its prepare would be wasted.
   const bool has_outdated_read = message_.locks_first && required_version_ > 0 && HasUnlockedRead();
@@ -134,13 +164,11 @@ Task<> Request::Run() {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
     }
     EndLocking(Status());
-    if (transaction_->lock_release == LockRelease::kWithoutPrepare) {
-      context_.transactions.ReleaseLocksBeforeAbort(*transaction_);
-      co_return Finish(std::move(result));
-    }
     context_.transactions.StartPrepare(*transaction_);
-    if (fragment_ != nullptr && transaction_->max_level > 0 && !HasUnlockedRead()) {
-      owner_.SendReply(data_protocol::FragmentFinished{request_id_});
+    const bool is_awaited = message_.reports_finish ||
+                            transaction_->policy != data_protocol::ContentionPolicy::kUndecided;
+    if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {
+      owner_.SendReply(data_protocol::FragmentFinished{request_id_, transaction_->timestamp});
     }
     while (transaction_->phase != TransactionPhase::kPrepared) {
       co_await transaction_->changed.Wait();
@@ -153,16 +181,20 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   CO_RETURN_IF_ERROR(CheckSnapshotRetention());
   RequestAccess request_access(*this);
   ProvisionalAccess provisional_access(request_access);
-  ShardAccess& access = message_.is_snapshot_provisional && !message_.locks_first
-                            ? static_cast<ShardAccess&>(provisional_access)
-                            : request_access;
-  const size_t initial_write_count = is_locking_ ? transaction_->writes.GetWriteCount() : 0;
+  DryRunAccess dry_run_access(*this, request_access);
+  ShardAccess* access = &request_access;
+  if (message_.is_snapshot_provisional && !message_.locks_first) access = &provisional_access;
+  if (is_locking_) {
+    if (message_.is_dry_run) access = &dry_run_access;
+    initial_write_count_ = transaction_->writes.GetWriteCount();
+    initial_acquisition_count_ = transaction_->owner.acquisitions.GetSize();
+  }
   int remaining_restart_count = kMaxRestartCount;
   std::unique_ptr<FragmentExecution> execution;
   while (true) {
     if (execution == nullptr) {
       CO_ASSIGN_OR_RETURN(execution,
-                          fragment_->Start(arguments, message_.skipped_row_count, access));
+                          fragment_->Start(arguments, message_.skipped_row_count, *access));
     }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
     co_await ResumeOnLoop();
@@ -173,14 +205,14 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     // A snapshot that is retained now was retained during every read so far.
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
-    if (read_tracker_.NeedsRestart() && transaction_->spills == nullptr &&
-        remaining_restart_count-- > 0) {
-      transaction_->writes.Truncate(initial_write_count);
+    if (read_tracker_.NeedsRestart() && CanRunAgain() && remaining_restart_count-- > 0) {
+      transaction_->writes.Truncate(initial_write_count_);
       read_tracker_ = {};
       execution.reset();
       continue;
     }
-    remaining_restart_count = 0;  // A chunk that has been sent cannot be undone.
+    if (is_in_trial_) co_return std::move(chunk);
+    has_produced_chunk_ = true;
     if (chunk.IsOk() && chunk->bytes.size() > kMaxChunkPartSize) {
       CO_RETURN_IF_ERROR(co_await SendLeadingParts(chunk->bytes));
     }
@@ -224,7 +256,10 @@ void Request::SendResponse(Response response) {
   response.request_id = request_id_;
   response.snapshot_use = {HasUnlockedRead(), required_version_, read_tracker_.HasSeveralKeys()};
   response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
-  if (transaction_ != nullptr) response.predecessor_ids = transaction_->predecessor_ids;
+  if (transaction_ != nullptr) {
+    response.predecessor_ids = transaction_->predecessor_ids;
+    response.timestamp = transaction_->timestamp;
+  }
   response.conflict_key = conflict_key_;
   owner_.SendReply(std::move(response));
 }
@@ -240,8 +275,11 @@ void Request::Finish(Result<ResultChunk> result) {
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));
   // No savepoint can revive such a transaction.
-  if (is_locking_ && !status.IsOk() && transaction_->lock_release != LockRelease::kAtDecision)
+  if (is_locking_ && !status.IsOk() &&
+      (transaction_->IsOrdered() || transaction_->lock_release != LockRelease::kAtDecision)) {
+    RecordMisprediction(context_.transactions.GetContentionEstimator(), *transaction_);
     context_.transactions.ReleaseLocksBeforeAbort(*transaction_);
+  }
   const bool aborts = transaction_ != nullptr && !fatal_error_.IsOk();
   LeaveTransaction(status);
   if (aborts) context_.transactions.Abort(message_.transaction_id, status);
@@ -251,8 +289,8 @@ void Request::Finish(Result<ResultChunk> result) {
 
 void Request::EndLocking(const Status& status) {
   if (!std::exchange(is_locking_, false)) return;
-  TransactionTable::EndRequest(*transaction_, message_.locking_request_count, message_.command_id,
-                               status);
+  context_.transactions.EndRequest(*transaction_, message_.locking_request_count,
+                                   message_.command_id, status);
 }
 
 void Request::LeaveTransaction(const Status& status) {
@@ -291,9 +329,9 @@ void Request::HandleTransactionEnd(const Status& reason) {
 Status Request::CheckSnapshotRetention() const {
   if (context_.state.IsRetained(message_.snapshot_version)) return {};
   Error error = MakeError(sql_state::kSnapshotTooOld, "snapshot too old");
-  error.detail = fmt::format("Snapshot version {} is below the cleanup horizon {} of group {}.",
-                             message_.snapshot_version, context_.state.GetRetention().horizon,
-                             context_.environment.node_id.group);
+  error.detail =
+      fmt::format("Snapshot version {} is below the cleanup horizon {} of group {}.",
+                  message_.snapshot_version, context_.state.GetRetention().horizon, GetGroup());
   return error;
 }
 

@@ -24,8 +24,15 @@ class RequestOwner {
   // The request is suspended, and must be released before it can resume.
   virtual void DropRequest(data_protocol::RequestId request_id) = 0;
 
+  // The average time from a timestamp proposal to its Proceed.
+  Duration GetAgreementTime() const { return agreement_time_; }
+  void RecordAgreementTime(Duration sample) { agreement_time_ += (sample - agreement_time_) / 8; }
+
  protected:
   ~RequestOwner() = default;
+
+ private:
+  Duration agreement_time_{};
 };
 
 // An Execute or a Prepare, as a coroutine that can move between the loop's thread and workers. The
@@ -56,6 +63,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   PrimaryContext& GetContext() const { return context_; }
   EventLoop& GetLoop() const { return context_.environment.loop; }
+  GroupId GetGroup() const { return context_.environment.node_id.group; }
   const data_protocol::Execute& GetMessage() const { return message_; }
   const Snapshot& GetSnapshot() const { return *snapshot_; }
   // Null for a read of a transaction without state here. Only for the loop's thread.
@@ -68,8 +76,13 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
-  // Reports a contended row to the coordinator, and returns once that has answered with Proceed.
-  Task<> PauseForContention(data_protocol::ContentionLevel level);
+  // Whether this run of the fragment belongs to the transaction's trial.
+  bool IsInTrial() const { return is_in_trial_; }
+  bool CanStartTrial() const {
+    return transaction_->policy == data_protocol::ContentionPolicy::kUndecided && CanRunAgain();
+  }
+  void StartTrial();
+  void ReportWaitInTrial() { owner_.SendReply(data_protocol::RowContended{request_id_}); }
   // Returns 72000 if versions that the snapshot sees may have been removed.
   Status CheckSnapshotRetention() const;
   // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.
@@ -109,11 +122,17 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Status JoinTransaction(uint64_t link_id);
   // Whether the earlier locking requests and rollbacks of the transaction have ended.
   bool HasTurn() const;
+  bool MustJoinTrial() const { return transaction_->trial && transaction_->failure.IsOk(); }
+  // Whether the effects of the run so far can be undone.
+  bool CanRunAgain() const { return !has_produced_chunk_ && transaction_->spills == nullptr; }
   bool MustDrainSpills() const;
   void EndLocking(const Status& status);
   void LeaveTransaction(const Status& status);
 
   Task<> Run();
+  // Fails a request that may not run although its turn has come.
+  Status CheckTransaction() const;
+  void EndTrialRun(const Result<ResultChunk>& result);
   // Sends every chunk but the last, which it returns.
   Task<Result<ResultChunk>> RunFragment(std::string_view arguments);
   // Sends all but the last part of `bytes`, and removes them from it.
@@ -134,6 +153,11 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   bool is_early_prepare_ = false;
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
+  bool is_in_trial_ = false;
+  bool has_produced_chunk_ = false;  // Outside a trial.
+  // Of the transaction, at the start of the fragment's latest run.
+  size_t initial_write_count_ = 0;
+  size_t initial_acquisition_count_ = 0;
   bool is_fetch_pending_ = false;
   bool has_used_scan_worker_ = false;
   bool is_done_ = false;

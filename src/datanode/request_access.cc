@@ -18,14 +18,6 @@ OptionalValue CopyValue(OptionalValue value, std::string& buffer) {
   return value ? OptionalValue(buffer.assign(*value)) : std::nullopt;
 }
 
-// A wait for a less contended row would stall the queue of a hot row that `transaction` holds. A
-// first attempt fails instead, and its retry reserves that row first.
-bool MayWaitAtLevel(const LocalTransaction& transaction, ContentionEstimator::Level level) {
-  const bool holds_hotter_row = transaction.held_level >= ContentionEstimator::kMinHotLevel &&
-                                transaction.held_level > level + 1;
-  return level > 0 && (!holds_hotter_row || transaction.owner.age != transaction.GetId());
-}
-
 Status CheckRowSize(std::string_view key, std::string_view value, size_t max_size) {
   if (key.size() + value.size() <= max_size) return {};
   return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
@@ -43,10 +35,22 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
             transaction->writes.Find(key, request_.GetMessage().GetReadCommandId())) {
       co_return CopyValue(write->row.value, buffer);
     }
+    if (transaction->IsOrdered() && request_.GetMessage().acquires_locks)
+      CO_RETURN_IF_ERROR(LockIfClaimed(key));
   }
   if (!IsLockedAgainstWriters(key)) {
     ReadTracker& tracker = request_.GetReadTracker();
-    request_.GetMessage().acquires_locks ? tracker.RecordKey(key) : tracker.RecordUnlockedRead();
+    if (!request_.GetMessage().acquires_locks) {
+      tracker.RecordUnlockedRead();
+    } else if (!has_probed_row_ && requester_.NeedsClaim(key)) {
+      // The visible version of a hot row is outdated, so the fragment would run twice in the trial.
+      if (!request_.IsInTrial()) request_.StartTrial();
+      tracker.RecordKey(key, /*is_newest_version=*/true);
+      CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
+      co_return newest.value;
+    } else {
+      tracker.RecordKey(key);
+    }
   } else if (request_.GetMessage().locks_first) {
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (IsNewerThanSnapshot(newest, LockMode::kShare)) {
@@ -55,6 +59,31 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
     }
   }
   co_return co_await ReadVisible(key, buffer);
+}
+
+// The claim shows that the plan will lock the row, so it need not read an outdated version first.
+Status RequestAccess::LockIfClaimed(std::string_view key) {
+  const LockHolder* claim =
+      context_.transactions.GetLocks().FindHolder(key, request_.GetTransaction()->claims);
+  if (claim == nullptr) return {};
+  // In place of CheckLockMarkers(), which follows only a Lock() that acquires the lock.
+  request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
+  return requester_.RequestRowLock(key, claim->mode, LockWaitPolicy::kWait);
+}
+
+std::optional<LockedRow> RequestAccess::FindOwnRow(std::string_view key) {
+  const WriteBuffer::Write* write = request_.GetTransaction()->writes.Find(key);
+  if (write == nullptr) return std::nullopt;
+  return DescribeOwnRow(CopyValue(write->row.value, SwitchResultBuffer()), write->command_id);
+}
+
+LockedRow RequestAccess::DescribeOwnRow(OptionalValue value, CommandId writing_command_id) const {
+  const data_protocol::Execute& message = request_.GetMessage();
+  if (message.read_command_offset > 0 && writing_command_id >= message.GetReadCommandId())
+    return {};
+  return {.value = value,
+          .is_written_by_current_command = writing_command_id == message.command_id,
+          .is_written_by_transaction = true};
 }
 
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
@@ -92,8 +121,11 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
   if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();
   LocalTransaction& transaction = *request_.GetTransaction();
-  if (transaction.may_chain && IsLockedAgainstWriters(key)) {
-    if (auto version = context_.transactions.GetChains().JoinChain(transaction, key)) {
+  if (request_.IsInTrial() || (transaction.policy >= data_protocol::ContentionPolicy::kChaining &&
+                               IsLockedAgainstWriters(key))) {
+    CommitChains& chains = context_.transactions.GetChains();
+    if (auto version = request_.IsInTrial() ? chains.FindChainVersion(transaction, key)
+                                            : chains.JoinChain(transaction, key)) {
       version->value = CopyValue(version->value, buffer);
       co_return *version;
     }
@@ -123,7 +155,8 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::ReadUnmodifiedLockedRow(
   TransactionTable& transactions = context_.transactions;
   const LocalTransaction& transaction = *request_.GetTransaction();
   const LockOwner* owner = transactions.GetLocks().FindFirstOwner(key);
-  if (owner == nullptr || IsLockedAgainstWriters(key) || transaction.writes.Find(key) != nullptr)
+  if (owner == nullptr || owner->IsClaim() || IsLockedAgainstWriters(key) ||
+      transaction.writes.Find(key) != nullptr)
     co_return std::nullopt;
   const LocalTransaction* holder = transactions.Find(owner->transaction_id);
   if ((holder != nullptr && (holder->owner.IsChained() || holder->writes.Find(key) != nullptr)) ||
@@ -143,43 +176,25 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   LocalTransaction& transaction = *request_.GetTransaction();
   UnrestoredLockRanges& unrestored_locks = context_.transactions.GetUnrestoredLocks();
   if (unrestored_locks.HasKey(key)) co_await unrestored_locks.WaitUntilRestored();
-  LockRequest& lock_request = transaction.lock_request;
-  const bool is_eligible = policy == LockWaitPolicy::kWait && IsEligibleForChains();
-  const bool is_exclusive = mode >= LockMode::kNoKeyUpdate;
-  ContentionEstimator& estimator = context_.transactions.GetContentionEstimator();
-  ContentionEstimator::Level level = 0;
-  if (is_eligible && is_exclusive && estimator.IsHot(key) && !IsLockedAgainstWriters(key)) {
-    level = estimator.RecordRequest(key);
-  }
+  const LockRequest& lock_request = transaction.lock_request;
   // Unless it is empty, the next iteration waits for this lock instead of the row's.
   std::string awaited_key;
   while (true) {
     const bool locks_row = awaited_key.empty();
-    if (level > transaction.max_level) co_await request_.PauseForContention(level);
-    lock_request.may_wait =
-        is_eligible ? MayWaitAtLevel(transaction, level) : policy == LockWaitPolicy::kWait;
-    lock_request.may_chain = locks_row && level > 0 && transaction.may_chain && is_exclusive;
-    lock_request.mode = locks_row ? mode : LockMode::kKeyShare;
-    acquisition_count_ = transaction.owner.acquisitions.GetSize();
-    if (context_.transactions.AcquireLock(locks_row ? key : awaited_key, lock_request) ==
-        LockResult::kWaiting) {
-      CO_RETURN_IF_ERROR(co_await WaitForLock(key));
-    }
-    if (lock_request.result == LockResult::kUnavailable && level == 0) {
-      if (!is_eligible && co_await WaitForPendingRelease()) continue;
+    CO_RETURN_IF_ERROR(locks_row ? requester_.RequestRowLock(key, mode, policy)
+                                 : requester_.RequestAwaitedLock(awaited_key, key, policy));
+    if (lock_request.result == LockResult::kUnavailable) {
+      if (co_await WaitForPendingRelease()) continue;
       if (policy == LockWaitPolicy::kSkip) co_return std::nullopt;
-      if (!is_eligible)
-        co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
-      level = estimator.RecordRequest(key);
-      continue;
+      co_return MakeError(sql_state::kLockNotAvailable, "could not obtain lock on row");
     }
-    if (lock_request.result != LockResult::kGranted) co_return request_.ReportConflict(key);
+    if (lock_request.result == LockResult::kWaiting)
+      CO_RETURN_IF_ERROR(co_await requester_.WaitForLock(key));
     if (!locks_row) {
-      ReleaseNewLock();
+      requester_.ReleaseNewLock();
       awaited_key.clear();
       continue;
     }
-    transaction.held_level = std::max(transaction.held_level, level);
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
                            CopyValue(write->row.value, buffer), write->command_id};
@@ -190,7 +205,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
           key, newest.value ? std::optional(newest.key_writer_id) : std::nullopt,
           transaction.owner.age);
       if (!awaited_key.empty()) {
-        ReleaseNewLock();
+        requester_.ReleaseNewLock();
         continue;
       }
     }
@@ -198,7 +213,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     // The outcome can have been applied since a worker read the row.
     const TransactionOutcome outcome =
         context_.state.GetBulkLoads().GetRowOutcome(newest.writer_id, *newest.undecided_command_id);
-    ReleaseNewLock();
+    requester_.ReleaseNewLock();
     if (outcome != TransactionOutcome::kInProgress) continue;
     if (LocalTransaction* writer = context_.transactions.Find(newest.writer_id)) {
       awaited_key = writer->spilled_command_locks.LockCommand(
@@ -225,31 +240,24 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     skipped_locks_.emplace(key, mode);
     co_return LockedRow{.is_skipped = true};
   }
-  if (request_.GetMessage().locks_first && newest->value && mode != LockMode::kKeyShare)
+  if (request_.GetMessage().locks_first && !request_.IsInTrial() && newest->value &&
+      mode != LockMode::kKeyShare)
     NewRowReservations::RecordRowLock(transaction, key, request_.GetSnapshot());
-  if (newest->undecided_command_id) {
-    const data_protocol::Execute& message = request_.GetMessage();
-    if (message.read_command_offset > 0 &&
-        *newest->undecided_command_id >= message.GetReadCommandId())
-      co_return LockedRow();
-    co_return LockedRow{.value = newest->value,
-                        .is_written_by_current_command =
-                            newest->undecided_command_id == request_.GetMessage().command_id,
-                        .is_written_by_transaction = true};
-  }
+  if (newest->undecided_command_id)
+    co_return DescribeOwnRow(newest->value, *newest->undecided_command_id);
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
   if (is_newer && policy == LockWaitPolicy::kSkip && request_.GetMessage().is_read_committed) {
-    ReleaseNewLock();
+    requester_.ReleaseNewLock();
     co_return LockedRow{.is_skipped = true};
   }
   if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
+  if (transaction.lock_request.owner->IsClaim()) co_return LockedRow{.value = newest->value};
   if (is_newer || request_.GetSnapshot().IsVisible(newest->writer_id)) {
     const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
     holder.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
-    if (mode != LockMode::kKeyShare &&
-        transaction.owner.acquisitions.GetSize() > acquisition_count_) {
+    if (mode != LockMode::kKeyShare && requester_.HasNewLock()) {
       CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, mode));
     }
     co_return LockedRow{.value = newest->value};
@@ -259,6 +267,11 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
 }
 
 Task<Result<LockedRow>> RequestAccess::ProbeRow(std::string_view key) {
+  // A plan probes only a row that its snapshot sees. For a newer one it would wait for the chain.
+  if (!std::exchange(has_probed_row_, true) && request_.IsInTrial()) {
+    request_.GetReadTracker().RequireRestart();
+    co_return MakeError(sql_state::kInternalError, "the trial must read under its snapshot");
+  }
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size()));
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
@@ -266,7 +279,7 @@ Task<Result<LockedRow>> RequestAccess::ProbeRow(std::string_view key) {
     co_return LockedRow{.value = CopyValue(existing->value, SwitchResultBuffer())};
   CO_ASSIGN_OR_RETURN(const LockedRow row,
                       co_await Lock(key, LockMode::kKeyShare, LockWaitPolicy::kWait));
-  ReleaseNewLock();
+  requester_.ReleaseNewLock();
   co_return row;
 }
 
@@ -276,19 +289,16 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
   LocalTransaction& transaction = *request_.GetTransaction();
   UnrestoredLockRanges& unrestored_locks = context_.transactions.GetUnrestoredLocks();
   if (unrestored_locks.HasKey(key)) co_await unrestored_locks.WaitUntilRestored();
-  LockRequest& lock_request = transaction.lock_request;
-  lock_request.mode = mode;
-  lock_request.may_wait = lock_request.may_chain = false;
-  acquisition_count_ = transaction.owner.acquisitions.GetSize();
-  while (context_.transactions.AcquireLock(key, lock_request) == LockResult::kUnavailable) {
+  if (request_.IsInTrial()) transaction.trial->Stop();
+  while (requester_.TryLock(key, mode) == LockResult::kUnavailable) {
     if (!co_await WaitForPendingRelease()) co_return false;
   }
-  ReleaseNewLock();
+  requester_.ReleaseNewLock();
   co_return true;
 }
 
 void RequestAccess::UndoLock(std::string_view key, LockMode mode) {
-  if (!request_.GetMessage().acquires_locks) return;
+  if (!request_.GetMessage().acquires_locks || request_.IsInTrial()) return;
   LocalTransaction& transaction = *request_.GetTransaction();
   LockTable& locks = context_.transactions.GetLocks();
   const LockHolder* holder = locks.FindHolder(key, transaction.owner);
@@ -308,21 +318,17 @@ bool RequestAccess::RespectsNewRowReservations(LockMode mode, LockWaitPolicy pol
   if (context_.transactions.GetNewRowReservations().IsEmpty()) return false;
   // The next attempt may not need the row, so NOWAIT and SKIP LOCKED must find it free.
   if (policy != LockWaitPolicy::kWait && !IsPolicyReplaced()) return false;
-  const auto& acquisitions = request_.GetTransaction()->owner.acquisitions;
-  return mode != LockMode::kKeyShare && acquisitions.GetSize() > acquisition_count_ &&
-         acquisitions.GetLast().previous_mode <= LockMode::kKeyShare;
-}
-
-bool RequestAccess::IsEligibleForChains() const {
-  return request_.GetMessage().locks_first && !request_.GetMessage().is_read_committed &&
-         !request_.GetReadTracker().HasRecordedUnlockedRead() &&
-         request_.GetTransaction()->owner.acquisitions.GetSize() < CommitChains::kMaxLockCount;
+  const LocalTransaction& transaction = *request_.GetTransaction();
+  // An ordered transaction has respected them in its trial.
+  return mode != LockMode::kKeyShare && !transaction.IsOrdered() && requester_.HasNewLock() &&
+         transaction.lock_request.owner->acquisitions.GetLast().previous_mode <=
+             LockMode::kKeyShare;
 }
 
 bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
   const LocalTransaction* transaction = request_.GetTransaction();
   return transaction != nullptr &&
-         context_.transactions.GetLocks().ExcludesWriters(key, transaction->owner);
+         transaction->ExcludesWriters(context_.transactions.GetLocks(), key);
 }
 
 bool RequestAccess::IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const {
@@ -334,13 +340,12 @@ bool RequestAccess::IsNewerThanSnapshot(const RowVersion& newest, LockMode mode)
 
 Status RequestAccess::AcceptNewerVersion(std::string_view key) {
   if (!request_.GetMessage().locks_first) {
-    ReleaseNewLock();
+    requester_
+        .ReleaseNewLock();  // The next waiter need not wait for this transaction's abort to arrive.
     return request_.ReportConflict(key);
   }
   request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
-  if (request_.GetTransaction()->owner.acquisitions.GetSize() > acquisition_count_) {
-    request_.GetReadTracker().RecordNewerVersion();
-  }
+  if (requester_.HasNewLock()) request_.GetReadTracker().RecordNewerVersion();
   return {};
 }
 
@@ -403,8 +408,8 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
           transaction.writes.GetSize() > start.write_size + options.spill_threshold_size) &&
          start.command_id == request_.GetMessage().command_id &&
          newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
-         acquisitions.GetSize() > acquisition_count_ && acquisitions.GetLast().lock->key == key &&
-         !acquisitions.GetLast().previous_mode;
+         !request_.IsInTrial() && !transaction.IsOrdered() && requester_.HasNewLock() &&
+         acquisitions.GetLast().lock->key == key && !acquisitions.GetLast().previous_mode;
 }
 
 Status RequestAccess::BufferWrite(RowWrite write) {
@@ -459,36 +464,6 @@ Task<bool> RequestAccess::WaitForPendingRelease() {
   if (IsPolicyReplaced()) co_return false;
   co_return co_await context_.transactions.WaitForPendingRelease(
       request_.GetTransaction()->lock_request, context_.mirror.GetLatest());
-}
-
-Task<Status> RequestAccess::WaitForLock(std::string_view row_key) {
-  LocalTransaction& transaction = *request_.GetTransaction();
-  LockRequest& lock_request = transaction.lock_request;
-  LocalTransaction* blocker =
-      context_.transactions.Find(LockTable::FindBlocker(lock_request)->transaction_id);
-  if (blocker != nullptr && request_.GetSnapshot().IsVisible(blocker->GetId())) {
-    context_.transactions.MarkAwaited(*blocker);
-  }
-  DeadlockDetector::Watch watch(context_.deadlock_detector, lock_request, row_key);
-  std::unique_ptr<Timer> timer;
-  if (const uint32_t timeout_ms = request_.GetMessage().lock_timeout_ms; timeout_ms > 0) {
-    timer = request_.GetLoop().CreateTimer([&transaction] {
-      transaction.lock_request.unlink();
-      transaction.changed.NotifyAll();
-    });
-    timer->Start(std::chrono::milliseconds(timeout_ms));
-  }
-  const TimePoint start_time = request_.GetLoop().GetTime();
-  while (lock_request.is_linked()) co_await transaction.changed.Wait();
-  request_.RecordLockWait(request_.GetLoop().GetTime() - start_time);
-  if (lock_request.result != LockResult::kWaiting) co_return Status();
-  co_return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-}
-
-// After a conflict, the next waiter need not wait for this transaction's abort to arrive.
-void RequestAccess::ReleaseNewLock() {
-  context_.transactions.GetLocks().ReleaseAfter(request_.GetTransaction()->owner,
-                                                acquisition_count_);
 }
 
 bool RequestAccess::IsBelowHorizon() const {

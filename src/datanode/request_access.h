@@ -5,6 +5,7 @@
 #include <string>
 #include <type_traits>
 
+#include "datanode/lock_requester.h"
 #include "datanode/request.h"
 #include "txn/row_size_limits.h"
 #include "txn/shard_access.h"
@@ -44,6 +45,12 @@ class RequestAccess final : public ShardAccess {
     return std::exchange(undecided_writer_ids_, {});
   }
 
+  // Returns what Lock() would for a key that the transaction has buffered a write to.
+  std::optional<LockedRow> FindOwnRow(std::string_view key);
+  // Ignores the buffered writes, and is not tracked as a read.
+  Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
+                                                            std::string& buffer);
+
   // The rest is for cursors, on the loop's thread.
 
   // Whether the snapshot may see versions that have been superseded in the row store. Any thread
@@ -69,8 +76,9 @@ class RequestAccess final : public ShardAccess {
   // The previous result stays valid during the call, because the key may point into it.
   std::string& SwitchResultBuffer() { return result_buffers_[buffer_index_ ^= 1]; }
 
-  Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
-                                                            std::string& buffer);
+  LockedRow DescribeOwnRow(std::optional<std::string_view> value,
+                           CommandId writing_command_id) const;
+  Status LockIfClaimed(std::string_view key);
   // Returns the newest version that is committed, spilled or in a chain that the transaction joins.
   // Unless `key` is locked, a later commit can have superseded it.
   Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
@@ -93,8 +101,6 @@ class RequestAccess final : public ShardAccess {
   Status BufferWrite(RowWrite write);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
-  // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
-  bool IsEligibleForChains() const;
   // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request
   // is repeated with its own.
   bool IsPolicyReplaced() const;
@@ -102,20 +108,18 @@ class RequestAccess final : public ShardAccess {
   bool RespectsNewRowReservations(LockMode mode, LockWaitPolicy policy) const;
   // As in TransactionTable, for the transaction's lock request.
   Task<bool> WaitForPendingRelease();
-  Task<Status> WaitForLock(std::string_view row_key);
-  // Gives up the lock that the last LockNewest() has acquired.
-  void ReleaseNewLock();
   bool CanSpill(std::string_view key, const RowVersion& newest) const;
 
   Request& request_;
   PrimaryContext& context_;
+  LockRequester requester_{request_};
   std::array<std::string, 2> result_buffers_;
   std::string marker_key_;
   std::set<std::pair<std::string, LockMode>> skipped_locks_;
   std::set<TransactionId> undecided_writer_ids_;
   size_t max_row_size_ = kMaxRowSize;
   size_t buffer_index_ = 0;
-  size_t acquisition_count_ = 0;  // Of the transaction, before the last LockNewest().
+  bool has_probed_row_ = false;
 };
 
 }  // namespace snapshard::datanode

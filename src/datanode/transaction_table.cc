@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -24,6 +25,9 @@ constexpr size_t kMaxRepeatedKeySize = size_t{1} << 20;
 constexpr size_t kMinDeferredChunkCount = 4;
 // It also restores the locks of larger ones, up to this multiple of prepare_part_size in total.
 constexpr size_t kMaxEagerLockPartCount = 16;
+
+Counter dependent_abort_counter("data_dependent_aborts_total",
+                                "Transactions that were aborted after a predecessor in a chain.");
 
 // For VersionOverlay::DeferWrites(). One lookup can index a chunk of every inherited transaction.
 size_t GetChunkSize(const DataNodeOptions& options) { return options.removal_slice_size / 16; }
@@ -218,6 +222,12 @@ void TransactionTable::RestoreWriteLocks(std::string_view key) {
   }
 }
 
+void TransactionTable::HandleFirstClaim(const LockOwner& claims) {
+  LocalTransaction* transaction = Find(claims.transaction_id);
+  if (transaction != nullptr && transaction->IsOrdered() && transaction->trial)
+    transaction->changed.NotifyAll();
+}
+
 LocalTransaction* TransactionTable::Find(TransactionId transaction_id) {
   const auto entry = transactions_.find(transaction_id);
   return entry == transactions_.end() ? nullptr : entry->second.get();
@@ -243,20 +253,30 @@ void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId com
 void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t request_index,
                                   CommandId command_id, const Status& status) {
   auto& cancelled_indexes = transaction.cancelled_request_indexes;
+  if (transaction.trial && request_index == transaction.trial->next_request_index) {
+    transaction.lock_request.unlink();
+    transaction.trial->Stop();
+    AdvanceTrial(transaction);
+  }
   if (request_index != transaction.next_request_index) {
     cancelled_indexes.push_back(request_index);  // It has had no effect.
     return;
   }
   transaction.lock_request.unlink();
-  if (!status.IsOk() && transaction.failure.IsOk()) {
-    transaction.failure = status;
-    transaction.failed_command_id = command_id;
-  }
+  transaction.RecordFailure(status, command_id);
+  if (transaction.trial) claim_order_.ReleaseClaims(transaction);
   while (true) {
     auto* cancelled = std::ranges::find(cancelled_indexes, ++transaction.next_request_index);
     if (cancelled == cancelled_indexes.end()) break;
     cancelled_indexes.erase(cancelled);
   }
+  transaction.changed.NotifyAll();
+}
+
+void TransactionTable::AdvanceTrial(LocalTransaction& transaction) {
+  uint32_t& index = transaction.trial->next_request_index;
+  ++index;
+  while (std::ranges::count(transaction.cancelled_request_indexes, index) > 0) ++index;
   transaction.changed.NotifyAll();
 }
 
@@ -269,6 +289,9 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   auto* start =
       std::ranges::lower_bound(starts, command_id, {}, &LocalTransaction::CommandStart::command_id);
   if (start == starts.end()) return;
+  transaction.trial.reset();
+  if (transaction.policy == data_protocol::ContentionPolicy::kSuspended)
+    transaction.policy = data_protocol::ContentionPolicy::kUndecided;
   transaction.rollback_target = *start;
   new_row_reservations_.RemoveHolder(transaction);
   if (repetition_number > 0) {
@@ -305,6 +328,7 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
       transaction.owner.acquisitions.GetSize() > acquisition_count) {
     return false;
   }
+  claim_order_.ReleaseClaims(transaction);
   transaction.rollback_target.reset();
   transaction.changed.NotifyAll();
   return true;
@@ -432,9 +456,10 @@ void TransactionTable::Decide(const DecisionRecord& decision) {
 
 std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionId transaction_id) {
   // Beside the reservation, a retry needs the same charge again, and must leave as much unused.
+  // The claims behind an ordered transaction must not wait for its next attempt.
   if (const LocalTransaction* found = Find(transaction_id);
-      found != nullptr &&
-      (found->owner.IsChained() || ExceedsQueryMemoryShare(2 * found->memory_charge.GetSize()))) {
+      found != nullptr && (found->owner.IsChained() || found->IsOrdered() ||
+                           ExceedsQueryMemoryShare(2 * found->memory_charge.GetSize()))) {
     Decide({.transaction_id = transaction_id});
   }
   auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());
@@ -467,6 +492,8 @@ void TransactionTable::EndTransaction(const DecisionRecord& decision, const Stat
     for (const TransactionId ancestor_id : chains_.ListAncestors(*transaction))
       ReleaseLocks(RemoveTransaction({ancestor_id, true, decision.version}, GetEndedError()));
   } else {
+    if (transaction->must_abort) dependent_abort_counter.Increment();
+    if (transaction->owner.IsChained()) claim_order_.RecordChainAbort(*transaction);
     chains_.RequireAbort(*transaction);
   }
   ReleaseLocks(RemoveTransaction(decision, reason));
@@ -499,6 +526,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   }
 
   transaction->lock_request.unlink();
+  claim_order_.ReleaseClaims(*transaction);
   if (transaction->spills != nullptr) transaction->spills->ReleaseLocks();
   transaction->spilled_command_locks.ReleaseAll(locks_);
   transaction->users.clear_and_dispose(
@@ -509,8 +537,10 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
 
 void TransactionTable::ReleaseLocks(std::unique_ptr<LocalTransaction> transaction) {
   new_row_reservations_.RemoveHolder(*transaction);
-  // A chain has only members that are in transactions_.
-  if (transaction->owner.IsChained()) return locks_.ReleaseAfter(transaction->owner, 0);
+  // A chain has only members that are in transactions_, and the next claim must find its row
+  // unlocked.
+  if (transaction->owner.IsChained() || transaction->IsOrdered())
+    return locks_.ReleaseAfter(transaction->owner, 0);
   // Many large transactions can end in one turn, which releases a slice of only the first.
   const bool must_wait = !releasing_transactions_.empty() &&
                          transaction->owner.acquisitions.GetSize() > GetReleaseSliceCount(options_);

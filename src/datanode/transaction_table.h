@@ -42,6 +42,7 @@ class TransactionTable final : private GroupStateListener {
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
+  ClaimOrder& GetClaimOrder() { return claim_order_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
   InheritedSpills& GetInheritedSpills() { return inherited_spills_; }
@@ -64,8 +65,10 @@ class TransactionTable final : private GroupStateListener {
   // Marks the start and the end of a locking request. A request that is cancelled before it starts
   // ends too. `status` other than OK fails the later requests until the command is rolled back.
   static void StartRequest(LocalTransaction& transaction, CommandId command_id);
-  static void EndRequest(LocalTransaction& transaction, uint32_t request_index,
-                         CommandId command_id, const Status& status);
+  void EndRequest(LocalTransaction& transaction, uint32_t request_index, CommandId command_id,
+                  const Status& status);
+  // Gives the next request its turn in the transaction's trial.
+  static void AdvanceTrial(LocalTransaction& transaction);
   // As in data_protocol::RollBackToCommand. Has no effect once the prepare has started.
   void RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
                          uint32_t repetition_number = 0);
@@ -94,8 +97,8 @@ class TransactionTable final : private GroupStateListener {
   // transaction's predecessors.
   void Decide(const DecisionRecord& decision);
   // Aborts a transaction, and returns it with its locks as a reservation, which the caller passes
-  // to ReleaseLocks() later. Returns null for an unknown ID, a member of a chain, or if the retry
-  // would exceed its share of query memory beside the reservation.
+  // to ReleaseLocks() later. Returns null for an unknown ID, a chained or ordered transaction, or
+  // if the retry would exceed its share of query memory beside the reservation.
   std::unique_ptr<LocalTransaction> AbortAndReserve(TransactionId transaction_id);
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
@@ -142,6 +145,7 @@ class TransactionTable final : private GroupStateListener {
   // Returns null if the transaction of `part` has ended.
   LocalTransaction* FindInherited(const InheritedPart& part);
   void RestoreWriteLocks(std::string_view key);
+  void HandleFirstClaim(const LockOwner& claims);
   // Returns whether the rollback is complete.
   bool RollBackSlice(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
@@ -160,12 +164,13 @@ class TransactionTable final : private GroupStateListener {
   LogWriter& log_writer_;
   Function<void()> handle_late_decision_;
 
-  LockTable locks_;
+  LockTable locks_{[this](const LockOwner& claims) { HandleFirstClaim(claims); }};
   NewRowReservations new_row_reservations_{locks_};
   VersionOverlay overlay_;
   LocalTransactions transactions_;
   ContentionEstimator contention_estimator_{loop_};
-  CommitChains chains_{loop_, locks_, transactions_};
+  ClaimOrder claim_order_{loop_, locks_};
+  CommitChains chains_{loop_, locks_, claim_order_, transactions_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   InheritedSpills inherited_spills_{loop_, state_};
 

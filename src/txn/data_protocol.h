@@ -84,6 +84,9 @@ struct Execute {
   // With `locks_first`: only its statement can be repeated, so it joins no chain. SKIP LOCKED also
   // skips a row with a newer version, which was locked after the snapshot.
   bool is_read_committed = false;
+  // The transaction never prepares. It takes no locks, and works on the versions that it sees.
+  bool is_dry_run = false;
+  bool reports_finish = false;  // With `prepares`: FragmentFinished precedes the vote.
   uint32_t lock_timeout_ms = 0;
   uint64_t skipped_row_count = 0;
   uint64_t fragment_id = 0;
@@ -100,8 +103,9 @@ struct Execute {
 
   SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
-                   locks_first, is_read_committed, lock_timeout_ms, skipped_row_count, fragment_id,
-                   arguments, history_position, min_mirror_version, read_command_offset)
+                   locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
+                   skipped_row_count, fragment_id, arguments, history_position, min_mirror_version,
+                   read_command_offset)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -124,31 +128,62 @@ struct Probe {
   TransactionId target_id = kInvalidTransactionId;  // Invalid for a reservation.
   // A transaction on the path has not locked its rows in the order of its statements.
   bool has_reordered_locks = false;
+  // The initiator waits for the target's claim. It is not forwarded, and the target aborts if its
+  // trial waits for a lock.
+  bool revokes_claim = false;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
-                   has_reordered_locks)
+                   has_reordered_locks, revokes_claim)
 };
 
 // The bit width of the number of requests per second that compete for a row.
 using ContentionLevel = uint8_t;
-inline constexpr ContentionLevel kMaxContentionLevel = UINT8_MAX;
+
+// Orders the transactions that pass locks on. It exceeds those of a transaction's predecessors, so
+// commits never wait for each other in a cycle. No result depends on it.
+using OrderTimestamp = uint64_t;
+
+// How a transaction takes contended locks on one group.
+enum class ContentionPolicy : uint8_t {
+  // Its requests run a trial, in which they only claim their rows, and report RowContended.
+  kUndecided,
+  kSuspended,  // It gives up its claims, and its requests stay paused.
+  kExclusive,  // It waits until all other holders have ended.
+  kChaining,   // It waits until all other holders have passed the lock on.
+  // It has all its locks and claims on all groups, and runs in the order of the timestamps.
+  kOrdered,
+};
 
 enum class LockRelease : uint8_t {
   kAtDecision,
-  // The transaction has all its locks on other groups, and requests no more. It passes its locks on
-  // once its prepare is queued.
+  // The transaction waits for no further lock on any group. It passes its locks on once its prepare
+  // is queued.
   kAtPrepare,
-  // The transaction will not commit. Its requests run only for their results.
-  kWithoutPrepare,
+};
+
+// Asks for one TimestampProposal, which follows a RowContended, if there is one. The later
+// transactions on the claimed rows then wait for the Proceed.
+struct RequestTimestamp {
+  TransactionId transaction_id = kInvalidTransactionId;
+  OrderTimestamp min_timestamp = 0;
+  SNAPSHARD_FIELDS(transaction_id, min_timestamp)
+};
+
+// Withdraws a TimestampProposal, because the transaction waits. Not answered.
+struct WithdrawTimestamp {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(transaction_id)
 };
 
 // Answers a RowContended, or changes `lock_release` from kAtDecision. Not answered.
 struct Proceed {
   TransactionId transaction_id = kInvalidTransactionId;
-  ContentionLevel max_level = kMaxContentionLevel;  // Its requests pause only for rows above it.
-  bool may_chain = false;  // They may take over the locks of undecided transactions.
+  ContentionPolicy policy = ContentionPolicy::kUndecided;
   LockRelease lock_release = LockRelease::kAtDecision;
+  // The highest that any group has reported. A group that has made no proposal for kOrdered is the
+  // only one with claims, and chooses a higher one.
+  OrderTimestamp timestamp = 0;
   bool may_chain_elsewhere = false;  // It may have predecessors on another group.
-  SNAPSHARD_FIELDS(transaction_id, max_level, may_chain, lock_release, may_chain_elsewhere)
+  SNAPSHARD_FIELDS(transaction_id, policy, lock_release, timestamp, may_chain_elsewhere)
 };
 
 // Asks for the next chunk after a Response whose chunk was not the last.
@@ -243,10 +278,11 @@ struct AcknowledgeResponse {
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request = std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute,
-                             Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
-                             ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
-                             Proceed, ConfirmRelease, SetHistory>;
+using Request =
+    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+                 Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
+                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed, ConfirmRelease,
+                 SetHistory, RequestTimestamp, WithdrawTimestamp>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -283,9 +319,10 @@ struct Response {
   uint64_t lock_wait_us = 0;  // Since the previous response.
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
+  OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
-                   predecessor_ids)
+                   predecessor_ids, timestamp)
 };
 
 // The mirror lacks the snapshot or the min_mirror_version of an Execute, which waits for
@@ -296,18 +333,36 @@ struct SnapshotMiss {
   SNAPSHARD_FIELDS(request_id, mirror_version)
 };
 
-// An Execute with `locks_first` needs a contended row, and pauses until Proceed or Cancel.
+// What a trial predicts for the real run of its requests.
+enum class TrialResult : uint8_t {
+  kSuccess,
+  kPossibleFailure,
+  kUnknownLocks,  // The transaction cannot be ordered by its claims.
+};
+
+// An Execute with `locks_first` has met a contended row. It and the transaction's later locking
+// requests have run a trial, and pause until Proceed or Cancel. Repeated after further requests.
 struct RowContended {
   RequestId request_id = 0;
-  ContentionLevel level = 0;
-  SNAPSHARD_FIELDS(request_id, level)
+  // Of the transaction on this group so far, or 0 if the trial is still waiting for a lock.
+  uint32_t locking_request_count = 0;
+  ContentionLevel level = 0;  // The highest among its rows.
+  TrialResult result = TrialResult::kSuccess;
+  SNAPSHARD_FIELDS(request_id, locking_request_count, level, result)
+};
+
+struct TimestampProposal {
+  RequestId request_id = 0;  // Of the RowContended.
+  OrderTimestamp timestamp = 0;
+  SNAPSHARD_FIELDS(request_id, timestamp)
 };
 
 // The fragment of an Execute with `prepares` has succeeded, and only the vote is outstanding. Sent
-// only for a transaction that has paused.
+// for `reports_finish`, and for a transaction that has paused.
 struct FragmentFinished {
   RequestId request_id = 0;
-  SNAPSHARD_FIELDS(request_id)
+  OrderTimestamp timestamp = 0;  // As in Response.
+  SNAPSHARD_FIELDS(request_id, timestamp)
 };
 
 // The coordinator sends nothing between Open and this.
@@ -326,6 +381,6 @@ struct CopyNotice {
 struct Demoted {};
 
 using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended,
-                           FragmentFinished, Demoted>;
+                           FragmentFinished, Demoted, TimestampProposal>;
 
 }  // namespace snapshard::data_protocol

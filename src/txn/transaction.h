@@ -150,6 +150,8 @@ class Transaction {
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001.
   virtual void MarkWhole() = 0;
+  // `handler` is called whenever a request starts to queue for a contended row.
+  virtual void SetContentionHandler(Function<void()> /*handler*/) {}
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
   // that meets a newer version then fails it too.
   virtual Status EndWhole() = 0;

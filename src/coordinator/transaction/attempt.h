@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "coordinator/transaction/global_lock_client.h"
@@ -30,6 +31,8 @@ struct ClusterAccess {
   ProbeForwarders& probe_forwarders;
 };
 
+enum class ProposalState : uint8_t { kNone, kRequested, kReceived };
+
 // A group to which an attempt has sent a request that acquires locks.
 struct Participant {
   GroupClient* client = nullptr;
@@ -41,12 +44,17 @@ struct Participant {
   session_protocol::WritePosition write_position;  // Of its vote.
   uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
   bool has_finished_fragments = false;
-  data_protocol::ContentionLevel contention_level = 0;  // Of its last RowContended, or 0.
-  bool is_paused = false;                               // That has not been answered yet.
+  // Its latest report, unless all requests of that trial were cancelled before they ran.
+  std::optional<data_protocol::RowContended> contention;
+  ProposalState proposal_state = ProposalState::kNone;
+  // As of the latest Proceed.
+  data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
+  bool has_failed_in_one_chain = false;  // A request has failed with at most one predecessor.
 
-  bool ReleasesLocksEarly() const {
-    return lock_release != data_protocol::LockRelease::kAtDecision;
+  bool IsOrdered() const { return policy == data_protocol::ContentionPolicy::kOrdered; }
+  bool ForbidsFurtherLocks() const {
+    return IsOrdered() || lock_release != data_protocol::LockRelease::kAtDecision;
   }
   bool HasLostState() const { return !is_prepared && link_epoch != client->GetLinkEpoch(); }
   Error MakeLostStateError() const {
@@ -65,10 +73,14 @@ struct Attempt {
   bool has_overlapping_requests = false;
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
   bool has_sent_final_request = false;
-  bool has_failed_request = false;  // A locking one, whose command has not been rolled back.
+  Status request_failure;  // Of a locking request whose command has not been rolled back.
+  data_protocol::OrderTimestamp timestamp = 0;  // The highest that a group has reported.
+  std::unique_ptr<Timer> proposal_timer;        // Runs while a proposal waits for another group.
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   bool keeps_locks = false;  // As in RetryPolicy::ShouldKeepLocks().
+  // It only finds out how the transaction fails under one snapshot, and cannot commit.
+  bool is_dry_run = false;
 
   // Returns `status`, and makes it `fatal_status` if it is an error.
   Status FailOnError(Status status) {
@@ -97,6 +109,7 @@ struct WaitContext {
 
   Condition progress;         // Notified on every response, failure and interrupt.
   DeferredCall advance_call;  // Scheduled when a locking request is final, has paused or has ended.
+  Function<void()> handle_contention;  // May be null.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
   WaitTimes wait_times;

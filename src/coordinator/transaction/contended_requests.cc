@@ -1,77 +1,256 @@
 #include "coordinator/transaction/contended_requests.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
+#include <string_view>
 #include <tuple>
 
 namespace snapshard::coordinator {
 namespace {
 
-using data_protocol::ContentionLevel;
-using data_protocol::kMaxContentionLevel;
+using data_protocol::ContentionPolicy;
 using data_protocol::LockRelease;
+using data_protocol::TrialResult;
+
+// Bounds the time for which a wait on one group, of any kind, stops a contended row on another.
+constexpr Duration kOpenProposalTimeout = std::chrono::milliseconds(20);
+
+bool IsUnfinished(const Participant& participant) {
+  return participant.outstanding_request_count > 0 && !participant.has_finished_fragments;
+}
+
+bool IsPaused(const Participant& participant) {
+  if (!IsUnfinished(participant) || !participant.contention) return false;
+  return participant.policy == ContentionPolicy::kSuspended ||
+         (participant.policy == ContentionPolicy::kUndecided &&
+          participant.contention->locking_request_count == participant.locking_request_count);
+}
 
 bool IsRunning(const Participant& participant) {
-  return participant.outstanding_request_count > 0 && !participant.is_paused &&
-         !participant.has_finished_fragments;
+  return IsUnfinished(participant) && !IsPaused(participant);
 }
 
-// Returns null if no group has paused.
-Participant* FindLeastContended(Attempt& attempt) {
-  const auto first =
-      std::ranges::min_element(attempt.participants, {}, [](const Participant& participant) {
-        return std::tuple(!participant.is_paused, participant.contention_level,
-                          participant.client->GetRoute().group);
-      });
-  return first != attempt.participants.end() && first->is_paused ? &*first : nullptr;
+bool HasRunningRequest(const Attempt& attempt) {
+  return attempt.unsent_request_count > 0 || std::ranges::any_of(attempt.participants, IsRunning);
 }
 
-void SendProceed(const Attempt& attempt, const Participant& participant,
-                 ContentionLevel max_level) {
-  const bool may_chain_elsewhere =
-      std::ranges::any_of(attempt.participants, [&](const Participant& other) {
-        return &other != &participant && other.contention_level > 0;
-      });
-  // No snapshot sees an undecided version, so it would make an unlocked read outdated.
-  participant.client->Send(data_protocol::Proceed{.transaction_id = attempt.id,
-                                                  .max_level = max_level,
-                                                  .may_chain = !attempt.snapshot.HasUnlockedRead(),
-                                                  .lock_release = participant.lock_release,
-                                                  .may_chain_elsewhere = may_chain_elsewhere});
+bool IsWaitingInTrial(const Participant& participant) {
+  return IsUnfinished(participant) && participant.policy == ContentionPolicy::kUndecided &&
+         participant.contention && participant.contention->locking_request_count == 0;
 }
 
-LockRelease ChooseLockRelease(const Attempt& attempt, bool has_all_other_locks) {
-  // The results of a failed transaction, too, are consistent only if it held all locks at once.
-  if (!has_all_other_locks || attempt.unsent_request_count > 0) return LockRelease::kAtDecision;
-  if (!attempt.has_sent_final_request || attempt.snapshot.HasUnlockedRead() || attempt.keeps_locks)
-    return LockRelease::kAtDecision;
-  return attempt.has_failed_request ? LockRelease::kWithoutPrepare : LockRelease::kAtPrepare;
+// Whether it holds the later claims on its rows back.
+bool HasOpenProposal(const Participant& participant) {
+  return participant.policy == ContentionPolicy::kUndecided &&
+         participant.proposal_state == ProposalState::kReceived;
+}
+
+bool MayChainElsewhere(const Attempt& attempt, const Participant& participant) {
+  return std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+    return &other != &participant && other.contention;
+  });
+}
+
+bool MayPassLocksOn(const Attempt& attempt) {
+  return attempt.has_sent_final_request && !attempt.snapshot.HasUnlockedRead() &&
+         !attempt.keeps_locks && attempt.request_failure.IsOk();
+}
+
+bool CanBeOrdered(const Attempt& attempt) {
+  return MayPassLocksOn(attempt) &&
+         std::ranges::none_of(attempt.participants, [](const Participant& participant) {
+           return IsPaused(participant) &&
+                  (participant.policy == ContentionPolicy::kSuspended ||
+                   participant.contention->result == TrialResult::kUnknownLocks);
+         });
+}
+
+// A failure after a lock was passed on would abort all later holders. So a group waits for the
+// others, unless they are ordered too and their trials predict success.
+LockRelease ChooseLockRelease(const Attempt& attempt, const Participant& participant) {
+  if (!MayPassLocksOn(attempt) || attempt.unsent_request_count > 0) return LockRelease::kAtDecision;
+  const bool must_wait = std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+    const bool is_timestamp_final =
+        other.IsOrdered() && other.proposal_state == ProposalState::kReceived;
+    return &other != &participant && IsUnfinished(other) &&
+           !(is_timestamp_final && other.contention->result == TrialResult::kSuccess);
+  });
+  return must_wait ? LockRelease::kAtDecision : LockRelease::kAtPrepare;
+}
+
+void SendProceed(const Attempt& attempt, const Participant& participant) {
+  participant.client->Send(data_protocol::Proceed{attempt.id, participant.policy,
+                                                  participant.lock_release, attempt.timestamp,
+                                                  MayChainElsewhere(attempt, participant)});
+}
+
+void RequestProposal(const Attempt& attempt, Participant& participant) {
+  if (participant.proposal_state != ProposalState::kNone) return;
+  participant.proposal_state = ProposalState::kRequested;
+  participant.client->Send(data_protocol::RequestTimestamp{attempt.id, attempt.timestamp});
+}
+
+void WithdrawProposals(Attempt& attempt) {
+  for (Participant& participant : attempt.participants) {
+    if (!HasOpenProposal(participant)) continue;
+    participant.proposal_state = ProposalState::kNone;
+    participant.client->Send(data_protocol::WithdrawTimestamp{attempt.id});
+  }
+}
+
+void ResumeRequests(const Attempt& attempt, Participant& participant, ContentionPolicy policy) {
+  participant.policy = policy;
+  participant.lock_release = ChooseLockRelease(attempt, participant);
+  SendProceed(attempt, participant);
+}
+
+void ResumeInOrder(Attempt& attempt) {
+  auto paused = attempt.participants | std::views::filter(IsPaused);
+  const bool has_several_groups = std::ranges::distance(paused) > 1;
+  if (has_several_groups) {
+    for (Participant& participant : paused) RequestProposal(attempt, participant);
+  }
+  if (std::ranges::count(paused, ProposalState::kRequested, &Participant::proposal_state) > 0)
+    return;
+  for (Participant& participant : attempt.participants) {
+    if (IsPaused(participant)) participant.policy = ContentionPolicy::kOrdered;
+  }
+  for (Participant& participant : attempt.participants) {
+    if (!participant.IsOrdered()) continue;
+    participant.client->GetContentionHistory().RecordOrdering(has_several_groups);
+    ResumeRequests(attempt, participant, ContentionPolicy::kOrdered);
+  }
+}
+
+void ResumeOneAtATime(Attempt& attempt) {
+  auto paused = attempt.participants | std::views::filter(IsPaused);
+  Participant& first = *std::ranges::min_element(paused, {}, [](const Participant& participant) {
+    return std::tuple(participant.contention->level, participant.client->GetRoute().group);
+  });
+  for (Participant& participant : paused) {
+    if (&participant == &first || participant.policy == ContentionPolicy::kSuspended) continue;
+    participant.policy = ContentionPolicy::kSuspended;
+    SendProceed(attempt, participant);
+  }
+  ResumeRequests(attempt, first, ContentionPolicy::kChaining);
+}
+
+// Tells the groups that are not paused what the results of the others allow. An ordered transaction
+// takes longer to commit, so it also passes on the locks that were not contended.
+void UpdateLockReleases(Attempt& attempt) {
+  const bool has_ordered_group = std::ranges::any_of(attempt.participants, &Participant::IsOrdered);
+  for (Participant& participant : attempt.participants) {
+    if ((participant.policy <= ContentionPolicy::kSuspended && !has_ordered_group) ||
+        participant.lock_release != LockRelease::kAtDecision) {
+      continue;
+    }
+    participant.lock_release = ChooseLockRelease(attempt, participant);
+    if (participant.lock_release == LockRelease::kAtDecision) continue;
+    SendProceed(attempt, participant);
+  }
+}
+
+// Whether the error follows from the rows that a request has read, and not from a wait or a limit.
+bool IsDataError(const Status& status) {
+  constexpr std::array<std::string_view, 5> kOtherClasses = {"40", "53", "54", "55", "57"};
+  return std::ranges::count(kOtherClasses, status.GetError().code.GetText().substr(0, 2)) == 0;
+}
+
+// Withdraws the proposals while another group waits.
+void LimitOpenProposals(Attempt& attempt, WaitContext& context) {
+  if (!HasRunningRequest(attempt) || std::ranges::none_of(attempt.participants, HasOpenProposal))
+    return attempt.proposal_timer.reset();
+  if (attempt.unsent_request_count > 0 ||
+      std::ranges::any_of(attempt.participants, IsWaitingInTrial))
+    return WithdrawProposals(attempt);
+  if (attempt.proposal_timer != nullptr) return;
+  attempt.proposal_timer = attempt.participants[0].client->GetLoop().CreateTimer([&] {
+    WithdrawProposals(attempt);
+    context.advance_call.Schedule();
+  });
+  attempt.proposal_timer->Start(kOpenProposalTimeout);
 }
 
 }  // namespace
 
-void ResumePausedRequests(Attempt& attempt) {
-  while (attempt.snapshot.HasUnlockedRead() ||
-         std::ranges::none_of(attempt.participants, IsRunning)) {
-    Participant* participant = FindLeastContended(attempt);
-    if (participant == nullptr) {
-      if (ChooseLockRelease(attempt, /*has_all_other_locks=*/true) == LockRelease::kAtPrepare)
-        PassContendedLocksOn(attempt);
-      return;
-    }
-    participant->is_paused = false;
-    const Participant* next = FindLeastContended(attempt);
-    participant->lock_release = ChooseLockRelease(attempt, /*has_all_other_locks=*/next == nullptr);
-    SendProceed(attempt, *participant,
-                next == nullptr ? kMaxContentionLevel : next->contention_level);
+bool IsTrialLikelyElsewhere(const Attempt& attempt, const Participant& participant) {
+  return std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+    return &other != &participant && other.client->GetContentionHistory().IsTrialLikely();
+  });
+}
+
+void RequestEarlyProposals(Attempt& attempt) {
+  if (attempt.participants.size() < 2 || !attempt.snapshot.IsWhole() || !MayPassLocksOn(attempt))
+    return;
+  bool is_agreement_likely = false;
+  for (const Participant& participant : attempt.participants) {
+    // An early proposal cannot allow for predecessors on other groups.
+    if (participant.policy != ContentionPolicy::kUndecided) return;
+    is_agreement_likely |= participant.client->GetContentionHistory().IsAgreementLikely();
   }
+  for (Participant& participant : attempt.participants) {
+    if (is_agreement_likely && IsUnfinished(participant)) RequestProposal(attempt, participant);
+  }
+}
+
+void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
+  EndFailedAttempt(attempt, context);
+  if (!attempt.fatal_status.IsOk()) return;
+  if (attempt.snapshot.HasUnlockedRead()) {
+    // No snapshot sees an undecided version, so it would make that read outdated.
+    for (Participant& participant : attempt.participants) {
+      if (IsPaused(participant)) ResumeRequests(attempt, participant, ContentionPolicy::kExclusive);
+    }
+  } else if (std::ranges::any_of(attempt.participants, IsPaused) && !HasRunningRequest(attempt)) {
+    CanBeOrdered(attempt) ? ResumeInOrder(attempt) : ResumeOneAtATime(attempt);
+  }
+  UpdateLockReleases(attempt);
+  LimitOpenProposals(attempt, context);
+}
+
+void EndFailedAttempt(Attempt& attempt, WaitContext& context) {
+  const Status& failure = attempt.request_failure;
+  if (failure.IsOk() || !attempt.has_sent_final_request || !attempt.fatal_status.IsOk()) return;
+  const auto stalls_row = [&](const Participant& participant) {
+    const bool has_released_row =
+        participant.has_failed_in_one_chain && !MayChainElsewhere(attempt, participant);
+    return IsPaused(participant) || (participant.IsOrdered() && !has_released_row);
+  };
+  if (std::ranges::none_of(attempt.participants, stalls_row)) return;
+  if (IsConflict(failure)) {
+    attempt.fatal_status = failure;
+  } else if (IsDataError(failure) && attempt.snapshot.IsWhole() &&
+             context.retry_policy.RequestDryRun()) {
+    attempt.fatal_status = MakeDryRunError();
+  }
+  context.progress.NotifyAll();
+}
+
+Status MakeDryRunError() {
+  return MakeError(sql_state::kSerializationFailure,
+                   "could not serialize access due to concurrent update");
+}
+
+void RevokeClaims(Attempt& attempt, WaitContext& context) {
+  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
+      std::ranges::none_of(attempt.participants, IsWaitingInTrial))
+    return;
+  attempt.fatal_status =
+      MakeError(sql_state::kSerializationFailure,
+                "could not serialize access due to an older transaction's row lock");
+  context.progress.NotifyAll();
 }
 
 void PassContendedLocksOn(Attempt& attempt) {
   if (attempt.keeps_locks) return;
   for (Participant& participant : attempt.participants) {
-    if (participant.contention_level == 0 || participant.ReleasesLocksEarly()) continue;
+    if (participant.policy == ContentionPolicy::kUndecided ||
+        participant.lock_release != LockRelease::kAtDecision) {
+      continue;
+    }
     participant.lock_release = LockRelease::kAtPrepare;
-    SendProceed(attempt, participant, kMaxContentionLevel);
+    SendProceed(attempt, participant);
   }
 }
 

@@ -58,14 +58,15 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   // A transaction that has only read carries on after its session has expired.
   if (request.acquires_locks) std::ignore = CheckAlive();
   if (request.acquires_locks && attempt_.fatal_status.IsOk() &&
-      std::ranges::any_of(attempt_.participants, &Participant::ReleasesLocksEarly)) {
+      std::ranges::any_of(attempt_.participants, &Participant::ForbidsFurtherLocks)) {
     // Waiting for a lock now could close a cycle of commits that wait for each other.
     attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
                                       "a lock was requested after the transaction's final request");
   }
   GroupClient& client = *cluster_.groups.at(request.group);
   commit_.WithdrawEarlyPrepare(client);
-  const bool acquires_locks = request.acquires_locks;
+  request.is_final &= !attempt_.is_dry_run;
+  const bool may_prepare = request.acquires_locks && !attempt_.is_dry_run;
   const bool accepts_any_replica = request.accepts_any_replica;
   const uint64_t fragment_id = request.code->id;
   auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
@@ -74,14 +75,19 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
     stream->SetReplicaChooser(
         [this]() -> GroupClient& { return *cluster_.groups[ChooseReplicaGroup()]; });
   }
-  if (acquires_locks) commit_.PrepareEarly(client, fragment_id);
+  if (may_prepare) commit_.PrepareEarly(client, fragment_id);
   return stream;
+}
+
+void DistributedTransaction::MarkWhole() {
+  attempt_.snapshot.MarkWhole();
+  attempt_.is_dry_run |= std::exchange(needs_dry_run_, false);
 }
 
 void DistributedTransaction::AdvanceRequests() {
   if (!commit_.IsActive() || !attempt_.fatal_status.IsOk()) return;
   commit_.PrepareAfterFinalRequest();
-  ResumePausedRequests(attempt_);
+  ResumePausedRequests(attempt_, context_);
 }
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {
@@ -95,6 +101,7 @@ Task<Status> DistributedTransaction::WaitForPredecessors() {
 }
 
 Task<Status> DistributedTransaction::WaitForLockingRequests() {
+  if (attempt_.is_dry_run) co_return attempt_.fatal_status = MakeDryRunError();
   CO_RETURN_IF_ERROR(co_await WaitForOutstandingLocks());
   if (!context_.retry_policy.GetContendedRow()) co_return Status();
   // Its statement has started early, and would report the conflict when it is too late for a retry.
@@ -116,6 +123,7 @@ Task<Status> DistributedTransaction::MoveSnapshot(bool keeps_catalog, CatalogLoa
   // early can request more of them meanwhile.
   do {
     if (attempt_.snapshot.IsWhole()) CO_RETURN_IF_ERROR(co_await WaitForOutstandingLocks());
+    EndFailedAttempt(attempt_, context_);
     CO_RETURN_IF_ERROR(attempt_.fatal_status);
     CO_RETURN_IF_ERROR(CheckReads());
     epoch = attempt_.snapshot.GetRenewalEpoch();
@@ -187,7 +195,7 @@ Status DistributedTransaction::RollBackOnGroups(CommandId command_id, uint32_t r
         data_protocol::RollBackToCommand{GetId(), command_id, repetition_number});
   }
   attempt_.snapshot.RecordRollback(command_id);
-  attempt_.has_failed_request = false;
+  attempt_.request_failure = {};
   context_.retry_policy.ClearContendedRow();
   return {};
 }
@@ -270,6 +278,9 @@ bool DistributedTransaction::CanRetry(const Status& error) const {
 Task<Status> DistributedTransaction::Retry() {
   RetryPolicy& policy = context_.retry_policy;
   CHECK(!policy.IsIdExposed() && !commit_.IsDeciding());
+  if (attempt_.snapshot.HasOutdatedRead() &&
+      std::ranges::any_of(attempt_.participants, &Participant::IsOrdered))
+    policy.RecordOutdatedOrderedRun();
   const bool reserves_rows = policy.ShouldReserveLockedRows(
       {.has_outdated_read = attempt_.snapshot.HasOutdatedRead(),
        .needs_reserved_rows = locks_.NeedsReservedRows(),
@@ -320,6 +331,7 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
 void DistributedTransaction::StartAttempt(TransactionStart start) {
   attempt_.id = start.id;
   attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional);
+  needs_dry_run_ = context_.retry_policy.NeedsDryRun();
   context_.retry_policy.StartAttempt();
   commit_.StartAttempt();
 }
@@ -330,9 +342,13 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
     reservations_.Release();
     co_return start.GetStatus();
   }
+  // One DDL commit fails every transaction of a hot row. If all their retries kept their locks,
+  // they would commit one at a time.
+  const bool stays_ordered = attempt_.id == attempt_.age &&
+                             std::ranges::any_of(attempt_.participants, &Participant::IsOrdered);
   attempt_ = {.age = attempt_.age,
               .snapshot = std::move(attempt_.snapshot),
-              .keeps_locks = context_.retry_policy.ShouldKeepLocks()};
+              .keeps_locks = context_.retry_policy.ShouldKeepLocks() && !stays_ordered};
   StartAttempt(*std::move(start));
   last_command_id_ = 0;
   locks_.ReleaseAll();

@@ -44,7 +44,10 @@ class DistributedTransaction final : public Transaction {
   size_t GetQueuedRequestSize(GroupId group) const override {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
-  void MarkWhole() override { attempt_.snapshot.MarkWhole(); }
+  void MarkWhole() override;
+  void SetContentionHandler(Function<void()> handler) override {
+    context_.handle_contention = std::move(handler);
+  }
   Status EndWhole() override { return attempt_.FailOnError(attempt_.snapshot.EndWhole()); }
   Task<Status> WaitForLockingRequests() override;
   void RecordCatalogRead() override { attempt_.snapshot.RecordCatalogRead(); }
@@ -133,6 +136,7 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
+  bool needs_dry_run_ = false;  // The current attempt is one if it is whole.
   bool is_waiting_for_tables_ = false;
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};

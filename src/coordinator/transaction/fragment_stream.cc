@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/metrics.h"
+#include "coordinator/transaction/contended_requests.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -83,6 +84,7 @@ void FragmentStream::SendRequest() {
       .is_snapshot_provisional = read_mode_.is_snapshot_provisional,
       .locks_first = read_mode_.locks_first,
       .is_read_committed = read_mode_.is_read_committed,
+      .is_dry_run = attempt_.is_dry_run,
       .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
@@ -110,6 +112,8 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   }
   ++participant->locking_request_count;
   execute.prepares = participant->is_prepare_requested = request_.is_final;
+  execute.reports_finish =
+      execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
   ++participant->outstanding_request_count;
   is_locking_ = true;
   if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
@@ -123,7 +127,13 @@ void FragmentStream::EndLockingRequest() {
   if (is_unsent_ || is_locking_) context_.progress.NotifyAll();
   if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
   if (!std::exchange(is_locking_, false)) return;
-  --attempt_.FindParticipant(GetClient())->outstanding_request_count;
+  Participant& participant = *attempt_.FindParticipant(GetClient());
+  if (--participant.outstanding_request_count == 0 &&
+      participant.policy <= data_protocol::ContentionPolicy::kSuspended) {
+    // As on the primary, after the rollback of a trial.
+    participant.policy = data_protocol::ContentionPolicy::kUndecided;
+    participant.contention.reset();
+  }
   context_.advance_call.Schedule();
 }
 
@@ -139,12 +149,17 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
+  attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);
   }
   if (!response.status.IsOk()) {
-    attempt_.has_failed_request |= request_.acquires_locks;
+    if (request_.acquires_locks && attempt_.request_failure.IsOk()) {
+      attempt_.request_failure = response.status;
+      attempt_.FindParticipant(GetClient())->has_failed_in_one_chain =
+          response.predecessor_ids.size() <= 1;
+    }
     if (response.status.HasCode(sql_state::kSnapshotTooOld)) {
       // Age alone never ends a snapshot's retention, so a retry can succeed, and clients retry
       // 40001.
@@ -162,8 +177,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     EndLockingRequest();
     if (request_.acquires_locks && request_.is_final) {
       Participant& participant = *attempt_.FindParticipant(GetClient());
-      participant.is_prepared =
-          participant.lock_release != data_protocol::LockRelease::kWithoutPrepare;
+      participant.is_prepared = true;
       participant.write_position = GetClient().GetWritePosition(response);
     }
   } else if (request_.acquires_locks) {
@@ -203,14 +217,20 @@ void FragmentStream::HandleSnapshotMiss() {
   GetClient().Send(data_protocol::AddSnapshot{read_mode_.shared_snapshot->snapshot});
 }
 
-void FragmentStream::HandleContention(data_protocol::ContentionLevel level) {
-  Participant& participant = *attempt_.FindParticipant(GetClient());
-  participant.contention_level = level;
-  participant.is_paused = true;
+void FragmentStream::HandleContention(const data_protocol::RowContended& report) {
+  attempt_.FindParticipant(GetClient())->contention = report;
+  if (context_.handle_contention) context_.handle_contention();
   context_.advance_call.Schedule();
 }
 
-void FragmentStream::HandleFragmentFinished() {
+void FragmentStream::HandleTimestampProposal(data_protocol::OrderTimestamp timestamp) {
+  attempt_.timestamp = std::max(attempt_.timestamp, timestamp);
+  attempt_.FindParticipant(GetClient())->proposal_state = ProposalState::kReceived;
+  context_.advance_call.Schedule();
+}
+
+void FragmentStream::HandleFragmentFinished(data_protocol::OrderTimestamp timestamp) {
+  attempt_.timestamp = std::max(attempt_.timestamp, timestamp);
   attempt_.FindParticipant(GetClient())->has_finished_fragments = true;
   context_.advance_call.Schedule();
 }
@@ -221,7 +241,7 @@ void FragmentStream::HandleFailure(const Status& status) {
   // A request that waits for a contended row or for its vote has not caused the loss.
   const Participant* waiter = attempt_.FindParticipant(GetClient());
   const bool was_waiting =
-      waiter != nullptr && (waiter->contention_level > 0 || waiter->has_finished_fragments);
+      waiter != nullptr && (waiter->contention || waiter->has_finished_fragments);
   EventLoop& loop = GetClient().GetLoop();
   if (is_link_lost && was_running && !was_waiting && !GetClient().HasSteppedDown(route_.term)) {
     context_.primary_losses.RecordLoss(request_.command_id, route_, loop.GetTime() - send_time_,

@@ -34,8 +34,9 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void SendRequest() override;
   void HandleResponse(data_protocol::Response& response) override;
   void HandleSnapshotMiss() override;
-  void HandleContention(data_protocol::ContentionLevel level) override;
-  void HandleFragmentFinished() override;
+  void HandleContention(const data_protocol::RowContended& report) override;
+  void HandleTimestampProposal(data_protocol::OrderTimestamp timestamp) override;
+  void HandleFragmentFinished(data_protocol::OrderTimestamp timestamp) override;
   void HandleFailure(const Status& status) override;
 
   void RegisterLockingRequest(data_protocol::Execute& execute);

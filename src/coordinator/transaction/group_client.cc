@@ -91,6 +91,7 @@ void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode
 }
 
 void GroupClient::Dispatch(GroupCall& call) {
+  contention_history_.RecordRequest();
   call.request_id_ = next_request_id_++;
   sent_calls_.emplace(call.request_id_, &call);
   call.SendRequest();
@@ -180,11 +181,16 @@ void GroupClient::HandleMessage(std::string_view message) {
                  },
                  [&](const data_protocol::Probe& probe) { handle_probe_(probe); },
                  [&](data_protocol::RowContended notice) {
-                   if (auto* call = find_call(notice.request_id))
-                     call->HandleContention(notice.level);
+                   if (notice.locking_request_count > 0) contention_history_.RecordTrial();
+                   if (auto* call = find_call(notice.request_id)) call->HandleContention(notice);
+                 },
+                 [&](data_protocol::TimestampProposal proposal) {
+                   if (auto* call = find_call(proposal.request_id))
+                     call->HandleTimestampProposal(proposal.timestamp);
                  },
                  [&](data_protocol::FragmentFinished notice) {
-                   if (auto* call = find_call(notice.request_id)) call->HandleFragmentFinished();
+                   if (auto* call = find_call(notice.request_id))
+                     call->HandleFragmentFinished(notice.timestamp);
                  },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
                  [&](data_protocol::Demoted) { demoted_term_ = route_.term; },

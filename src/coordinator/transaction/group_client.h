@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "coordinator/transaction/contention_history.h"
 #include "coordinator/transaction/copy_tracker.h"
 #include "coordinator/transaction/delta_feed.h"
 #include "rpc/node_environment.h"
@@ -42,8 +43,9 @@ class GroupCall : public boost::intrusive::list_base_hook<
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
   virtual void HandleSnapshotMiss() {}
-  virtual void HandleContention(data_protocol::ContentionLevel /*level*/) {}
-  virtual void HandleFragmentFinished() {}
+  virtual void HandleContention(const data_protocol::RowContended& /*report*/) {}
+  virtual void HandleTimestampProposal(data_protocol::OrderTimestamp /*timestamp*/) {}
+  virtual void HandleFragmentFinished(data_protocol::OrderTimestamp /*timestamp*/) {}
   // The call has finished: with 40001 if the link broke after SendRequest(), and with 57P03 if the
   // group has had no reachable primary for GroupClient::kTimeout. It may be started again.
   virtual void HandleFailure(const Status& status) = 0;
@@ -80,6 +82,7 @@ class GroupClient final : private LinkHandler {
   // When the link reopened after its last loss without a demotion. Requires: IsOpen().
   TimePoint GetLossTime() const { return *recovery_time_; }
   EventLoop& GetLoop() const { return environment_.loop; }
+  ContentionHistory& GetContentionHistory() { return contention_history_; }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
   session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {
@@ -116,6 +119,7 @@ class GroupClient final : private LinkHandler {
   Term opened_term_ = 0;
   Term demoted_term_ = 0;
   std::optional<TimePoint> recovery_time_;
+  ContentionHistory contention_history_;
   CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;

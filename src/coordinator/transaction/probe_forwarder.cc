@@ -1,5 +1,7 @@
 #include "coordinator/transaction/probe_forwarder.h"
 
+#include "coordinator/transaction/contended_requests.h"
+
 namespace snapshard::coordinator {
 namespace {
 
@@ -8,8 +10,8 @@ constexpr size_t kMaxProbeCountPerSecond = 4096;
 
 }  // namespace
 
-ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age,
-                               const Attempt& attempt, const WaitContext& context)
+ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
+                               WaitContext& context)
     : forwarders_(forwarders), age_(age), attempt_(attempt), context_(context) {
   forwarders_[age_] = this;
 }
@@ -22,6 +24,7 @@ ProbeForwarder::~ProbeForwarder() {
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The locks of an earlier attempt are about to be released.
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
+  if (probe.revokes_claim) return RevokeClaims(attempt_, context_);
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);

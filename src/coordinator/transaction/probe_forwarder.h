@@ -12,8 +12,8 @@ namespace snapshard::coordinator {
 class ProbeForwarder {
  public:
   // Adds itself to `forwarders`. The arguments outlive it.
-  ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, const Attempt& attempt,
-                 const WaitContext& context);
+  ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
+                 WaitContext& context);
   ProbeForwarder(const ProbeForwarder&) = delete;
   ~ProbeForwarder();
 
@@ -22,8 +22,8 @@ class ProbeForwarder {
  private:
   ProbeForwarders& forwarders_;
   const TransactionId age_;
-  const Attempt& attempt_;
-  const WaitContext& context_;
+  Attempt& attempt_;
+  WaitContext& context_;
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.

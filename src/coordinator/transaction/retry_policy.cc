@@ -12,6 +12,7 @@ constexpr Duration kRetryBackoffStep = 2ms;
 constexpr Duration kMaxRetryBackoff = 100ms;
 // A session repeats attempts for 20 s, so a longer backoff only delays its error.
 constexpr Duration kMaxLossBackoff = 10s;
+constexpr uint32_t kMaxDryRunCount = 4;
 
 }  // namespace
 
@@ -19,10 +20,16 @@ bool RetryPolicy::CanRetry(const Status& error) const {
   return IsConflict(error) && !is_id_exposed_;
 }
 
+bool RetryPolicy::RequestDryRun() {
+  needs_dry_run_ = dry_run_count_ < kMaxDryRunCount;
+  if (needs_dry_run_) ++dry_run_count_;
+  return needs_dry_run_;
+}
+
 bool RetryPolicy::ShouldReserveLockedRows(const FailureCauses& causes) const {
   // The victim of a deadlock must release its locks, as must an attempt whose successor waits.
   return (causes.has_outdated_read || has_outdated_catalog_ || causes.needs_reserved_rows) &&
-         !contended_row_ && !causes.was_aborted_by_global_lock && !loss_backoff_;
+         !contended_row_ && !causes.was_aborted_by_global_lock && !loss_backoff_ && !needs_dry_run_;
 }
 
 std::optional<Duration> RetryPolicy::GetLossBackoff() const {
@@ -31,12 +38,12 @@ std::optional<Duration> RetryPolicy::GetLossBackoff() const {
 }
 
 Duration RetryPolicy::GetMaxRandomBackoff(bool has_reservations) const {
-  if (has_reservations || contended_row_) return Duration::zero();
+  if (has_reservations || contended_row_ || needs_dry_run_) return Duration::zero();
   return std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
 }
 
 void RetryPolicy::StartAttempt() {
-  has_outdated_catalog_ = false;
+  has_outdated_catalog_ = has_outdated_ordered_run_ = needs_dry_run_ = false;
   contended_row_.reset();
   loss_backoff_.reset();
 }

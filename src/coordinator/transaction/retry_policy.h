@@ -35,6 +35,10 @@ class RetryPolicy {
   void RecordPrimaryLoss(std::optional<Duration> backoff) {
     loss_backoff_ = std::max(loss_backoff_, backoff);
   }
+  // An ordered attempt has had an outdated read. Its rows cannot become reservations.
+  void RecordOutdatedOrderedRun() { has_outdated_ordered_run_ = true; }
+  // Makes the next attempt a dry run. Returns false after several, which have all succeeded.
+  bool RequestDryRun();
 
   // Whether the abort turns the attempt's row locks into reservations for the next one.
   bool ShouldReserveLockedRows(const FailureCauses& causes) const;
@@ -44,7 +48,8 @@ class RetryPolicy {
   // `has_reservations` tells whether rows or global locks are held for that attempt.
   Duration GetMaxRandomBackoff(bool has_reservations) const;
   // Whether the next attempt passes no lock on, so that it can reserve all for its successor.
-  bool ShouldKeepLocks() const { return has_outdated_catalog_; }
+  bool ShouldKeepLocks() const { return has_outdated_catalog_ || has_outdated_ordered_run_; }
+  bool NeedsDryRun() const { return needs_dry_run_; }
 
   void RecordRetry() { ++retry_count_; }
   bool HasRetried() const { return retry_count_ > 0; }
@@ -53,6 +58,9 @@ class RetryPolicy {
 
  private:
   uint32_t retry_count_ = 0;
+  uint32_t dry_run_count_ = 0;
+  bool needs_dry_run_ = false;
+  bool has_outdated_ordered_run_ = false;
   bool is_id_exposed_ = false;
   bool has_outdated_catalog_ = false;
   std::optional<ContendedRow> contended_row_;

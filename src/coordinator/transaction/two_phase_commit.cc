@@ -62,6 +62,7 @@ void TwoPhaseCommit::PrepareAfterFinalRequest() {
     attempt_.has_sent_final_request = true;
     early_prepare_timer_.reset();
     early_prepares_.PrepareAll();
+    RequestEarlyProposals(attempt_);
   }
 }
 
@@ -72,6 +73,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
   CHECK(!attempt_.snapshot.IsProvisional() ||
         (attempt_.snapshot.IsWhole() && !attempt_.participants.empty()));
+  if (attempt_.is_dry_run) co_return attempt_.FailOnError(MakeDryRunError());
   CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
   if (attempt_.participants.empty() && catalog_change == nullptr &&
       !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&

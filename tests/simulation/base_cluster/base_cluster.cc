@@ -4,10 +4,10 @@
 #include <functional>
 #include <ranges>
 
+#include "common/metrics.h"
 #include "datanode/data_node.h"
 #include "manager/manager.h"
 #include "simulation/environment/latent_damage.h"
-#include "simulation/memory_store/memory_store.h"
 #include "storage/key_range.h"
 #include "storage/row_cache.h"
 
@@ -53,7 +53,8 @@ void BaseCluster::KillNodes() {
 
 Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& environment,
                                                            const ReplicationOptions& options) {
-  KeyValueStoreFactory open_store = CreateMemoryStoreFactory(environment.file_system);
+  KeyValueStoreFactory open_store =
+      CreateMemoryStoreFactory(environment.file_system, options_.cache_miss_period);
   if (environment.node_id.role == NodeRole::kManager) {
     auto application = std::make_unique<ManagerApplication>();
     ASSIGN_OR_RETURN(application->manager, Manager::Open(environment, options, open_store));
@@ -63,10 +64,12 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     auto application = std::make_unique<DataApplication>();
     // Tiny sizes, so that pages are split, evicted and written back all the time.
     Random& random = simulation.GetRandom();
-    open_store = AddRowCache(std::move(open_store),
-                             {.capacity = size_t{256} << random.GenerateBelow(10),
-                              .max_dirty_size = size_t{16} << random.GenerateBelow(10),
-                              .page_size = size_t{32} << random.GenerateBelow(5)});
+    if (options_.has_row_cache) {
+      open_store = AddRowCache(std::move(open_store),
+                               {.capacity = size_t{256} << random.GenerateBelow(10),
+                                .max_dirty_size = size_t{16} << random.GenerateBelow(10),
+                                .page_size = size_t{32} << random.GenerateBelow(5)});
+    }
     KeyValueStoreFactory open_and_keep_store = [&](const Path& directory) {
       Result<std::unique_ptr<KeyValueStore>> store = open_store(directory);
       if (store.IsOk()) application->store = store->get();
@@ -136,6 +139,14 @@ Status BaseCluster::CheckMemberCleanup(
   }
   if (rows == ReadKeyspace(GetDataNodeId(node_id.group, 0), Keyspace::kRows)) return {};
   return MakeViolation("P1: {} stores other rows than member 0", node_id.GetName());
+}
+
+uint64_t GetCounterValue(std::string_view name) {
+  const std::string metrics = FormatMetrics(std::array<std::string_view, 2>{"coordinator", "data"});
+  const std::string prefix = fmt::format("\nsnapshard_{} ", name);
+  const size_t offset = metrics.find(prefix);
+  CHECK(offset != std::string::npos);
+  return std::stoull(metrics.substr(offset + prefix.size()));
 }
 
 }  // namespace snapshard::simulation

@@ -7,6 +7,7 @@
 
 #include "datanode/data_node_options.h"
 #include "simulation/environment/deployment.h"
+#include "simulation/memory_store/memory_store.h"
 #include "storage/key_value_store.h"
 #include "txn/shard_access.h"
 
@@ -19,6 +20,8 @@ struct ClusterOptions {
   SimulationOptions simulation{.group_count = 2};
   ReplicationOptions replication{.initial_segment_size = 4096};
   DataNodeOptions data_node;
+  uint64_t cache_miss_period = kDefaultCacheMissPeriod;
+  bool has_row_cache = true;  // A tiny one, which sends many more reads to a worker.
   uint16_t coordinator_count = 2;
   uint16_t loop_count = 1;
   // Of each loop, while a workload runs.
@@ -35,6 +38,9 @@ template <typename... Arguments>
 Error MakeViolation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return MakeError(sql_state::kInternalError, format, std::forward<Arguments>(arguments)...);
 }
+
+// Returns the sum of a coordinator's or data node's counter over all simulations of this process.
+uint64_t GetCounterValue(std::string_view name);
 
 // The production manager and data nodes. A subclass supplies the coordinators and their fragments.
 class BaseCluster {

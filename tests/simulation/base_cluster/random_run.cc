@@ -72,4 +72,10 @@ void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts
   for (const auto& [name, count] : faults.GetFaultCounts()) totals[std::string(name)] += count;
 }
 
+void CopyContentionCounters(EventCounts& totals) {
+  for (const char* name : {"data_trials_total", "data_timestamp_agreements_total",
+                           "data_trial_mispredictions_total", "data_dependent_aborts_total"})
+    totals[name] = GetCounterValue(name);
+}
+
 }  // namespace snapshard::simulation

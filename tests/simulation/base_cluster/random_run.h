@@ -21,4 +21,7 @@ ClusterOptions GenerateClusterOptions(uint64_t seed);
 void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts& totals,
                         int gap_factor = 1);
 
+// Shows in `totals` how often this process has reached the paths of ordered locks.
+void CopyContentionCounters(EventCounts& totals);
+
 }  // namespace snapshard::simulation

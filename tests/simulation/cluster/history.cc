@@ -34,6 +34,7 @@ class HistoryChecker {
       if (!IsCommitted(*attempt)) continue;
       for (const auto& [key, row] : attempt->effects.writes) writers_[key].push_back(attempt);
     }
+    for (auto& [key, writers] : writers_) SortByCommitOrder(key, writers);
   }
 
   std::vector<std::string> Check() && {
@@ -54,6 +55,30 @@ class HistoryChecker {
   template <typename... Arguments>
   void Report(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     violations_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  // No snapshot may separate the commits of a chain. They are ordered by the versions that they
+  // read.
+  void SortByCommitOrder(RowKey key, Attempts& writers) const {
+    std::map<TransactionId, TransactionId> predecessor_ids;
+    std::map<TransactionId, std::pair<size_t, size_t>> ranks;
+    for (const AttemptRecord* writer : writers) {
+      ranks[writer->id].first = CountSnapshotsWithout(*writer);
+      for (const auto& [read_key, row] : writer->reads) {
+        if (writer->is_whole && read_key == key && row)
+          predecessor_ids[writer->id] = row->writer_id;
+      }
+    }
+    for (auto& [writer_id, rank] : ranks) {
+      for (TransactionId id = writer_id;
+           predecessor_ids.contains(id) && ranks.at(id).first == rank.first &&
+           rank.second < writers.size();
+           id = predecessor_ids.at(id)) {
+        ++rank.second;
+      }
+    }
+    std::ranges::sort(writers, {},
+                             [&](const AttemptRecord* writer) { return ranks.at(writer->id); });
   }
 
   void CheckUniqueness() {
@@ -106,6 +131,7 @@ class HistoryChecker {
   void CheckWriteConflicts() {
     for (const auto& [key, writers] : writers_) {
       for (size_t index = 1; index < writers.size(); ++index) {
+        if (writers[index]->is_whole) continue;  // CheckReads() requires it to read that write.
         if (writers[index]->snapshot.IsVisible(writers[index - 1]->id)) continue;
         Report("P3: the concurrent transactions {} and {} both wrote row {}/{}",
                writers[index - 1]->id, writers[index]->id, key.group, key.index);
@@ -156,10 +182,14 @@ class HistoryChecker {
   }
 
   // A read returns the last committed write that is visible in its snapshot, and nothing else.
+  // That of a whole transaction directly precedes its commit.
   void CheckReads(const AttemptRecord& attempt) {
     for (const auto& [key, row] : attempt.reads) {
       const Attempts& writers = writers_[key];
-      const auto next_writer = FindFirstInvisible(writers, attempt.snapshot);
+      const bool is_newest = attempt.is_whole && key != kDefinitionKey;
+      if (is_newest && !IsCommitted(attempt)) continue;
+      const auto next_writer = is_newest ? std::ranges::find(writers, &attempt)
+                                         : FindFirstInvisible(writers, attempt.snapshot);
       const std::optional<Row> expected_row =
           next_writer == writers.begin() ? std::nullopt
                                          : (*std::prev(next_writer))->effects.writes.at(key);
@@ -171,7 +201,9 @@ class HistoryChecker {
 
   // Certain writes must not commit between the snapshot and the commit of `attempt`.
   void CheckExclusions(const AttemptRecord& attempt) {
-    for (const RowKey& key : attempt.effects.locked_keys) CheckExclusion(attempt, key, "a lock");
+    for (const RowKey& key : attempt.effects.locked_keys) {
+      if (!attempt.is_whole) CheckExclusion(attempt, key, "a lock");
+    }
     if (!attempt.effects.writes.empty()) CheckExclusion(attempt, kDefinitionKey, "a table write");
     if (!attempt.has_scanned_table) return;
     for (const RowKey& key : writers_ | std::views::keys)

@@ -40,6 +40,8 @@ struct AttemptRecord {
   std::vector<std::pair<RowKey, std::optional<Row>>> reads;
   Effects effects;
   bool has_unlocked_read = false;
+  // It writes each row that it reads, in the newest version, which `snapshot` may not see.
+  bool is_whole = false;
   // It changed the definition after reading the table's rows, as an index backfill does.
   bool has_scanned_table = false;
   bool is_commit_requested = false;

@@ -47,6 +47,17 @@ TEST(HistoryTest, AcceptsAValidHistory) {
   EXPECT_THAT(CheckHistory(history), testing::IsEmpty());
 }
 
+TEST(HistoryTest, WholeTransactionMustReadTheWriteBeforeItsCommit) {
+  History history = CreateValidHistory();
+  AttemptRecord& attempt = AddConcurrentCommit(history);
+  attempt.is_whole = true;
+  attempt.effects.writes[kKey] = Row{.writer_id = attempt.id};
+  attempt.reads = {{kKey, Row{.writer_id = 2}}};
+  EXPECT_THAT(CheckHistory(history), testing::IsEmpty());
+  attempt.reads = {{kKey, Row{.writer_id = 1}}};
+  EXPECT_THAT(CheckHistory(history), testing::ElementsAre(testing::StartsWith("P2")));
+}
+
 TEST(HistoryTest, RejectsEachViolation) {
   const struct {
     std::string_view expected_violation;

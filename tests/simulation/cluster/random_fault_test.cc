@@ -37,6 +37,7 @@ TEST(RandomFaultTest, KeepsThePromises) {
     const std::vector<std::string> violations = RunWithFaults(seed, totals).violations;
     EXPECT_TRUE(violations.empty()) << "seed " << seed << ": " << violations.front();
   });
+  CopyContentionCounters(totals);
   fmt::print("totals: {}\n", totals);
 }
 

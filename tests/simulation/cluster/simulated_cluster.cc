@@ -111,6 +111,7 @@ void SimulatedCluster::StartClients(Coordinator& coordinator) {
   for (uint16_t loop_index = 0; loop_index < GetOptions().loop_count; ++loop_index) {
     for (int count = 0; count < GetOptions().client_count; ++count) {
       coordinator.StartClient(workload_.RunClient(coordinator.GetClient(loop_index)));
+      coordinator.StartClient(workload_.RunWholeTransfers(coordinator.GetClient(loop_index)));
     }
   }
 }

@@ -85,7 +85,8 @@ Workload::Workload(Random& random, GroupId group_count)
       group_count_(group_count),
       active_account_count_(random.GenerateBetween(2, kAccountCountPerGroup)),
       max_think_time_(milliseconds(40 << random.GenerateBelow(4))),
-      has_empty_transactions_(random.IsOneIn(3)) {
+      has_empty_transactions_(random.IsOneIn(3)),
+      has_whole_transfers_(random.IsOneIn(3)) {
   const std::array<std::pair<Procedure, uint64_t>, 8> max_weights = {{
       {&Workload::TransferInteractively, 10},
       {&Workload::TransferInOneStatement, 10},
@@ -126,9 +127,21 @@ Task<> Workload::RunEmptyTransactions(Client client) {
   }
 }
 
+Task<> Workload::RunWholeTransfers(Client client) {
+  constexpr Duration kBurstInterval = milliseconds(1500);
+  constexpr int kTransactionsPerBurst = 8;
+  while (has_whole_transfers_ && !is_stopped_) {
+    for (int count = 0; count < kTransactionsPerBurst && !is_stopped_; ++count)
+      RecordResult(client, co_await RunTransaction(client, &Workload::TransferAsWhole));
+    co_await Sleep(client.loop,
+                   kBurstInterval - client.loop.GetTime().time_since_epoch() % kBurstInterval);
+  }
+}
+
 Task<Status> Workload::RunTransaction(Client client, Procedure procedure) {
   RecordedTransaction transaction(client);
-  const bool is_provisional = procedure != &Workload::ChangeSchema && random_.IsOneIn(3);
+  const bool is_provisional = procedure != &Workload::ChangeSchema &&
+                              procedure != &Workload::TransferAsWhole && random_.IsOneIn(3);
   CO_RETURN_IF_ERROR(co_await (is_provisional
                                    ? transaction.BeginProvisionally(GenerateFirstStatement())
                                    : transaction.Begin()));
@@ -201,6 +214,13 @@ Task<Status> Workload::TransferInteractively(Client client, RecordedTransaction&
 
 Task<Status> Workload::TransferInOneStatement(Client /*client*/, RecordedTransaction& transaction) {
   return transaction.Execute(GenerateTransfer(), /*is_final=*/!random_.IsOneIn(3));
+}
+
+Task<Status> Workload::TransferAsWhole(Client /*client*/, RecordedTransaction& transaction) {
+  transaction.GetTransaction().MarkWhole();
+  transaction.GetRecord().is_whole = true;
+  if (random_.IsOneIn(10)) CO_RETURN_IF_ERROR(co_await transaction.Execute(GenerateTransfer()));
+  co_return co_await transaction.Execute(GenerateTransfer(), /*is_final=*/!random_.IsOneIn(10));
 }
 
 Task<Status> Workload::TransferWithSavepoints(Client client, RecordedTransaction& transaction) {

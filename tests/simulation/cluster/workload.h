@@ -27,6 +27,8 @@ class Workload {
   Task<> RunLongReports(Client client);
   // In some seeds, begins so many transactions that the proxy reads snapshots without the log.
   Task<> RunEmptyTransactions(Client client);
+  // In some seeds, runs bursts of whole transfers, which make their accounts hot.
+  Task<> RunWholeTransfers(Client client);
   void Stop() { is_stopped_ = true; }
 
   // The number of transactions that ended with each SQLSTATE. "lapsed" counts the attempts whose
@@ -42,6 +44,7 @@ class Workload {
 
   Task<Status> TransferInteractively(Client client, RecordedTransaction& transaction);
   Task<Status> TransferInOneStatement(Client client, RecordedTransaction& transaction);
+  Task<Status> TransferAsWhole(Client client, RecordedTransaction& transaction);
   Task<Status> TransferWithSavepoints(Client client, RecordedTransaction& transaction);
   Task<Status> InsertAndDelete(Client client, RecordedTransaction& transaction);
   Task<Status> LockAndTransfer(Client client, RecordedTransaction& transaction);
@@ -62,6 +65,7 @@ class Workload {
   const uint8_t active_account_count_;
   const Duration max_think_time_;
   const bool has_empty_transactions_;
+  const bool has_whole_transfers_;
   std::vector<Procedure> procedures_;
   bool is_stopped_ = false;
   std::map<std::string, uint64_t> result_counts_;

@@ -15,7 +15,6 @@ namespace snapshard {
 namespace {
 
 constexpr std::string_view kFileName = "contents";
-constexpr uint64_t kWouldBlockPeriod = 3;
 
 using Table = std::map<std::string, std::string, std::less<>>;
 using Tables = std::array<Table, kKeyspaceCount>;
@@ -74,8 +73,11 @@ class MemoryBatch final : public WriteBatch {
 
 class MemoryStore final : public KeyValueStore {
  public:
-  MemoryStore(FileSystem& file_system, Path directory, Tables tables)
-      : file_system_(file_system), directory_(std::move(directory)), tables_(std::move(tables)) {}
+  MemoryStore(FileSystem& file_system, Path directory, Tables tables, uint64_t cache_miss_period)
+      : file_system_(file_system),
+        cache_miss_period_(cache_miss_period),
+        directory_(std::move(directory)),
+        tables_(std::move(tables)) {}
 
   Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
                     std::string& value) override {
@@ -140,13 +142,14 @@ class MemoryStore final : public KeyValueStore {
 
  private:
   Status SimulateCacheMiss(ReadMode mode) {
-    if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % kWouldBlockPeriod == 0) {
+    if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % cache_miss_period_ == 0) {
       return GetWouldBlockStatus();
     }
     return {};
   }
 
   FileSystem& file_system_;
+  const uint64_t cache_miss_period_;
   const Path directory_;
   std::mutex mutex_;
   Tables tables_;
@@ -155,8 +158,9 @@ class MemoryStore final : public KeyValueStore {
 
 }  // namespace
 
-KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
-  return [&file_system](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
+KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system, uint64_t cache_miss_period) {
+  return [&file_system,
+          cache_miss_period](const Path& directory) -> Result<std::unique_ptr<KeyValueStore>> {
     Result<Tables> tables = LoadTables(file_system, directory);
     if (tables.IsOk()) {
       // A crash in Flush() can leave its rename volatile. RocksDB's open is durable too.
@@ -168,7 +172,8 @@ KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system) {
       tables = Tables();
     }
     RETURN_IF_ERROR(tables.GetStatus());
-    return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables));
+    return std::make_unique<MemoryStore>(file_system, directory, *std::move(tables),
+                                         cache_miss_period);
   };
 }
 

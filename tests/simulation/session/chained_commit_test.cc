@@ -128,16 +128,16 @@ TEST_F(UncommittedChainMemberTest, KeepsItsLocksAfterAFailure) {
 }
 
 TEST_F(UncommittedChainMemberTest, KeepsItsLocksAfterAFailureOnAnotherGroup) {
-  StartMember("", FormatAddition(1, 1) + ";" + FormatAddition(2, -200));
+  // Without a final request it is not ordered, and gets no dry run.
+  StartMember("", FormatAddition(1, 1) + ";" + FormatAddition(2, -200) + "; SELECT 1");
   EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "101;UPDATE 1;41;UPDATE 1;error 23514;Z;");
   EXPECT_FALSE(is_update_before_head_);
 }
 
 TEST_F(UncommittedChainMemberTest, RunsAgainIfAFailoverReleasesItsLocks) {
-  RunSuccessfully(*client_, "INSERT INTO entries VALUES (2, 1)");
-  StartMember("", FormatAddition(1, 1) + "; INSERT INTO entries VALUES (1, 1), (2, 1)");
+  StartMember("", FormatAddition(1, -60));
   primary_.Kill();
-  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "1101;UPDATE 1;41;UPDATE 1;error 23505;Z;");
+  EXPECT_EQ(UpdateAndCommitHead(uncontended_id_), "1101;UPDATE 1;error 23514;Z;");
   EXPECT_TRUE(is_update_before_head_);
 }
 
@@ -162,12 +162,23 @@ TEST_F(UncommittedChainMemberTest, ShowsNoResultIfATimeoutReleasesItsLocks) {
   EXPECT_TRUE(is_update_before_head_);
 }
 
-TEST_F(UncommittedChainMemberTest, KeepsAContendedRowIfItsPredecessorIsOnAnotherGroup) {
-  // Account 2 becomes the most contended row, which is locked last.
+TEST_F(ChainedCommitTest, DryRunFindsTheErrorWithoutThePredecessor) {
+  StartHead(FormatAddition(1, -60));
+  StartQuery(*client_,
+             FormatAddition(1, 1) + ";" + FormatAddition(1, 1) + ";" + FormatAddition(2, -200));
+  EXPECT_EQ(client_->TakeReplies(), "101;UPDATE 1;102;UPDATE 1;error 23514;Z;");
+}
+
+TEST_F(ChainedCommitTest, DryRunThatSucceedsDoesNotCommit) {
   RunTraffic(std::vector(8, FormatAddition(2, 0)), [&] { return chained_response_count_ >= 200; });
-  StartChain(FormatAddition(1, -60), FormatAddition(1, 1) + ";" + FormatAddition(2, -200));
-  EXPECT_EQ(UpdateAndCommitHead(2), "41;UPDATE 1;error 23514;Z;");
-  EXPECT_FALSE(is_update_before_head_);
+  // It fails only on the head's version. After its last dry run it keeps both hot rows.
+  StartChain(FormatAddition(1, -60), FormatAddition(2, 60) + ";" + FormatAddition(1, -60));
+  const auto writer = cluster_.LogIn();
+  simulation_.RunFor(100ms);
+  StartQuery(*writer, FormatAddition(2, 1000));
+  EXPECT_EQ(writer->TakeReplies(), "");
+  EXPECT_EQ(CommitHead(), "160;UPDATE 1;error 23514;Z;");
+  EXPECT_EQ(writer->AwaitReplies(), "1100;UPDATE 1;Z;");
 }
 
 TEST_F(ChainedCommitTest, TimeoutShowsNoUndecidedValue) {

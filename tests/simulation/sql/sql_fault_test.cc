@@ -36,6 +36,7 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   if (summary.violation.IsOk()) summary.violation = workload.Finish();
   summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
   workload.CountResults(summary.counts);
+  CopyContentionCounters(summary.counts);
   summary.counts["seconds"] = cluster.simulation.GetTime() / std::chrono::seconds(1);
   return summary;
 }

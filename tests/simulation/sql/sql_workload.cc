@@ -52,7 +52,14 @@ void SqlWorkload::StartClients(bool mixes_isolation_levels) {
     RecordingClient& client =
         add_client({.interruption_period = uint64_t{2} << random.GenerateBelow(5),
                     .sends_only_whole_transactions = true});
-    tasks_.emplace_back(RunBursts(client)).Start();
+    tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransaction)).Start();
+  }
+  // These make several accounts hot at once, so that groups have to agree on an order.
+  for (uint64_t count = random.IsOneIn(3) ? random.GenerateBetween(4, 10) : 0; count > 0; --count) {
+    RecordingClient& client =
+        add_client({.interruption_period = uint64_t{8} << random.GenerateBelow(6),
+                    .sends_only_whole_transactions = true});
+    tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransfer)).Start();
   }
   for (uint16_t index = 0; index < options.coordinator_count && random.IsOneIn(2); ++index) {
     tasks_
@@ -133,12 +140,13 @@ Task<> SqlWorkload::RunClient(RecordingClient& client,
   }
 }
 
-Task<> SqlWorkload::RunBursts(RecordingClient& client) {
+Task<> SqlWorkload::RunBursts(RecordingClient& client,
+                              Statements (TransactionGenerator::*generate)()) {
   constexpr Duration kBurstInterval = milliseconds(1500);
   constexpr int kTransactionsPerBurst = 8;
   while (!is_stopped_) {
     for (int count = 0; count < kTransactionsPerBurst && !is_stopped_; ++count) {
-      co_await RunTransaction(client, generator_.GenerateTransaction());
+      co_await RunTransaction(client, (generator_.*generate)());
     }
     co_await Sleep(loop_, kBurstInterval - cluster_.simulation.GetTime() % kBurstInterval);
   }

@@ -33,7 +33,7 @@ class SqlWorkload {
   Task<> RunClient(RecordingClient& client, Statements (TransactionGenerator::*generate)(),
                    Duration max_think_time);
   // All clients that run this start their bursts at the same instants.
-  Task<> RunBursts(RecordingClient& client);
+  Task<> RunBursts(RecordingClient& client, Statements (TransactionGenerator::*generate)());
   // Begins so many transactions that the coordinator takes IDs ahead of use, which enables
   // provisional snapshots and those that are read without the log.
   Task<> RunEmptyTransactions(RecordingClient& client);

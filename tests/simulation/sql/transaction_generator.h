@@ -15,6 +15,7 @@ class TransactionGenerator {
   explicit TransactionGenerator(Random& random);
 
   Statements GenerateTransaction();
+  Statements GenerateTransfer();
   Statements GenerateReport();
   // Reads every table, and through every key.
   Statements GenerateFullRead();
@@ -29,7 +30,6 @@ class TransactionGenerator {
   using Generator = Statements (TransactionGenerator::*)();
 
   Statements GenerateChange();
-  Statements GenerateTransfer();
   Statements GenerateAccountUpdate();
   Statements GenerateLockCheckWrite();
   Statements GenerateHoldChange();

@@ -27,8 +27,9 @@ class CommitChainTest : public testing::Test, protected TestGroup {
   }
 
   void SendProceed(const TestTransaction& transaction, protocol::LockRelease lock_release) {
-    SendMessage(protocol::Proceed{
-        .transaction_id = transaction.id, .may_chain = true, .lock_release = lock_release});
+    SendMessage(protocol::Proceed{.transaction_id = transaction.id,
+                                  .policy = protocol::ContentionPolicy::kChaining,
+                                  .lock_release = lock_release});
   }
 
   // The transactions write 1, 2 and so on.
@@ -134,11 +135,30 @@ TEST_F(CommitChainTest, PrepareAloneDoesNotPassALockOn) {
 TEST_F(CommitChainTest, TransactionThatCannotCommitDoesNotHoldTheChainUp) {
   BuildChain(1);
   TestTransaction failing = Begin();
-  TestTransaction failed_elsewhere = Begin();
+  TestTransaction dry_run = Begin();
   TestTransaction last = Begin();
   EXPECT_EQ(Await(SendWhole(failing, "update a 7; fail"), 50ms), "22012 a");
-  EXPECT_EQ(Await(SendWhole(failed_elsewhere, "update a 8", kWithoutPrepare), 50ms), "1");
+  EXPECT_EQ(Run(dry_run, "update a 8", {.locks_first = true, .is_dry_run = true}), "0");
   EXPECT_EQ(Await(SendWhole(last, "update a 2"), 50ms), "1");
+}
+
+TEST_F(CommitChainTest, FailedTransactionKeepsItsRowAndClaimIfItMayChainElsewhere) {
+  for (const bool may_chain_elsewhere : {false, true}) {
+    const std::vector<TestTransaction> chain = BuildChain(1);
+    const auto send_ordered = [&](TestTransaction& transaction, std::string_view script) {
+      const RequestId request_id =
+          Send(transaction, script, {.prepares = true, .locks_first = true});
+      EXPECT_EQ(Await(request_id, 10ms), "waiting");
+      SendMessage(protocol::Proceed{transaction.id, protocol::ContentionPolicy::kOrdered,
+                                    kAtPrepare, /*timestamp=*/0, may_chain_elsewhere});
+      return request_id;
+    };
+    TestTransaction failing = Begin();
+    EXPECT_EQ(Await(send_ordered(failing, "update a 7; fail"), 50ms).substr(0, 5), "22012");
+    TestTransaction next = Begin();
+    EXPECT_EQ(Await(SendWhole(next, "update a 2"), 50ms), may_chain_elsewhere ? "waiting" : "1");
+    for (const TestTransaction& transaction : {next, failing, chain[0]}) Abort(transaction);
+  }
 }
 
 TEST_F(CommitChainTest, OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes) {
@@ -152,6 +172,23 @@ TEST_F(CommitChainTest, OtherWriterWaitsForTheChainAndIsServedBeforeYoungerOnes)
   Commit(chain[0]);
   EXPECT_EQ(Await(interactive_id), "40001 a");
   EXPECT_EQ(Await(younger_id), "1");
+}
+
+TEST_F(CommitChainTest, ResponseHasTheTimestampOfThePredecessor) {
+  constexpr protocol::OrderTimestamp kTimestamp = 12345;
+  SendMessage(protocol::Proceed{BuildChain(1)[0].id, protocol::ContentionPolicy::kChaining,
+                                kAtPrepare, kTimestamp});
+  protocol::OrderTimestamp timestamp = 0;
+  GetSimulation().GetNetwork().SetObserver([&](const simulation::ObservedMessage& message) {
+    if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
+    const auto reply = *Decode<protocol::Reply>(message.bytes);
+    if (const auto* response = std::get_if<protocol::Response>(&reply))
+      timestamp = response->timestamp;
+  });
+  TestTransaction next = Begin();
+  EXPECT_EQ(Await(SendWhole(next, "update a 2")), "1");
+  EXPECT_EQ(timestamp, kTimestamp);
+  GetSimulation().GetNetwork().SetObserver(nullptr);
 }
 
 TEST_F(CommitChainTest, LengthIsBounded) {

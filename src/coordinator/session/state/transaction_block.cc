@@ -80,14 +80,20 @@ Task<Status> TransactionBlock::LoadCatalog() {
   co_return Status();
 }
 
+void TransactionBlock::MarkWhole() {
+  is_whole_ = true;
+  transaction_->MarkWhole();
+  // The queue of an overloaded row must not keep other transactions out.
+  transaction_->SetContentionHandler([this] { admission_.Release(); });
+}
+
 Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   if (HasSnapshot()) co_return co_await ConfirmSnapshot();
   CO_RETURN_IF_ERROR(pending_error_);
   snapshot_input_position_ = connection_.GetInputEndPosition();
   const bool is_whole = test_is_whole_();
   if (is_whole && allows_provisional && BeginProvisionally()) {
-    is_whole_ = true;
-    transaction_->MarkWhole();
+    MarkWhole();
     co_return interrupter_.GetReason();
   }
   Status status;
@@ -111,8 +117,8 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     DestroyTransaction();
     co_return status;
   }
-  is_whole_ = is_whole;
-  if (is_whole) transaction_->MarkWhole();
+  is_whole_ = false;
+  if (is_whole) MarkWhole();
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;

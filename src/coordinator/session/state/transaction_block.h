@@ -237,6 +237,7 @@ class TransactionBlock {
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
+  void MarkWhole();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
   // Removes the later savepoints.
