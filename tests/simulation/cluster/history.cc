@@ -78,7 +78,7 @@ class HistoryChecker {
       }
     }
     std::ranges::sort(writers, {},
-                             [&](const AttemptRecord* writer) { return ranks.at(writer->id); });
+                      [&](const AttemptRecord* writer) { return ranks.at(writer->id); });
   }
 
   void CheckUniqueness() {
