@@ -5,6 +5,8 @@
 
 namespace snapshard::sql {
 
+inline constexpr std::string_view kRecordFieldFunction = "record field";
+
 // What the functions below need from their session; see FunctionHost.
 class CatalogHost {
  public:
@@ -26,19 +28,6 @@ class CatalogHost {
 // object is looked up once, and stays the same if it is renamed. Returns any other one unchanged.
 Result<ExpressionPtr> FoldObjectName(const Catalog& catalog, const AccessContext& access,
                                      ExpressionPtr expression);
-
-// Determines which object a name denotes.
-struct NameContext {
-  const Catalog& catalog;
-  const AccessContext& access;
-};
-
-// Returns the qualified name in `target` of the object that `name` denotes in `source`. `type` is
-// regclass or a similar type. Returns nothing if there is no such object, or `name` still denotes
-// it.
-std::optional<std::string> TranslateObjectName(TypeId type, std::string_view name,
-                                               const NameContext& source,
-                                               const NameContext& target);
 
 // Returns the field at `index` of `record`, which has type `type`.
 ExpressionPtr MakeRecordField(ExpressionPtr record, size_t index, Type type);

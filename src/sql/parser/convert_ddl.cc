@@ -150,21 +150,20 @@ ast::Ddl TreeConverter::ConvertDoBlock(const DoStmt& node) {
 
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
   RefuseIf(node.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
+  bool has_legacy_nullif = false;
   for (const DefElem* option : GetElements<DefElem>(node.options)) {
-    RefuseIf(std::string_view(option->defname) != "legacy_nullif" ||
-                 option->defnamespace != nullptr || option->arg != nullptr,
+    const std::string_view name = option->defname;
+    has_legacy_nullif |= name == "legacy_nullif";
+    RefuseIf((name != "legacy_nullif" && name != "legacy_syntax") || option->defnamespace != nullptr || option->arg != nullptr,
              "CREATE VIEW with options");
   }
-  const std::optional<uint32_t> query_offset = FindViewQueryOffset(text_);
-  RefuseIf(!query_offset, "CREATE RECURSIVE VIEW");
+  RefuseIf(IsRecursiveView(text_), "CREATE RECURSIVE VIEW");
   if (HasFailed()) return {};
   return {ast::CreateView{.name = ConvertRelationName(*node.view),
                           .has_or_replace = node.replace,
                           .column_names = ConvertNames(node.aliases),
                           .query = ConvertQuery(node.query),
-                          .query_text = std::string(text_.substr(*query_offset)),
-                          .query_position = text_offset_ + *query_offset + 1,
-                          .has_legacy_nullif = node.options != nullptr},
+                          .has_legacy_syntax = node.options != nullptr, .has_legacy_nullif = has_legacy_nullif},
           "CREATE VIEW"};
 }
 

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/binder/binder.h"
-#include "sql/binder/view_format.h"
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
@@ -79,37 +79,24 @@ OptionalText VisitConstraint(const Catalog& catalog, int64_t id, Function descri
   return std::nullopt;
 }
 
-OptionalText DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
-                                const FunctionCall& call) {
+Result<OptionalText> DescribeConstraint(int64_t id, std::optional<bool> is_pretty,
+                                        const FunctionCall& call) {
+  std::optional<Catalog> dump_catalog;
+  if (id >= kFirstGenerationCheckId) {
+    ASSIGN_OR_RETURN(dump_catalog, MakeDumpCatalog(GetHost(call).GetCatalog()));
+  }
   return VisitConstraint(
-      GetHost(call).GetCatalog(), id, [&](const TableDefinition& table, const auto& constraint) {
+      dump_catalog ? *dump_catalog : GetHost(call).GetCatalog(), id,
+      [&](const TableDefinition& table, const auto& constraint) {
         return MakeFormatter(call, table, is_pretty.value_or(false)).FormatConstraint(constraint);
       });
-}
-
-// False after a column list in CREATE VIEW, or RENAME COLUMN, has given a column another name.
-bool HasColumnNamesOfQuery(const Catalog& catalog, const ViewDefinition& view) {
-  const AccessContext access{.search_path = {}, .is_administrator = true};
-  const auto statements = ParseStatements(FormatViewQuery(catalog, access, view));
-  const auto* query = statements.IsOk() ? statements->front()->GetIf<ast::Query>() : nullptr;
-  if (query == nullptr) return false;
-  const Result<BindResult> bound = BindQuery(*query, {.catalog = catalog, .access = access});
-  return bound.IsOk() && std::ranges::equal(bound->columns, view.columns, {}, &ResultColumn::name,
-                                            &NamedColumn::name);
 }
 
 OptionalText DescribeView(int64_t id, std::optional<bool> /*is_pretty*/, const FunctionCall& call) {
   const ViewDefinition* view = FindRelation(call, id).view;
   if (view == nullptr) return std::nullopt;
   const Catalog& catalog = GetHost(call).GetCatalog();
-  std::string query = FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view);
-  if (query.find("--", query.rfind('\n') + 1) != std::string::npos)
-    query += '\n';  // Ends a comment.
-  if (HasColumnNamesOfQuery(catalog, *view)) return fmt::format(" {};", query);
-  std::vector<std::string> names;
-  names.reserve(view->columns.size());
-  for (const NamedColumn& column : view->columns) names.push_back(QuoteIdentifier(column.name));
-  return fmt::format(" SELECT * FROM ({}) query ({});", query, fmt::join(names, ", "));
+  return fmt::format(" {};", FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view));
 }
 
 std::string GetRoleName(int64_t id, const FunctionCall& call) {

@@ -9,7 +9,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "sql/types/date_offset.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
 
@@ -61,6 +60,7 @@ class DateTimeParser {
     }
     ASSIGN_OR_RETURN(const int64_t date, ResolveDate());
     if (type_ == TypeId::kDate) return MakeDate(date);
+    if (is_epoch_) return date * kMicrosecondsPerDay;  // PostgreSQL ignores its time and zone.
     const Int128 local_time = Int128{date} * kMicrosecondsPerDay + time_.value_or(0);
     if (type_ == TypeId::kTimestamp) return MakeTimestamp(local_time);
     // Only the instant must be in range: its local time may be outside by the zone's offset.
@@ -69,9 +69,6 @@ class DateTimeParser {
                                    std::clamp<Int128>(local_time, INT64_MIN, INT64_MAX)));
     return MakeTimestamp(local_time - offset * kMicrosecondsPerSecond);
   }
-
-  // The index in `text` of the hyphen for which Parse() failed, if it failed for that reason.
-  std::optional<size_t> GetAmbiguousHyphenIndex() const { return ambiguous_hyphen_index_; }
 
  private:
   Error MakeFormatError() const {
@@ -108,10 +105,7 @@ class DateTimeParser {
       rest_.remove_prefix(1);
       return {};
     }
-    if (IsAtAmbiguousHyphen()) {
-      ambiguous_hyphen_index_ = text_.size() - rest_.size();
-      return MakeFormatError();
-    }
+    if (IsAtAmbiguousHyphen()) return MakeFormatError();
     if (rest_[0] == '+' || rest_[0] == '-') return ParseOffset();
     return MakeFormatError();
   }
@@ -211,7 +205,7 @@ class DateTimeParser {
       infinity_sign_ = 1;
     } else if (word == "epoch") {
       date_ = FromCivilDate({1970, 1, 1});
-      zone_ = TimeZone();
+      is_epoch_ = true;
     } else if (word == "now") {
       date_ = ConvertTimestampToDate(now);
       time_ = GetModulo(now, kMicrosecondsPerDay);
@@ -280,23 +274,14 @@ class DateTimeParser {
   std::optional<int> meridiem_hour_;
   std::optional<TimeZone> zone_;
   bool is_before_christ_ = false;
+  bool is_epoch_ = false;
   int infinity_sign_ = 0;
-  std::optional<size_t> ambiguous_hyphen_index_;
 };
 
 }  // namespace
 
 Result<int64_t> ParseDateTime(TypeId type, std::string_view text, const SessionSettings& settings) {
   return DateTimeParser(type, text, settings).Parse();
-}
-
-std::string SeparateDateOffset(std::string_view text) {
-  const SessionSettings settings;
-  DateTimeParser parser(TypeId::kTimestamp, text, settings);
-  std::string result(text);
-  if (parser.Parse().IsOk()) return result;
-  if (const auto index = parser.GetAmbiguousHyphenIndex()) result.insert(*index, " ");
-  return result;
 }
 
 }  // namespace snapshard::sql
