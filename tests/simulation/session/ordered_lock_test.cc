@@ -243,6 +243,14 @@ TEST_F(OrderedLockTest, WaitInATrialDoesNotDelayTheErrorOfAnEarlierStatement) {
   EXPECT_EQ(client_->TakeReplies(), "error 23514;Z;");
 }
 
+TEST_F(OrderedLockTest, PausedRequestResumesWhenAnotherGroupStaysUnreachable) {
+  RunTraffic(200ms);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster_.GetNode(GetDataNodeId(3, index)).Kill();
+  RunTraffic(100ms);
+  EXPECT_TRUE(client_->RunQuery(FormatTransfer(0, 3)).ends_with("error 57P03;Z;"));
+}
+
 TEST_F(OrderedLockTest, TableLockIsGrantedBetweenOrderedTransactions) {
   RunTraffic(200ms);
   client_->SendQuery("BEGIN; LOCK accounts IN EXCLUSIVE MODE; SELECT sum(balance) FROM accounts");
