@@ -23,6 +23,9 @@ class ProbeForwarder {
   void SetCycleBreaker(Function<bool()> break_cycle) { break_cycle_ = std::move(break_cycle); }
 
  private:
+  // Returns whether this transaction gives up locks in place of the victim of `probe`.
+  bool BreakCycle(const data_protocol::Probe& probe);
+
   ProbeForwarders& forwarders_;
   const TransactionId age_;
   Attempt& attempt_;
@@ -31,6 +34,8 @@ class ProbeForwarder {
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.
   Function<bool()> break_cycle_;
+  TransactionId victim_age_ = kInvalidTransactionId;  // Of the latest cycle.
+  uint32_t victim_cycle_count_ = 0;                   // Of the consecutive cycles with that victim.
 };
 
 }  // namespace snapshard::coordinator

@@ -2,6 +2,7 @@
 
 #include "common/metrics.h"
 #include "coordinator/transaction/probe_forwarder.h"
+#include "coordinator/transaction/row_reservations.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -74,8 +75,19 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
   attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
+  std::optional<ContendedRow> row = context_.retry_policy.GetContendedRow();
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
+  if (action == RepetitionPolicy::Action::kRepeatWithoutLocks)
+    co_await WaitAfterDeadlock(std::move(row));
   co_return false;
+}
+
+Task<> ReadCommittedStatement::WaitAfterDeadlock(std::optional<ContendedRow> row) {
+  const std::chrono::milliseconds backoff = policy_.RecordDeadlock(row.has_value());
+  if (backoff.count() == 0) co_return;
+  if (!row) co_return co_await Sleep(cluster_.loop, backoff);
+  RowReservations reservations(cluster_, context_);
+  co_await reservations.WaitForRow(attempt_.age, *row, backoff);
 }
 
 void ReadCommittedStatement::RequestConfirmation() {
