@@ -27,8 +27,6 @@ struct Options {
 
 struct Measurement {
   uint64_t commit_count = 0;
-  uint64_t delta_size = 0;
-  uint64_t delta_transaction_count = 0;
 };
 
 class ProxyDriver final : private coordinator::ProxyObserver {
@@ -75,17 +73,7 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   Task<> Measure() {
     co_await Sleep(*loop_, std::chrono::seconds(2));
     measurement_ = {};
-    const TimePoint deadline = loop_->GetTime() + std::chrono::seconds(options_.duration_s);
-    while (loop_->GetTime() < deadline) {
-      const Snapshot previous = snapshots_.GetLatest();
-      co_await Sleep(*loop_, std::chrono::milliseconds(10));
-      const Snapshot& latest = snapshots_.GetLatest();
-      const auto deltas =
-          snapshots_.GetDeltas().GetRange(previous.GetVersion(), latest.GetVersion());
-      if (!deltas) continue;
-      measurement_.delta_size += deltas->bytes.size();
-      measurement_.delta_transaction_count += latest.GetXmax() - previous.GetXmax();
-    }
+    co_await Sleep(*loop_, std::chrono::seconds(options_.duration_s));
     loop_->Stop();
   }
 
@@ -118,10 +106,7 @@ void RunBenchmark(const Options& options) {
   }
   uint64_t commit_count = 0;
   for (const Measurement& measurement : measurements) commit_count += measurement.commit_count;
-  fmt::print(
-      "{} transactions/s, {:.2f} bytes of deltas per transaction and link\n",
-      commit_count / options.duration_s,
-      static_cast<double>(measurements[0].delta_size) / measurements[0].delta_transaction_count);
+  fmt::print("{} transactions/s\n", commit_count / options.duration_s);
 }
 
 }  // namespace

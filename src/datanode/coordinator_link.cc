@@ -27,15 +27,14 @@ class InvalidFragment final : public Fragment {
 // Returns the highest version of the manager that `request` names, or 0.
 SnapshotVersion FindManagerVersion(const protocol::Request& request) {
   return std::visit(
-      Overloaded{
-          [](const protocol::AddDeltas& message) { return message.deltas.FindLastVersion(); },
-          [](const protocol::AddSnapshot& message) { return message.snapshot.GetVersion(); },
-          [](const protocol::Execute& message) {
-            return std::max({message.snapshot_version, message.history_position.version,
-                             message.min_mirror_version});
-          },
-          [](const protocol::Decide& message) { return message.version; },
-          [](const auto& /*message*/) { return SnapshotVersion{0}; }},
+      Overloaded{[](const protocol::AddStatuses& message) { return message.version; },
+                 [](const protocol::AddSnapshot& message) { return message.snapshot.GetVersion(); },
+                 [](const protocol::Execute& message) {
+                   return std::max({message.snapshot.version, message.history_position.version,
+                                    message.latest_version});
+                 },
+                 [](const protocol::Decide& message) { return message.version; },
+                 [](const auto& /*message*/) { return SnapshotVersion{0}; }},
       request);
 }
 
@@ -140,10 +139,19 @@ LocalTransaction* CoordinatorLink::FindOwnTransaction(TransactionId transaction_
   return transaction == nullptr || transaction->owner.link_id != link_id_ ? nullptr : transaction;
 }
 
-Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
-  // After a gap, the request that follows reports a miss.
-  if (message.deltas.first_version > context_.mirror.GetLatest().GetVersion() + 1) return {};
-  return context_.mirror.ApplyDeltas(message.deltas);
+Status CoordinatorLink::Handle(const protocol::AddStatuses& message) {
+  for (const bool is_in_flight : {false, true}) {
+    for (const TransactionId id : is_in_flight ? message.in_flight_ids : message.finished_ids) {
+      context_.transactions.GetWriters().RecordStatus(id, message.version, is_in_flight);
+      LocalTransaction* transaction = context_.transactions.Find(id);
+      if (transaction == nullptr) continue;
+      if (!is_in_flight) context_.transactions.MarkAwaited(*transaction);
+      transaction->changed.NotifyAll();
+    }
+  }
+  if (const auto entry = requests_.find(message.request_id); entry != requests_.end())
+    entry->second->HandleStatuses();
+  return {};
 }
 
 Status CoordinatorLink::Handle(const protocol::AddSnapshot& message) {
@@ -272,6 +280,12 @@ Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::Decide& message) {
+  if (message.is_version_exact) {
+    // The decision of a later member of its chain may have preceded this one.
+    RecentWriters& writers = context_.transactions.GetWriters();
+    writers.RecordStatus(message.transaction_id, message.version - 1, /*is_in_flight=*/true);
+    writers.RecordStatus(message.transaction_id, message.version, /*is_in_flight=*/false);
+  }
   if (!message.reserves_rows) {
     context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
   } else if (auto holder = context_.transactions.AbortAndReserve(message.transaction_id)) {

@@ -45,7 +45,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   // An error closes the link.
   Status Handle(const data_protocol::Open& message);
   Status Handle(const data_protocol::SetHistory& message);
-  Status Handle(const data_protocol::AddDeltas& message);
+  Status Handle(const data_protocol::AddStatuses& message);
   Status Handle(const data_protocol::AddSnapshot& message);
   Status Handle(const data_protocol::DefineFragment& message);
   Status Handle(const data_protocol::ClearFragments& message);

@@ -12,6 +12,7 @@
 
 #include "common/query_memory.h"
 #include "common/status.h"
+#include "datanode/group_snapshot.h"
 #include "datanode/lock_table.h"
 #include "datanode/spill_queue.h"
 #include "datanode/spilled_command_locks.h"
@@ -103,7 +104,7 @@ struct LocalTransaction {
   SpilledCommandLocks spilled_command_locks;
   // Set by NewRowReservations::RecordRowLock().
   boost::container::small_flat_map<StorageId, size_t, 2> row_lock_counts;
-  Snapshot first_lock_snapshot;
+  std::optional<GroupSnapshot> first_lock_snapshot;
 
   std::optional<CommandStart> rollback_target;  // While a large rollback is in progress.
 

@@ -138,10 +138,12 @@ Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
       co_return StopTrial(transaction);
     request_.ReportWaitInTrial();
   }
-  LocalTransaction* blocker =
-      transactions_.Find(LockTable::FindBlocker(lock_request)->transaction_id);
-  if (blocker != nullptr && request_.GetSnapshot().IsVisible(blocker->GetId()))
-    transactions_.MarkAwaited(*blocker);
+  const TransactionId blocker_id = LockTable::FindBlocker(lock_request)->transaction_id;
+  const SnapshotVersion version = request_.GetMessage().snapshot.version;
+  const WriterStatus blocker_status = transactions_.GetBlockerStatus(lock_request, version);
+  if (blocker_status == WriterStatus::kFinished)
+    transactions_.MarkAwaited(*transactions_.Find(blocker_id));
+  if (blocker_status == WriterStatus::kUnknown) request_.SendStatusQuery(version, {blocker_id});
   DeadlockDetector::Watch watch(request_.GetContext().deadlock_detector, lock_request, row_key);
   LockTimeout timeout(request_);
   const TimePoint start_time = request_.GetLoop().GetTime();

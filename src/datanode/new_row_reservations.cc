@@ -19,8 +19,8 @@ StorageId DecodeStorageId(std::string_view row_key) {
 }  // namespace
 
 void NewRowReservations::RecordRowLock(LocalTransaction& transaction, std::string_view row_key,
-                                       const Snapshot& snapshot) {
-  if (transaction.row_lock_counts.empty()) transaction.first_lock_snapshot = snapshot;
+                                       const GroupSnapshot& snapshot) {
+  if (transaction.row_lock_counts.empty()) transaction.first_lock_snapshot.emplace(snapshot);
   ++transaction.row_lock_counts[DecodeStorageId(row_key)];
 }
 
@@ -50,8 +50,9 @@ std::string NewRowReservations::FindBlockingKey(std::string_view row_key,
                                                 TransactionId age) const {
   for (const auto& [holder, storage_id, lock_key, blocks_insertions] : entries_) {
     if (storage_id == DecodeStorageId(row_key) && holder->owner.age < age &&
-        (key_writer_id ? !holder->first_lock_snapshot.IsVisible(*key_writer_id)
-                       : blocks_insertions)) {
+        (key_writer_id
+             ? holder->first_lock_snapshot->GetStatus(*key_writer_id) != WriterStatus::kFinished
+             : blocks_insertions)) {
       return lock_key;
     }
   }

@@ -20,7 +20,7 @@ class NewRowReservations {
 
   // `transaction` locks first, and has locked the existing row `row_key` under `snapshot`.
   static void RecordRowLock(LocalTransaction& transaction, std::string_view row_key,
-                            const Snapshot& snapshot);
+                            const GroupSnapshot& snapshot);
   // Extends the reservation `holder` to the new rows of each storage in which it has many locks, or
   // any lock if its age has made several reservations before.
   void ReserveNewRows(LocalTransaction& holder, size_t earlier_reservation_count);

@@ -14,8 +14,6 @@ using namespace std::chrono_literals;
 // The standbys are asked whether they reach the manager after this time without a reply.
 constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
-// Bounds the mirror while the horizon does not advance.
-constexpr SnapshotVersion kMaxMirroredVersionCount = 100'000;
 
 // Reads the applied log, because a decision that has only taken effect is lost in a failover.
 TransactionId FindMinUndecidedId(const GroupState& state) {
@@ -117,7 +115,10 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   }
   if (reply.last_commit_version > state_.GetKnownVersion())
     log_writer_.Append(CommitVersionRecord{reply.last_commit_version});
-  mirror_retention_ = reply.retention;
+  if (reply.registered_term == context_->term)
+    transactions_.GetWriters().RecordStartVersion(reply.version);
+  transactions_.GetWriters().AdvanceHorizon(reply.retention);
+  mirror_.DropUnretained(reply.retention);
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
@@ -212,10 +213,6 @@ void Primary::RunPeriodicWork() {
     next_handover_time_ = environment_.loop.GetTime() + kHandoverInterval;
   log_writer_.Flush();
 
-  const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
-  if (latest_version > mirror_retention_.horizon + kMaxMirroredVersionCount)
-    mirror_retention_.horizon = latest_version - kMaxMirroredVersionCount;
-  mirror_.DropUnretained(mirror_retention_);
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
   // While a standby is down, reads that still progress do not justify an election.

@@ -20,12 +20,13 @@ struct PrimaryContext {
   const GroupState& state;
   TransactionTable& transactions;
   DeadlockDetector& deadlock_detector;
-  SnapshotMirror& mirror;
+  SnapshotMirror& mirror;  // Only the snapshots that the RecentWriters do not cover.
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
   OpenCursors open_cursors;
   HistoryGuard history_guard;
+  TransactionId max_xmin = kInvalidTransactionId;  // Of the requests so far.
 };
 
 }  // namespace snapshard::datanode

@@ -46,6 +46,14 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
         uses_worker ? SliceLimit{std::min(key_count_hint, kMaxCopiedKeyCount)} : limit);
   }
 
+  while (!scan_snapshot_) {
+    co_await request_.ResumeOnLoop();
+    scan_snapshot_ = request_.GetGroupSnapshot().BuildScanSnapshot();
+    if (!request_.HasUnknownWriters()) break;
+    scan_snapshot_.reset();
+    co_await request_.ResolveUnknownWriters();
+  }
+
   KeyRange slice = copied_range_;
   Result<TransactionId> undecided_id = kInvalidTransactionId;
   if (uses_worker) {
@@ -54,6 +62,11 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
   } else {
     undecided_id =
         co_await access_.ReadStore([&](ReadMode mode) { return ScanStore(slice, limit, mode); });
+  }
+  if (undecided_id.IsOk() && !scan_snapshot_->IsValid()) {
+    scan_snapshot_.reset();
+    next_row_index_ = stored_slice_.rows.size();
+    co_return Status();  // The caller repeats the slice.
   }
   if (!undecided_id.IsOk() || *undecided_id != kInvalidTransactionId) {
     next_row_index_ = stored_slice_.rows.size();
@@ -81,9 +94,16 @@ Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
     transaction->writes.Scan(copied_range_, request_.GetMessage().GetReadCommandId(), limit,
                              buffered_run_);
   }
-  while (const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
-             copied_range_, request_.GetSnapshot(), limit, overlay_run_)) {
-    co_await transactions.WaitForDecision(undecided_id);
+  while (true) {
+    const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
+        copied_range_, request_.GetSnapshot(), limit, overlay_run_);
+    if (request_.HasUnknownWriters()) {
+      co_await request_.ResolveUnknownWriters();
+    } else if (undecided_id != kInvalidTransactionId) {
+      co_await transactions.WaitForDecision(undecided_id);
+    } else {
+      co_return;
+    }
   }
 }
 
@@ -109,12 +129,13 @@ size_t RangeCursor::MergeRuns(const KeyRange& slice) {
 Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
   const RowStore& store = request_.GetContext().state.GetRowStore();
   ASSIGN_OR_RETURN(const TransactionId undecided_id,
-                   store.ScanNewest(slice, request_.GetReader(), limit, mode, stored_slice_));
+                   store.ScanNewest(slice, request_.GetReader(scan_snapshot_->snapshot), limit,
+                                    mode, stored_slice_));
   superseded_run_.Clear();
   if (access_.IsBelowHorizon()) {
     limit.key_count = std::max(limit.key_count, stored_slice_.key_count + 1);
     RETURN_IF_ERROR(
-        store.ScanSuperseded(slice, request_.GetSnapshot(), limit, mode, superseded_run_));
+        store.ScanSuperseded(slice, scan_snapshot_->snapshot, limit, mode, superseded_run_));
   }
   return undecided_id;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/query_memory.h"
@@ -37,6 +38,7 @@ class RangeCursor final : public RowCursor {
   KeyRange copied_range_;  // The prefix of remaining_range_ that CopyRecentVersions() has covered.
   size_t examined_key_count_ = 0;
 
+  std::optional<ScanSnapshot> scan_snapshot_;
   RowRun buffered_run_;
   RowRun overlay_run_;
   RowRun superseded_run_;

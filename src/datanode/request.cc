@@ -1,5 +1,6 @@
 #include "datanode/request.h"
 
+#include "common/metrics.h"
 #include "common/query_memory.h"
 #include "datanode/dry_run_access.h"
 #include "datanode/provisional_access.h"
@@ -14,6 +15,13 @@ constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kMaxChunkPartSize = size_t{512} << 10;
 constexpr int kMaxRestartCount = 8;
 
+Counter status_query_counter(
+    "data_status_queries_total",
+    "Queries to a coordinator about the recent writers that a snapshot sees.");
+Counter snapshot_miss_counter(
+    "data_snapshot_misses_total",
+    "Requests that asked for the whole in-flight list of their snapshot.");
+
 }  // namespace
 
 using data_protocol::LockRelease;
@@ -25,13 +33,17 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  const Snapshot* snapshot = context_.mirror.Find(message.snapshot_version);
-  if (snapshot != nullptr &&
-      context_.mirror.GetLatest().GetVersion() >= message.min_mirror_version) {
-    snapshot_ = *snapshot;
+  RecentWriters& writers = context_.transactions.GetWriters();
+  writers.RecordManagerVersion(std::max(message.snapshot.version, message.latest_version));
+  context_.max_xmin =
+      std::max(context_.max_xmin, message.snapshot.xmax - message.snapshot.xmin_offset);
+  if (writers.CoversVersion(message.snapshot.version)) {
+    snapshot_.emplace(writers, message.snapshot);
+  } else if (const Snapshot* snapshot = context_.mirror.Find(message.snapshot.version)) {
+    snapshot_.emplace(*snapshot);
   } else {
-    owner_.SendReply(
-        data_protocol::SnapshotMiss{request_id_, context_.mirror.GetLatest().GetVersion()});
+    snapshot_miss_counter.Increment();
+    owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
   }
   if (!snapshot_ || !HasTurn() || MustDrainSpills() || (message.locks_first && is_locking_)) {
     message_.arguments = argument_copy_.assign(message.arguments);
@@ -58,7 +70,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
 
   LocalTransaction* transaction = context_.transactions.Find(transaction_id);
   if (transaction == nullptr && expected_count == 0) {
-    if (context_.mirror.GetLatest().IsVisible(transaction_id)) {
+    if (transaction_id < context_.max_xmin) {
       return MakeError(sql_state::kSerializationFailure, "transaction {} has already ended",
                        transaction_id);
     }
@@ -198,8 +210,13 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
     co_await ResumeOnLoop();
+    const bool has_unknown_writers = !snapshot_->TakeUnknownIds().empty();
+    CHECK(!has_unknown_writers || !chunk.IsOk());
     for (const TransactionId writer_id : request_access.TakeUndecidedWriterIds()) {
-      co_await context_.transactions.WaitForDecision(writer_id);
+      if (snapshot_->GetStatus(writer_id) == WriterStatus::kUnknown)
+        co_await ResolveStatuses(message_.snapshot.version, std::vector{writer_id});
+      if (snapshot_->GetStatus(writer_id) == WriterStatus::kFinished)
+        co_await context_.transactions.WaitForDecision(writer_id);
     }
     CO_RETURN_IF_ERROR(fatal_error_);
     // A snapshot that is retained now was retained during every read so far.
@@ -304,11 +321,29 @@ void Request::HandleFetch() {
   signal_.NotifyAll();
 }
 
+// A second query names every unknown ID, so a request needs at most two for each version.
+void Request::SendStatusQuery(SnapshotVersion version, std::vector<TransactionId> ids) {
+  if (std::exchange(has_sent_status_query_, true))
+    ids = context_.transactions.GetWriters().ListUnknownIds(version);
+  status_query_counter.Increment();
+  owner_.SendReply(data_protocol::StatusQuery{request_id_, version, std::move(ids)});
+}
+
+Task<> Request::ResolveStatuses(SnapshotVersion version, std::vector<TransactionId> ids) {
+  SendStatusQuery(version, ids);
+  for (const TransactionId id : ids) {
+    while (context_.transactions.GetWriters().GetStatus(id, version) == WriterStatus::kUnknown) {
+      LocalTransaction* writer = context_.transactions.Find(id);
+      co_await (writer != nullptr ? writer->changed : signal_).Wait();
+    }
+  }
+}
+
 void Request::OfferSnapshot(const Snapshot& snapshot) {
-  if (fragment_ == nullptr || snapshot_ || snapshot.GetVersion() != message_.snapshot_version) {
+  if (fragment_ == nullptr || snapshot_ || snapshot.GetVersion() != message_.snapshot.version) {
     return;
   }
-  snapshot_ = snapshot;
+  snapshot_.emplace(snapshot);
   signal_.NotifyAll();
 }
 
@@ -327,11 +362,11 @@ void Request::HandleTransactionEnd(const Status& reason) {
 }
 
 Status Request::CheckSnapshotRetention() const {
-  if (context_.state.IsRetained(message_.snapshot_version)) return {};
+  if (context_.state.IsRetained(message_.snapshot.version)) return {};
   Error error = MakeError(sql_state::kSnapshotTooOld, "snapshot too old");
   error.detail =
       fmt::format("Snapshot version {} is below the cleanup horizon {} of group {}.",
-                  message_.snapshot_version, context_.state.GetRetention().horizon, GetGroup());
+                  message_.snapshot.version, context_.state.GetRetention().horizon, GetGroup());
   return error;
 }
 
@@ -351,7 +386,7 @@ Status Request::ReportConflict(std::string_view key) {
 }
 
 void Request::RequireVersion(std::string_view key, SnapshotVersion version) {
-  if (version <= std::max(required_version_, message_.snapshot_version)) return;
+  if (version <= std::max(required_version_, message_.snapshot.version)) return;
   required_version_ = version;
   conflict_key_ = key;
 }

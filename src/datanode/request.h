@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/task.h"
+#include "datanode/group_snapshot.h"
 #include "datanode/primary_context.h"
 #include "datanode/read_tracker.h"
 #include "runtime/loop_computation.h"
@@ -49,6 +50,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   bool IsDone() const { return is_done_; }
   void HandleFetch();
+  void HandleStatuses() { signal_.NotifyAll(); }
   // Has no effect unless the request waits for `snapshot`.
   void OfferSnapshot(const Snapshot& snapshot);
   void Cancel();
@@ -65,14 +67,26 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   EventLoop& GetLoop() const { return context_.environment.loop; }
   GroupId GetGroup() const { return context_.environment.node_id.group; }
   const data_protocol::Execute& GetMessage() const { return message_; }
-  const Snapshot& GetSnapshot() const { return *snapshot_; }
+  // These two are only for the loop's thread.
+  const Snapshot& GetSnapshot() const { return snapshot_->GetSnapshot(); }
+  GroupSnapshot& GetGroupSnapshot() { return *snapshot_; }
   // Null for a read of a transaction without state here. Only for the loop's thread.
   LocalTransaction* GetTransaction() const { return transaction_; }
   bool IsLargeScan() const { return fragment_->IsLargeScan(); }
 
-  RowReader GetReader() const {
-    return {*snapshot_, message_.transaction_id, message_.GetReadCommandId()};
+  RowReader GetReader(const Snapshot& snapshot) const {
+    return {snapshot, message_.transaction_id, message_.GetReadCommandId()};
   }
+
+  // Whether a lookup has met a writer of unknown status. It is then repeated after
+  // ResolveUnknownWriters().
+  bool HasUnknownWriters() const { return snapshot_->HasUnknownIds(); }
+  Task<> ResolveUnknownWriters() {
+    return ResolveStatuses(message_.snapshot.version, snapshot_->TakeUnknownIds());
+  }
+  // Returns once the statuses of `ids` at `version` are known, from the coordinator or a decision.
+  Task<> ResolveStatuses(SnapshotVersion version, std::vector<TransactionId> ids);
+  void SendStatusQuery(SnapshotVersion version, std::vector<TransactionId> ids);
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
@@ -148,7 +162,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   data_protocol::Execute message_;
   std::string argument_copy_;                 // Only if the fragment may start later or again.
   std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
-  std::optional<Snapshot> snapshot_;
+  std::optional<GroupSnapshot> snapshot_;
   LocalTransaction* transaction_ = nullptr;
 
   bool is_early_prepare_ = false;
@@ -159,6 +173,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   size_t initial_write_count_ = 0;
   size_t initial_acquisition_count_ = 0;
   bool is_fetch_pending_ = false;
+  bool has_sent_status_query_ = false;
   bool has_used_scan_worker_ = false;
   bool is_done_ = false;
   ReadTracker read_tracker_;

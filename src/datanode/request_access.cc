@@ -98,13 +98,21 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
   const RowStore& store = context_.state.GetRowStore();
   while (true) {
     const auto lookup = context_.transactions.GetOverlay().FindVisible(key, snapshot);
+    if (request_.HasUnknownWriters()) {
+      co_await request_.ResolveUnknownWriters();
+      continue;
+    }
     if (lookup.version) co_return CopyValue(lookup.version->value, buffer);
     TransactionId undecided_id = lookup.undecided_id;
     if (undecided_id == kInvalidTransactionId) {
       CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
                             return store.ReadNewest(key, mode, buffer);
                           }));
-      const RowReader::Visibility visibility = request_.GetReader().GetVisibility(newest);
+      const RowReader::Visibility visibility = request_.GetReader(snapshot).GetVisibility(newest);
+      if (request_.HasUnknownWriters()) {
+        co_await request_.ResolveUnknownWriters();
+        continue;
+      }
       if (!newest.value || visibility == RowReader::Visibility::kInvisible) break;
       if (visibility == RowReader::Visibility::kVisible) co_return newest.value;
       undecided_id = newest.writer_id;
@@ -112,8 +120,23 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
     co_await context_.transactions.WaitForDecision(undecided_id);
   }
   if (!IsBelowHorizon()) co_return std::nullopt;
-  co_return co_await ReadStore(
-      [&](ReadMode mode) { return store.ReadSuperseded(key, snapshot, mode, buffer); });
+  CO_ASSIGN_OR_RETURN(const std::string_view history, co_await ReadStore([&](ReadMode mode) {
+                        return store.ReadHistory(key, mode, buffer);
+                      }));
+  while (true) {
+    const OptionalValue value = RowStore::FindVisibleValue(history, snapshot);
+    if (!request_.HasUnknownWriters()) co_return value;
+    co_await request_.ResolveUnknownWriters();
+  }
+}
+
+bool RequestAccess::MustResolveWriters(const std::optional<RowVersion>& newest) {
+  if (newest) {
+    std::ignore = request_.GetSnapshot().IsVisible(newest->writer_id);
+    std::ignore = request_.GetSnapshot().IsVisible(newest->key_writer_id);
+  }
+  if (request_.IsInTrial()) request_.GetGroupSnapshot().TakeUnknownIds();
+  return request_.HasUnknownWriters();
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::string& buffer) {
@@ -127,11 +150,18 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
     if (auto version = request_.IsInTrial() ? chains.FindChainVersion(transaction, key)
                                             : chains.JoinChain(transaction, key)) {
       version->value = CopyValue(version->value, buffer);
+      // With `locks_first`, an unknown status only requires a newer snapshot than necessary.
+      if (!request_.GetMessage().locks_first && MustResolveWriters(version))
+        co_await request_.ResolveUnknownWriters();
       co_return *version;
     }
   }
   while (true) {
     auto lookup = context_.transactions.GetOverlay().FindNewest(key, request_.GetSnapshot());
+    if (MustResolveWriters(lookup.version)) {
+      co_await request_.ResolveUnknownWriters();
+      continue;
+    }
     if (lookup.version) {
       lookup.version->value = CopyValue(lookup.version->value, buffer);
       co_return *lookup.version;
@@ -143,10 +173,12 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   CO_ASSIGN_OR_RETURN(RowVersion newest, co_await ReadStore([&](ReadMode mode) {
                         return store.ReadNewest(key, mode, buffer);
                       }));
-  if (newest.value || !IsBelowHorizon()) co_return newest;
-  CO_ASSIGN_OR_RETURN(newest.writer_id, co_await ReadStore([&](ReadMode mode) {
-                        return store.ReadDeleter(key, mode);
-                      }));
+  if (!newest.value && IsBelowHorizon()) {
+    CO_ASSIGN_OR_RETURN(newest.writer_id, co_await ReadStore([&](ReadMode mode) {
+                          return store.ReadDeleter(key, mode);
+                        }));
+  }
+  if (MustResolveWriters(newest)) co_await request_.ResolveUnknownWriters();
   co_return newest;
 }
 
@@ -242,7 +274,7 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   if (request_.GetMessage().locks_first && !request_.IsInTrial() && newest->value &&
       mode != LockMode::kKeyShare)
-    NewRowReservations::RecordRowLock(transaction, key, request_.GetSnapshot());
+    NewRowReservations::RecordRowLock(transaction, key, request_.GetGroupSnapshot());
   if (newest->undecided_command_id)
     co_return DescribeOwnRow(newest->value, *newest->undecided_command_id);
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
@@ -252,7 +284,8 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   }
   if (is_newer) CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
   if (transaction.lock_request.owner->IsClaim()) co_return LockedRow{.value = newest->value};
-  if (is_newer || request_.GetSnapshot().IsVisible(newest->writer_id)) {
+  if (is_newer ||
+      request_.GetGroupSnapshot().GetStatus(newest->writer_id) == WriterStatus::kFinished) {
     const LockHolder& holder = *context_.transactions.GetLocks().FindHolder(key, transaction.owner);
     holder.key_writer_offset =
         newest->value ? static_cast<int64_t>(transaction.GetId() - newest->key_writer_id) : 0;
@@ -334,8 +367,8 @@ bool RequestAccess::IsLockedAgainstWriters(std::string_view key) const {
 bool RequestAccess::IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const {
   const bool needs_only_key = mode == LockMode::kKeyShare && newest.value;
   return !newest.undecided_command_id &&
-         !request_.GetSnapshot().IsVisible(needs_only_key ? newest.key_writer_id
-                                                          : newest.writer_id);
+         request_.GetGroupSnapshot().GetStatus(
+             needs_only_key ? newest.key_writer_id : newest.writer_id) != WriterStatus::kFinished;
 }
 
 Status RequestAccess::AcceptNewerVersion(std::string_view key) {
@@ -355,7 +388,12 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
   for (const LockMarkerKind kind : {LockMarkerKind::kExclusive, LockMarkerKind::kShared}) {
     if (kind == LockMarkerKind::kShared && mode == LockMode::kShare) break;
     EncodeLockMarkerKey(key, kind, marker_key_);
-    request_.RequireVersion(key, overlay.FindLockMarker(marker_key_, request_.GetSnapshot()));
+    SnapshotVersion recent_version = overlay.FindLockMarker(marker_key_, request_.GetSnapshot());
+    while (request_.HasUnknownWriters()) {
+      co_await request_.ResolveUnknownWriters();
+      recent_version = overlay.FindLockMarker(marker_key_, request_.GetSnapshot());
+    }
+    request_.RequireVersion(key, recent_version);
     if (!IsBelowHorizon()) continue;
     CO_ASSIGN_OR_RETURN(const SnapshotVersion version, co_await ReadStore([&](ReadMode read_mode) {
                           return store.ReadLockMarker(marker_key_, read_mode);
@@ -427,6 +465,8 @@ Status RequestAccess::BufferWrite(RowWrite write) {
     const auto lookup = context_.transactions.GetOverlay().FindNewest(key, request_.GetSnapshot());
     if (lookup.undecided_id != kInvalidTransactionId)
       undecided_writer_ids_.insert(lookup.undecided_id);
+    for (const TransactionId id : request_.GetGroupSnapshot().TakeUnknownIds())
+      undecided_writer_ids_.insert(id);
   }
   transaction.writes.Add(write, request_.GetMessage().command_id);
   return {};
@@ -462,12 +502,19 @@ Status RequestAccess::ReserveCapacity(size_t size) {
 
 Task<bool> RequestAccess::WaitForPendingRelease() {
   if (IsPolicyReplaced()) co_return false;
-  co_return co_await context_.transactions.WaitForPendingRelease(
-      request_.GetTransaction()->lock_request, context_.mirror.GetLatest());
+  const data_protocol::Execute& message = request_.GetMessage();
+  const SnapshotVersion version = std::max(message.snapshot.version, message.latest_version);
+  const LockRequest& lock_request = request_.GetTransaction()->lock_request;
+  if (context_.transactions.GetBlockerStatus(lock_request, version) == WriterStatus::kUnknown) {
+    co_await request_.ResolveStatuses(
+        version, std::vector{LockTable::FindBlocker(lock_request)->transaction_id});
+    co_return true;
+  }
+  co_return co_await context_.transactions.WaitForPendingRelease(lock_request, version);
 }
 
 bool RequestAccess::IsBelowHorizon() const {
-  return context_.state.IsBelowHorizon(request_.GetSnapshot().GetVersion());
+  return context_.state.IsBelowHorizon(request_.GetMessage().snapshot.version);
 }
 
 Status RequestAccess::CheckStoreStatus(const Status& status) {

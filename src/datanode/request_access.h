@@ -38,9 +38,9 @@ class RequestAccess final : public ShardAccess {
   }
   void RaiseRowSizeLimit() override { max_row_size_ = kMaxRestoredRowSize; }
 
-  // The finished but undecided writers of index entries that Write() has deleted. An index build
-  // locks no row, and commits are stored in the order of their decisions, so the request must await
-  // these.
+  // The possibly finished, undecided writers of index entries that Write() has deleted. An index
+  // build locks no row, and commits are stored in the order of their decisions, so the request must
+  // await these.
   std::set<TransactionId> TakeUndecidedWriterIds() {
     return std::exchange(undecided_writer_ids_, {});
   }
@@ -90,6 +90,9 @@ class RequestAccess final : public ShardAccess {
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
                                                      LockWaitPolicy policy, std::string& buffer);
+  // Whether the last lookup or `newest` has a writer of unknown status. A trial ignores those,
+  // because its result is discarded.
+  bool MustResolveWriters(const std::optional<RowVersion>& newest);
   bool IsLockedAgainstWriters(std::string_view key) const;
   // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.
   bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;

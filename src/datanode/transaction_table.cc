@@ -105,9 +105,9 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
     InheritParts(*logged);
   }
   for (const auto& [transaction_id, load] : state.GetBulkLoads().ExportLoads()) {
-    if (load.outcome == TransactionOutcome::kInProgress && Find(transaction_id) == nullptr) {
-      InheritTransaction(transaction_id, load.age);
-    }
+    if (load.outcome != TransactionOutcome::kInProgress) continue;
+    if (Find(transaction_id) == nullptr) InheritTransaction(transaction_id, load.age);
+    writers_.AddSpiller(transaction_id);
   }
   state.SetListener(this);
   RunCleanupSlice();
@@ -121,6 +121,7 @@ void TransactionTable::InheritTransaction(TransactionId transaction_id, Transact
   transaction.phase = TransactionPhase::kPrepared;
   transaction.is_awaited = true;
   ++inherited_transaction_count_;
+  writers_.AddInheritedWriter(transaction_id);
 }
 
 void TransactionTable::InheritParts(const LoggedTransaction& logged) {
@@ -197,7 +198,7 @@ LockResult TransactionTable::AcquireLock(std::string_view key, LockRequest& requ
 }
 
 Task<bool> TransactionTable::WaitForPendingRelease(const LockRequest& request,
-                                                   const Snapshot& latest_snapshot) {
+                                                   SnapshotVersion latest_version) {
   const LockOwner& blocker = *LockTable::FindBlocker(request);
   if (blocker.is_revocable) {
     locks_.ReleaseAfter(const_cast<LockOwner&>(blocker), 0);
@@ -208,9 +209,19 @@ Task<bool> TransactionTable::WaitForPendingRelease(const LockRequest& request,
     co_await cleanup_slice_finished_.Wait();
     co_return true;
   }
-  if (transaction == nullptr || !latest_snapshot.IsVisible(transaction->GetId())) co_return false;
+  if (transaction == nullptr ||
+      GetBlockerStatus(request, latest_version) != WriterStatus::kFinished)
+    co_return false;
   co_await WaitForDecision(transaction->GetId());
   co_return true;
+}
+
+WriterStatus TransactionTable::GetBlockerStatus(const LockRequest& request,
+                                                SnapshotVersion version) {
+  const LocalTransaction* blocker = Find(LockTable::FindBlocker(request)->transaction_id);
+  if (blocker == nullptr || blocker->phase != TransactionPhase::kPrepared)
+    return WriterStatus::kInFlight;
+  return writers_.GetStatus(blocker->GetId(), version);
 }
 
 void TransactionTable::RestoreWriteLocks(std::string_view key) {
@@ -336,6 +347,7 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
 
 SpillQueue& TransactionTable::GetSpillQueue(LocalTransaction& transaction) {
   if (transaction.spills == nullptr) {
+    writers_.AddSpiller(transaction.GetId());
     transaction.spills =
         std::make_unique<SpillQueue>(transaction.owner, transaction.history_position, locks_,
                                      log_writer_, options_.spill_batch_size);
@@ -360,11 +372,16 @@ void TransactionTable::StartPrepare(LocalTransaction& transaction) {
   // A vote must follow the replication of a withdrawal, or a successor would commit the old writes.
   if (transaction.owner.acquisitions.GetSize() == 0 && transaction.writes.GetWriteCount() == 0 &&
       !transaction.has_withdrawn_prepare) {
-    transaction.phase = TransactionPhase::kPrepared;
-    return;
+    return MarkPrepared(transaction);
   }
   transaction.phase = TransactionPhase::kPreparing;
+  writers_.AddWriter(transaction.GetId());
   ProposePreparePart(transaction);
+}
+
+void TransactionTable::MarkPrepared(LocalTransaction& transaction) {
+  transaction.phase = TransactionPhase::kPrepared;
+  writers_.RecordVote(transaction.GetId());
 }
 
 bool TransactionTable::CanWithdrawPrepare(const LocalTransaction& transaction) {
@@ -445,7 +462,7 @@ void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_
   for (int count = 0; count < 2 && CanProposePreparePart(*transaction); ++count)
     ProposePreparePart(*transaction);
   if (transaction->unapplied_part_count == 0) {
-    transaction->phase = TransactionPhase::kPrepared;
+    MarkPrepared(*transaction);
     transaction->changed.NotifyAll();
   }
 }
@@ -508,6 +525,11 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   if (transaction->owner.link_id == 0) --inherited_transaction_count_;
 
   const bool is_committed = IsCommit(decision, *transaction);
+  if (is_committed) {
+    writers_.RecordCommit(decision.transaction_id, decision.version);
+  } else {
+    writers_.RecordAbort(decision.transaction_id);
+  }
 
   const auto& prepared = state_.GetPreparedTransactions();
   const auto logged = prepared.find(decision.transaction_id);

@@ -15,6 +15,7 @@
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "datanode/new_row_reservations.h"
+#include "datanode/recent_writers.h"
 #include "datanode/unrestored_lock_ranges.h"
 #include "storage/version_overlay.h"
 #include "txn/group_activity.h"
@@ -39,6 +40,7 @@ class TransactionTable final : private GroupStateListener {
   ~TransactionTable();
 
   const DataNodeOptions& GetOptions() const { return options_; }
+  RecentWriters& GetWriters() { return writers_; }
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
@@ -55,7 +57,9 @@ class TransactionTable final : private GroupStateListener {
   // Follows an AcquireLock() that returned kUnavailable. If the blocker has already ended or is
   // rolling back, waits for its release to progress and returns true: the caller tries again.
   // A revocable reservation is released at once.
-  Task<bool> WaitForPendingRelease(const LockRequest& request, const Snapshot& latest_snapshot);
+  Task<bool> WaitForPendingRelease(const LockRequest& request, SnapshotVersion latest_version);
+  // Returns kInFlight unless the blocker of `request` has prepared.
+  WriterStatus GetBlockerStatus(const LockRequest& request, SnapshotVersion version);
 
   // Returns null for a transaction that has no state here.
   LocalTransaction* Find(TransactionId transaction_id);
@@ -153,6 +157,7 @@ class TransactionTable final : private GroupStateListener {
   // As EndTransaction(), but keeps the locks. Returns null for an unknown ID.
   std::unique_ptr<LocalTransaction> RemoveTransaction(const DecisionRecord& decision,
                                                       const Status& reason);
+  void MarkPrepared(LocalTransaction& transaction);
   void CheckAwaitedDecisions();
   // Returns whether all locks are released.
   bool ReleaseLockSlice(LocalTransaction& transaction);
@@ -167,6 +172,7 @@ class TransactionTable final : private GroupStateListener {
   LockTable locks_{[this](const LockOwner& claims) { HandleFirstClaim(claims); }};
   NewRowReservations new_row_reservations_{locks_};
   VersionOverlay overlay_;
+  RecentWriters writers_;
   LocalTransactions transactions_;
   ContentionEstimator contention_estimator_{loop_};
   ClaimOrder claim_order_{loop_, locks_};

@@ -33,18 +33,6 @@ bool IsPinned(const SupersededVersion& version, std::span<const PinnedSnapshot> 
   });
 }
 
-std::optional<std::string_view> FindVisibleValue(std::string_view history,
-                                                 const Snapshot& snapshot) {
-  std::optional<std::string_view> value;
-  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
-    if (version.value && snapshot.IsVisible(version.writer_id) &&
-        !snapshot.IsVisible(version.successor_id)) {
-      value = version.value;
-    }
-  });
-  return value;
-}
-
 // Returns an element without a successor if the history of `key` has no deletion.
 Result<SupersededVersion> ReadDeletion(KeyValueStore& store, std::string_view key, ReadMode mode) {
   std::string history;
@@ -161,12 +149,22 @@ Result<RowVersion> RowStore::ReadNewest(std::string_view key, ReadMode mode,
   return is_found ? StoredRow(buffer).Resolve(bulk_loads_) : RowVersion();
 }
 
-Result<std::optional<std::string_view>> RowStore::ReadSuperseded(std::string_view key,
-                                                                 const Snapshot& snapshot,
-                                                                 ReadMode mode,
-                                                                 std::string& buffer) const {
+std::optional<std::string_view> RowStore::FindVisibleValue(std::string_view history,
+                                                           const Snapshot& snapshot) {
+  std::optional<std::string_view> value;
+  VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
+    if (version.value && snapshot.IsVisible(version.writer_id) &&
+        !snapshot.IsVisible(version.successor_id)) {
+      value = version.value;
+    }
+  });
+  return value;
+}
+
+Result<std::string_view> RowStore::ReadHistory(std::string_view key, ReadMode mode,
+                                               std::string& buffer) const {
   ASSIGN_OR_RETURN(const bool is_found, store_.Read(Keyspace::kHistory, key, mode, buffer));
-  return is_found ? FindVisibleValue(buffer, snapshot) : std::nullopt;
+  return is_found ? std::string_view(buffer) : std::string_view();
 }
 
 Result<TransactionId> RowStore::ReadDeleter(std::string_view key, ReadMode mode) const {

@@ -53,11 +53,13 @@ class RowStore {
   // `buffer`.
   Result<RowVersion> ReadNewest(std::string_view key, ReadMode mode, std::string& buffer) const;
 
-  // Returns the superseded version that `snapshot` sees. Call it after ReadNewest() has returned no
+  // Returns the encoded superseded versions of `key`. Call it after ReadNewest() has returned no
   // visible version: write-back moves a version from the newest to the superseded ones.
-  Result<std::optional<std::string_view>> ReadSuperseded(std::string_view key,
-                                                         const Snapshot& snapshot, ReadMode mode,
-                                                         std::string& buffer) const;
+  Result<std::string_view> ReadHistory(std::string_view key, ReadMode mode,
+                                       std::string& buffer) const;
+  // Returns the version in `history` that `snapshot` sees.
+  static std::optional<std::string_view> FindVisibleValue(std::string_view history,
+                                                          const Snapshot& snapshot);
 
   // For a key without a row: returns the transaction that deleted it last, or
   // kInvalidTransactionId if every retained snapshot sees that deletion.

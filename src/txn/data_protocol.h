@@ -12,7 +12,6 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
-#include "txn/delta.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
@@ -40,13 +39,16 @@ struct SetHistory {
   SNAPSHARD_FIELDS(history)
 };
 
-// Deltas that follow the highest version that this link has carried.
-struct AddDeltas {
-  DeltaRange deltas;
-  SNAPSHARD_FIELDS(deltas)
+// Answers a StatusQuery.
+struct AddStatuses {
+  RequestId request_id = 0;
+  SnapshotVersion version = 0;
+  std::vector<TransactionId> in_flight_ids;
+  std::vector<TransactionId> finished_ids;
+  SNAPSHARD_FIELDS(request_id, version, in_flight_ids, finished_ids)
 };
 
-// A whole snapshot: in place of a long range of deltas, or in answer to SnapshotMiss.
+// Answers a SnapshotMiss.
 struct AddSnapshot {
   Snapshot snapshot;
   SNAPSHARD_FIELDS(snapshot)
@@ -67,7 +69,7 @@ struct Execute {
   TransactionId transaction_id = kInvalidTransactionId;
   // transaction_id minus the ID of the first attempt. That ID is the age: lower is older.
   uint64_t age_offset = 0;
-  SnapshotVersion snapshot_version = 0;
+  SnapshotHeader snapshot;
   CommandId command_id = 0;
   // The number of earlier requests of this transaction to this group with acquires_locks, failed
   // and cancelled ones included. A mismatch means that state was lost, and fails with 40001.
@@ -94,17 +96,17 @@ struct Execute {
   // In the transaction's first request with acquires_locks: a state of the manager in which
   // transaction_id has been issued.
   HistoryPosition history_position;
-  // The request starts only once the mirror has reached this version, so that NOWAIT and SKIP
-  // LOCKED know which lock holders have finished.
-  SnapshotVersion min_mirror_version = 0;
+  // NOWAIT and SKIP LOCKED wait for a lock holder that had committed by this version or the
+  // snapshot's.
+  SnapshotVersion latest_version = 0;
   CommandId read_command_offset = 0;  // As in FragmentRequest.
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
-  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot_version, command_id,
+  SNAPSHARD_FIELDS(request_id, transaction_id, age_offset, snapshot, command_id,
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
-                   skipped_row_count, fragment_id, arguments, history_position, min_mirror_version,
+                   skipped_row_count, fragment_id, arguments, history_position, latest_version,
                    read_command_offset)
 };
 
@@ -231,11 +233,12 @@ struct WithdrawPrepare {
 struct Decide {
   TransactionId transaction_id = kInvalidTransactionId;
   bool is_committed = false;
-  // For a commit, a version whose snapshot shows the transaction as finished. Only for cleanup.
+  // For a commit, a version whose snapshot shows the transaction as finished.
   SnapshotVersion version = 0;
   // For an abort: the locks become a reservation for the next attempt, until ReleaseRows.
   bool reserves_rows = false;
-  SNAPSHARD_FIELDS(transaction_id, is_committed, version, reserves_rows)
+  bool is_version_exact = false;  // The list of the version before it contains the transaction.
+  SNAPSHARD_FIELDS(transaction_id, is_committed, version, reserves_rows, is_version_exact)
 };
 
 // Queues on a contended row, and is answered once the row is locked against all writers but those
@@ -279,7 +282,7 @@ struct AcknowledgeResponse {
 };
 
 using Request =
-    std::variant<Open, AddDeltas, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
+    std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
                  Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
                  GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed, ConfirmRelease,
                  SetHistory, RequestTimestamp, WithdrawTimestamp>;
@@ -325,12 +328,28 @@ struct Response {
                    predecessor_ids, timestamp)
 };
 
-// The mirror lacks the snapshot or the min_mirror_version of an Execute, which waits for
-// AddSnapshot or Cancel.
+// The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.
 struct SnapshotMiss {
   RequestId request_id = 0;
-  SnapshotVersion mirror_version = 0;  // The latest version that the primary has.
-  SNAPSHARD_FIELDS(request_id, mirror_version)
+  SNAPSHARD_FIELDS(request_id)
+};
+
+// Asks which of `transaction_ids` are in the list of `version`, which is that of a running
+// Execute's snapshot or its `latest_version`.
+struct StatusQuery {
+  RequestId request_id = 0;
+  SnapshotVersion version = 0;
+  std::vector<TransactionId> transaction_ids;
+
+  AddStatuses BuildAnswer(const Snapshot& snapshot) const {
+    AddStatuses answer{.request_id = request_id, .version = snapshot.GetVersion()};
+    for (const TransactionId id : transaction_ids) {
+      (snapshot.IsVisible(id) ? answer.finished_ids : answer.in_flight_ids).push_back(id);
+    }
+    return answer;
+  }
+
+  SNAPSHARD_FIELDS(request_id, version, transaction_ids)
 };
 
 // What a trial predicts for the real run of its requests.
@@ -380,7 +399,7 @@ struct CopyNotice {
 // The last message of a primary that hands over or steps down.
 struct Demoted {};
 
-using Reply = std::variant<Response, SnapshotMiss, Opened, CopyNotice, Probe, RowContended,
-                           FragmentFinished, Demoted, TimestampProposal>;
+using Reply = std::variant<Response, SnapshotMiss, StatusQuery, Opened, CopyNotice, Probe,
+                           RowContended, FragmentFinished, Demoted, TimestampProposal>;
 
 }  // namespace snapshard::data_protocol

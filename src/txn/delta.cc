@@ -45,14 +45,6 @@ bool DecodeDelta(std::string_view bytes, TransactionId previous_xmax, Delta& del
          DecodeDecreasingIds(decoder.GetRemainingBytes(), xmax, delta.finished_ids);
 }
 
-SnapshotVersion DeltaRange::FindLastVersion() const {
-  uint64_t delta_count = 0;
-  for (Decoder decoder(bytes); !decoder.IsAtEnd() && !decoder.HasFailed(); ++delta_count) {
-    decoder.Read<std::string_view>();
-  }
-  return delta_count == 0 ? 0 : first_version + delta_count - 1;
-}
-
 void DeltaLog::Reset(SnapshotVersion version) {
   bytes_.clear();
   base_version_ = version;
@@ -70,11 +62,6 @@ void DeltaLog::Append(std::string_view encoded_delta) {
     ++base_version_;
   }
   bytes_.erase(0, end_positions_.front() - begin_position);
-}
-
-void DeltaLog::AppendRange(const DeltaRange& deltas) {
-  CHECK_EQ(deltas.first_version, base_version_ + end_positions_.size());
-  for (Decoder decoder(deltas.bytes); !decoder.IsAtEnd();) Append(decoder.Read<std::string_view>());
 }
 
 std::optional<DeltaRange> DeltaLog::GetRange(SnapshotVersion after_version,

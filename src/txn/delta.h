@@ -38,9 +38,6 @@ struct DeltaRange {
   SnapshotVersion first_version = 0;
   std::string_view bytes;
 
-  // Returns 0 for an empty range.
-  SnapshotVersion FindLastVersion() const;
-
   SNAPSHARD_FIELDS(first_version, bytes)
 };
 
@@ -53,8 +50,6 @@ class DeltaLog {
   // Discards all deltas. The next one has version `version` + 1.
   void Reset(SnapshotVersion version);
   void Append(std::string_view encoded_delta);
-  // Requires: `deltas` is well-formed and starts at the next version.
-  void AppendRange(const DeltaRange& deltas);
 
   // Returns the deltas in (after_version, last_version], or nothing if some are not retained.
   // The next change invalidates the result. Requires: last_version has been appended.

@@ -24,6 +24,10 @@ struct Retention {
   SnapshotVersion horizon = 0;
   std::vector<PinnedSnapshot> pinned_snapshots;  // Increasing. Some can be above the horizon.
 
+  bool ContainsVersion(SnapshotVersion version) const {
+    return version >= horizon ||
+           std::ranges::binary_search(pinned_snapshots, version, {}, &PinnedSnapshot::version);
+  }
   SnapshotVersion GetOldestVersion() const {
     return pinned_snapshots.empty() ? horizon : std::min(horizon, pinned_snapshots.front().version);
   }

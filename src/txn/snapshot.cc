@@ -2,19 +2,20 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "txn/delta.h"
 
 namespace snapshard {
 
 Snapshot::Snapshot(SnapshotVersion version, TransactionId xmax,
                    const std::vector<TransactionId>& in_flight_ids)
-    : version_(version),
-      xmin_(in_flight_ids.empty() ? xmax : in_flight_ids.front()),
-      xmax_(xmax),
-      table_(std::make_shared<InFlightTable>(version, xmax, in_flight_ids,
-                                             /*new_id_capacity=*/0)) {}
+    : version_(version), xmin_(in_flight_ids.empty() ? xmax : in_flight_ids.front()), xmax_(xmax) {
+  if (in_flight_ids.empty()) return;
+  table_ = std::make_shared<InFlightTable>(version, xmax, in_flight_ids, /*new_id_capacity=*/0);
+}
 
 std::vector<TransactionId> Snapshot::ListInFlightIds() const {
+  CHECK(external_list_ == nullptr);
   if (xmin_ == xmax_) return {};
   return table_->ListInFlight(xmin_, xmax_, version_);
 }

@@ -30,6 +30,17 @@ const Snapshot* SnapshotMirror::Find(SnapshotVersion version) const {
   return position != snapshots_.end() && position->version_ == version ? &*position : nullptr;
 }
 
+std::optional<SnapshotVersion> SnapshotMirror::FindFinishVersion(
+    TransactionId transaction_id) const {
+  const auto first = std::ranges::partition_point(
+      snapshots_, [&](const Snapshot& snapshot) { return !snapshot.IsVisible(transaction_id); });
+  if (first == snapshots_.begin() || first == snapshots_.end() ||
+      std::prev(first)->version_ + 1 != first->version_) {
+    return std::nullopt;
+  }
+  return first->version_;
+}
+
 Status SnapshotMirror::ApplyDeltas(const DeltaRange& deltas) {
   Decoder decoder(deltas.bytes);
   for (SnapshotVersion version = deltas.first_version; !decoder.IsAtEnd(); ++version) {
@@ -81,9 +92,7 @@ void SnapshotMirror::DropUnretained(const Retention& retention) {
   auto first_kept = end;
   size_t table_size = 0;
   for (Snapshot& snapshot : std::ranges::subrange(snapshots_.begin(), end) | std::views::reverse) {
-    if (!std::ranges::binary_search(retention.pinned_snapshots, snapshot.version_, {},
-                                    &PinnedSnapshot::version))
-      continue;
+    if (!retention.ContainsVersion(snapshot.version_)) continue;
     if (snapshot.table_ != nullptr && snapshot.table_ != first_kept->table_)
       table_size += snapshot.table_->GetMemorySize();
     if (table_size > kMaxPinnedTableSize) break;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -24,6 +25,9 @@ class SnapshotMirror {
   const Snapshot& GetLatest() const { return snapshots_.back(); }
   // Returns null if the mirror lacks `version`. The next change invalidates the pointer.
   const Snapshot* Find(SnapshotVersion version) const;
+  // Returns the version whose delta finished the transaction, if the mirror has it and the one
+  // before it.
+  std::optional<SnapshotVersion> FindFinishVersion(TransactionId transaction_id) const;
 
   // Applies the deltas above the latest version, and skips the others. Returns XX001 if they are
   // malformed or leave a gap; the deltas before the faulty one stay applied.

@@ -22,7 +22,7 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
   };
   for (GroupId group = 0; group < environment.group_count; ++group) {
     groups_.push_back(std::make_unique<coordinator::GroupClient>(
-        environment, group, snapshots_, proxy_.GetHistoryTransition(), handle_probe));
+        environment, group, proxy_.GetHistoryTransition(), handle_probe));
   }
 }
 

@@ -77,7 +77,7 @@ void FragmentStream::SendRequest() {
       .request_id = GetRequestId(),
       .transaction_id = attempt_.id,
       .age_offset = attempt_.id - attempt_.age,
-      .snapshot_version = read_mode_.shared_snapshot->snapshot.GetVersion(),
+      .snapshot = read_mode_.shared_snapshot->snapshot.GetHeader(),
       .command_id = request_.command_id,
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
@@ -94,11 +94,8 @@ void FragmentStream::SendRequest() {
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
   stable_time_ = send_time_ - GetClient().GetLossTime();
-  GetClient().SendPrerequisites(read_mode_.shared_snapshot->snapshot, *request_.code);
-  if (latest_snapshot_ != nullptr) {
-    execute.min_mirror_version = latest_snapshot_->snapshot.GetVersion();
-    GetClient().SendPrerequisites(latest_snapshot_->snapshot, *request_.code);
-  }
+  if (latest_snapshot_ != nullptr) execute.latest_version = latest_snapshot_->snapshot.GetVersion();
+  GetClient().DefineFragment(*request_.code);
   GetClient().Send(execute);
 }
 
@@ -210,10 +207,14 @@ void FragmentStream::AddChunk(data_protocol::Response& response) {
   chunks_.push_back(std::move(chunk));
 }
 
+void FragmentStream::HandleStatusQuery(const data_protocol::StatusQuery& query) {
+  const bool names_latest =
+      latest_snapshot_ != nullptr && latest_snapshot_->snapshot.GetVersion() == query.version;
+  GetClient().Send(
+      query.BuildAnswer((names_latest ? latest_snapshot_ : read_mode_.shared_snapshot)->snapshot));
+}
+
 void FragmentStream::HandleSnapshotMiss() {
-  // The request starts on the arrival of its own snapshot.
-  if (latest_snapshot_ != nullptr)
-    GetClient().Send(data_protocol::AddSnapshot{latest_snapshot_->snapshot});
   GetClient().Send(data_protocol::AddSnapshot{read_mode_.shared_snapshot->snapshot});
 }
 

@@ -34,6 +34,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
   void SendRequest() override;
   void HandleResponse(data_protocol::Response& response) override;
   void HandleSnapshotMiss() override;
+  void HandleStatusQuery(const data_protocol::StatusQuery& query) override;
   void HandleContention(const data_protocol::RowContended& report) override;
   void HandleTimestampProposal(data_protocol::OrderTimestamp timestamp) override;
   void HandleFragmentFinished(data_protocol::OrderTimestamp timestamp) override;

@@ -37,10 +37,9 @@ void GroupCall::Cancel() {
 }
 
 GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
-                         const SnapshotCache& snapshots, const HistoryTransition& history,
+                         const HistoryTransition& history,
                          Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
-      delta_feed_(snapshots, environment.group_count),
       history_(history),
       handle_probe_(std::move(handle_probe)),
       route_{.group = group},
@@ -76,8 +75,7 @@ void GroupClient::SendDecision(const data_protocol::Decide& decision) {
   queued_decisions_.emplace_back(decision).reserves_rows = false;
 }
 
-void GroupClient::SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code) {
-  if (const auto update = delta_feed_.Advance(snapshot)) Send(*update);
+void GroupClient::DefineFragment(const FragmentCode& code) {
   if (sent_fragment_ids_.contains(code.id)) return;
   if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
       sent_fragment_size_ >= kMaxCachedFragmentSize) {
@@ -113,7 +111,6 @@ void GroupClient::Disconnect() {
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   if (!HasSteppedDown(opened_term_)) recovery_time_.reset();
   timer_->Start(kMinReconnectDelay);
-  delta_feed_.Reset();
   sent_fragment_ids_.clear();
   sent_fragment_size_ = 0;
 
@@ -176,8 +173,10 @@ void GroupClient::HandleMessage(std::string_view message) {
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
                  },
                  [&](data_protocol::SnapshotMiss miss) {
-                   if (const auto deltas = delta_feed_.FillGap(miss.mirror_version)) Send(*deltas);
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();
+                 },
+                 [&](const data_protocol::StatusQuery& query) {
+                   if (auto* call = find_call(query.request_id)) call->HandleStatusQuery(query);
                  },
                  [&](const data_protocol::Probe& probe) { handle_probe_(probe); },
                  [&](data_protocol::RowContended notice) {

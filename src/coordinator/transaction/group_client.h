@@ -8,7 +8,6 @@
 #include "common/hash_map.h"
 #include "coordinator/transaction/contention_history.h"
 #include "coordinator/transaction/copy_tracker.h"
-#include "coordinator/transaction/delta_feed.h"
 #include "rpc/node_environment.h"
 #include "txn/data_protocol.h"
 #include "txn/session_protocol.h"
@@ -43,6 +42,7 @@ class GroupCall : public boost::intrusive::list_base_hook<
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
   virtual void HandleSnapshotMiss() {}
+  virtual void HandleStatusQuery(const data_protocol::StatusQuery& /*query*/) {}
   virtual void HandleContention(const data_protocol::RowContended& /*report*/) {}
   virtual void HandleTimestampProposal(data_protocol::OrderTimestamp /*timestamp*/) {}
   virtual void HandleFragmentFinished(data_protocol::OrderTimestamp /*timestamp*/) {}
@@ -65,8 +65,7 @@ class GroupClient final : private LinkHandler {
   static constexpr std::chrono::seconds kTimeout{30};
 
   // `history` always holds the loop's latest transition.
-  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots,
-              const HistoryTransition& history,
+  GroupClient(NodeEnvironment& environment, GroupId group, const HistoryTransition& history,
               Function<void(const data_protocol::Probe&)> handle_probe);
 
   void SetRoute(const session_protocol::Route& route);
@@ -93,8 +92,8 @@ class GroupClient final : private LinkHandler {
   void Send(const data_protocol::Request& request);
   // Kept for the next link if none is open. If it is lost, the primary asks the manager.
   void SendDecision(const data_protocol::Decide& decision);
-  // Sends what the link lacks of `snapshot` and `code`, ahead of an Execute.
-  void SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code);
+  // Sends `code` ahead of an Execute, unless the link has carried it.
+  void DefineFragment(const FragmentCode& code);
 
  private:
   friend class GroupCall;
@@ -108,7 +107,6 @@ class GroupClient final : private LinkHandler {
   void HandleClose(const Status& reason) override;
 
   NodeEnvironment& environment_;
-  DeltaFeed delta_feed_;
   const HistoryTransition& history_;
   HistoryId sent_history_id_ = 0;
   Function<void(const data_protocol::Probe&)> handle_probe_;

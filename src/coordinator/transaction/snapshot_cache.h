@@ -2,7 +2,6 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include <deque>
 #include <memory>
 #include <variant>
 
@@ -30,19 +29,16 @@ struct SharedSnapshot
   TimePoint creation_time;
 };
 
-// A proxy's copy of the manager's state: the latest snapshot and catalog, the recent deltas for
-// forwarding to data nodes, and the snapshots that are in use.
+// A proxy's copy of the manager's state: the latest snapshot and catalog, and the snapshots that
+// are in use.
 class SnapshotCache {
  public:
-  SnapshotCache();
-
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
-  const DeltaLog& GetDeltas() const { return deltas_; }
-  // Returns the version of the last update that precedes the one with `version` by at least
-  // `delta_size` bytes of deltas, or `min_version` if that is higher.
-  SnapshotVersion FindEarlierUpdate(SnapshotVersion version, size_t delta_size,
-                                    SnapshotVersion min_version) const;
+  // Returns nothing unless the transaction has finished recently.
+  std::optional<SnapshotVersion> FindFinishVersion(TransactionId transaction_id) const {
+    return mirror_.FindFinishVersion(transaction_id);
+  }
 
   // A null `catalog` means that it has not changed.
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
@@ -53,8 +49,6 @@ class SnapshotCache {
 
  private:
   SnapshotMirror mirror_;
-  DeltaLog deltas_;
-  std::deque<SnapshotVersion> update_versions_;  // Of the recent updates, increasing.
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;

@@ -197,6 +197,11 @@ void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
   (decision.is_committed ? commit_counter : abort_counter).Increment();
   decision.transaction_id = attempt_.id;
   decision.version = cluster_.snapshots.GetLatest().GetVersion();
+  if (decision.is_committed && !attempt_.participants.empty()) {
+    const auto finish_version = cluster_.snapshots.FindFinishVersion(attempt_.id);
+    decision.version = finish_version.value_or(decision.version);
+    decision.is_version_exact = finish_version.has_value();
+  }
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
     if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;

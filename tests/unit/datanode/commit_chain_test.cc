@@ -197,7 +197,6 @@ TEST_F(CommitChainTest, LengthIsBounded) {
   std::vector<RequestId> request_ids;
   for (TestTransaction& transaction : transactions) {
     transaction.snapshot = transactions.back().snapshot;
-    if (request_ids.empty()) SendMessage(protocol::AddSnapshot{transaction.snapshot});
     request_ids.push_back(SendWhole(transaction, "update a 1"));
   }
   EXPECT_EQ(Await(request_ids[1023], 100ms), "1");

@@ -168,9 +168,8 @@ TEST_F(GroupStateTest, ReplayDoesNotRepeatAStoredCommit) {
   FlushAndReplay();
   std::string buffer;
   // A repeated write-back would record 2 as the successor of 3, and so keep 3 as superseded.
-  EXPECT_EQ(*GetState().GetRowStore().ReadSuperseded("a", Snapshot(0, 4, {1, 2}),
-                                                     ReadMode::kBlocking, buffer),
-            std::nullopt);
+  const auto history = GetState().GetRowStore().ReadHistory("a", ReadMode::kBlocking, buffer);
+  EXPECT_EQ(RowStore::FindVisibleValue(*history, Snapshot(0, 4, {1, 2})), std::nullopt);
   EXPECT_EQ(GetStoredWriter("a"), 3);
 }
 

@@ -55,7 +55,9 @@ class ManagerServer {
 TestTransaction ManagerModel::Begin() {
   const TransactionId transaction_id = xmax++;
   in_flight_ids.insert(transaction_id);
-  return {transaction_id, Snapshot(++version, xmax, {in_flight_ids.begin(), in_flight_ids.end()})};
+  ++version;
+  snapshots[version] = Snapshot(version, xmax, {in_flight_ids.begin(), in_flight_ids.end()});
+  return {transaction_id, snapshots[version]};
 }
 
 SnapshotVersion ManagerModel::Finish(TransactionId transaction_id, bool is_committed) {
@@ -196,7 +198,7 @@ TestGroup::RequestId TestGroup::Send(TestTransaction& transaction, std::string_v
                                      protocol::Execute fields) {
   fields.request_id = ++last_request_id_;
   fields.transaction_id = transaction.id;
-  fields.snapshot_version = transaction.snapshot.GetVersion();
+  fields.snapshot = transaction.snapshot.GetHeader();
   fields.command_id = transaction.next_command_id++;
   fields.acquires_locks = AcquiresLocks(script);
   fields.locking_request_count = transaction.locking_request_count;
@@ -251,6 +253,9 @@ void TestGroup::Abort(const TestTransaction& transaction) {
 
 void TestGroup::HandleMessage(std::string_view bytes) {
   std::visit(Overloaded{[&](const protocol::Response& response) { HandleResponse(response); },
+                        [&](const protocol::StatusQuery& query) {
+                          SendMessage(query.BuildAnswer(manager_.snapshots.at(query.version)));
+                        },
                         [&](const protocol::SnapshotMiss& miss) {
                           SendMessage(protocol::AddSnapshot{requests_[miss.request_id].snapshot});
                         },

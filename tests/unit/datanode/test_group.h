@@ -35,6 +35,7 @@ struct ManagerModel {
   TransactionId xmax = kFirstTransactionId;
   std::set<TransactionId> in_flight_ids;
   std::map<TransactionId, bool> is_committed_by_id;
+  std::map<SnapshotVersion, Snapshot> snapshots;  // Those of Begin().
   Retention retention;
   std::map<SnapshotVersion, StorageId> dropped_storage_ids;
   Term registered_term = 0;

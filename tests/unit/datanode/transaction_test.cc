@@ -378,19 +378,12 @@ TEST_F(TransactionTest, SurvivesBadMessages) {
   SendMessage(protocol::DefineFragment{5, "malformed"});
   EXPECT_EQ(Run(transaction, "read a", {.fragment_id = 5}), "XX001");
   for (const protocol::Request& message : std::vector<protocol::Request>{
-           protocol::Execute{.fragment_id = 99}, protocol::Open{GetManager().registered_term},
-           protocol::AddDeltas{{.first_version = 1, .bytes = "\x05\x01"}}}) {
+           protocol::Execute{.fragment_id = 99}, protocol::Open{GetManager().registered_term}}) {
     SendMessage(message);
     EXPECT_EQ(Run(transaction, "read a"), "closed");
     Connect();
     EXPECT_EQ(Run(transaction, "read a"), "1");
   }
-}
-
-TEST_F(TransactionTest, IgnoresDeltasAfterAGap) {
-  TestTransaction transaction = Begin();
-  SendMessage(protocol::AddDeltas{{.first_version = 1000, .bytes = "\x01\x01"}});
-  EXPECT_EQ(Run(transaction, "read a"), "1");
 }
 
 TEST(SpillTest, DeadlockThroughASpilledRowIsDetected) {

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "datanode/recent_writers.h"
+#include "txn/snapshot.h"
+
+namespace snapshard::datanode {
+
+// An immutable snapshot for a scan of the row store, on any thread.
+struct ScanSnapshot {
+  // Whether it has been right for every read of the store so far.
+  bool IsValid() const { return is_outdated == nullptr || !*is_outdated; }
+
+  Snapshot snapshot;
+  std::shared_ptr<const std::atomic<bool>> is_outdated;
+};
+
+// A snapshot as a primary knows it, only for the loop's thread. It is *restricted* if its list is
+// read from the RecentWriters, and *whole* if a coordinator has sent the list.
+class GroupSnapshot final : private InFlightLookup {
+ public:
+  // Requires: writers.CoversVersion(header.version).
+  GroupSnapshot(RecentWriters& writers, const SnapshotHeader& header) {
+    RestrictToWriters(writers, header);
+  }
+  explicit GroupSnapshot(Snapshot whole_snapshot) : snapshot_(std::move(whole_snapshot)) {}
+  GroupSnapshot(const GroupSnapshot& other);
+  GroupSnapshot& operator=(const GroupSnapshot&) = delete;
+
+  // Its IsVisible() returns false for a writer of unknown status, and records the ID. The result of
+  // a lookup that has recorded one must be discarded.
+  const Snapshot& GetSnapshot() const { return snapshot_; }
+  bool HasUnknownIds() const { return !unknown_ids_.empty(); }
+  std::vector<TransactionId> TakeUnknownIds() { return std::exchange(unknown_ids_, {}); }
+
+  // Records nothing. Requires: the transaction has a row version here.
+  WriterStatus GetStatus(TransactionId transaction_id) const;
+  // Records unknown IDs like a lookup.
+  ScanSnapshot BuildScanSnapshot() const;
+
+ private:
+  void RestrictToWriters(RecentWriters& writers, const SnapshotHeader& header);
+  bool IsInFlight(TransactionId transaction_id) const override;
+
+  RecentWriters* writers_ = nullptr;  // Null for a whole snapshot.
+  RecentWriters::Reader reader_;
+  Snapshot snapshot_;
+  mutable std::vector<TransactionId> unknown_ids_;
+};
+
+}  // namespace snapshard::datanode
