@@ -318,8 +318,7 @@ std::vector<HistoryPosition> GroupState::ListWriteHistoryPositions() const {
 }
 
 bool GroupState::IsRetained(SnapshotVersion version) const {
-  return version >= progress_.retention.horizon ||
-         ContainsVersion(progress_.retention.pinned_snapshots, version);
+  return progress_.retention.ContainsVersion(version);
 }
 
 bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {

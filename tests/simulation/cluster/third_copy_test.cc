@@ -118,7 +118,10 @@ TEST_F(ThirdCopyTest, SlowStandbyRejoinsWithExponentialBackoff) {
   EXPECT_THAT(delayed_count, testing::AllOf(testing::Ge(5), testing::Le(20)));
   standby_.GetDisk().SetExtraFlushDelay(kStandbyWait / 4);
   simulation_.RunFor(11s);
-  EXPECT_GE(MeasureCommitMs(), kStandbyWait / 4ms);
+  // The prepare is early by now, so the standby's flush starts before the commit does.
+  const Duration start_time = simulation_.GetTime();
+  CHECK_OK(cluster_.Run(0, BeginTransfer().Commit()));
+  EXPECT_GE(simulation_.GetTime() - start_time, kStandbyWait / 4);
 }
 
 TEST_F(ThirdCopyTest, OneNoticeCoversTheVotesOfABatch) {
