@@ -87,6 +87,27 @@ TEST_F(RestrictedSnapshotTest, AsksAboutAWriterWithoutAnExactDecision) {
   EXPECT_EQ(miss_count_, 0);
 }
 
+TEST_F(RestrictedSnapshotTest, AWriterCanFinishInTheVersionAfterItsVote) {
+  const TestTransaction writer = Begin();
+  const protocol::Decide decision = RunAndCommitAtManager(writer, "update a 5");
+  TestTransaction reader{kFirstTransactionId,
+                         Snapshot(decision.version, writer.id + 1, {kFirstTransactionId})};
+  GetManager().snapshots[decision.version] = reader.snapshot;
+  EXPECT_EQ(Run(reader, "read a"), "5");
+}
+
+TEST_F(RestrictedSnapshotTest, AsksAboutAnInheritedWriter) {
+  TestTransaction writer = Begin();
+  Run(writer, "update a 5", {.prepares = true});
+  Promote(GetMember(1));
+  TestTransaction before = Begin();
+  EXPECT_EQ(Run(before, "read a"), "1");
+  GetManager().Finish(writer.id, true);
+  TestTransaction after = Begin();
+  EXPECT_EQ(Run(after, "read a"), "5");
+  EXPECT_EQ(miss_count_, 0);
+}
+
 TEST_F(RestrictedSnapshotTest, NowaitWaitsForAHolderThatHadCommittedByTheLatestVersion) {
   TestTransaction holder = Begin();
   TestTransaction transaction = Begin();
