@@ -38,9 +38,18 @@ std::shared_ptr<const std::atomic<bool>> RecentWriters::WatchStoredIds() {
   return has_new_stored_writer_;
 }
 
+RecentWriters::Bounds* RecentWriters::FindUndecided(TransactionId transaction_id) {
+  const auto entry = bounds_.find(transaction_id);
+  return entry == bounds_.end() || entry->second.is_committed ? nullptr : &entry->second;
+}
+
+void RecentWriters::AddWriter(TransactionId transaction_id) {
+  if (!finish_versions_.contains(transaction_id)) bounds_.try_emplace(transaction_id);
+}
+
 void RecentWriters::AddSpiller(TransactionId transaction_id) {
   AddWriter(transaction_id);
-  AddStoredWriter(transaction_id, kNever);
+  if (FindUndecided(transaction_id) != nullptr) AddStoredWriter(transaction_id, kNever);
 }
 
 void RecentWriters::AddStoredWriter(TransactionId transaction_id, SnapshotVersion version) {
@@ -50,8 +59,8 @@ void RecentWriters::AddStoredWriter(TransactionId transaction_id, SnapshotVersio
 
 void RecentWriters::RecordVote(TransactionId transaction_id) {
   // The manager commits it only after this vote, so at a version that it has not reached yet.
-  const auto entry = bounds_.find(transaction_id);
-  if (entry != bounds_.end()) entry->second.last_listed_version = manager_version_;
+  if (Bounds* bounds = FindUndecided(transaction_id))
+    bounds->last_listed_version = manager_version_;
 }
 
 void RecentWriters::RecordStatus(TransactionId transaction_id, SnapshotVersion version,
@@ -70,18 +79,16 @@ void RecentWriters::RecordStatus(TransactionId transaction_id, SnapshotVersion v
 }
 
 void RecentWriters::RecordCommit(TransactionId transaction_id, SnapshotVersion version) {
-  const auto entry = bounds_.find(transaction_id);
-  if (entry == bounds_.end()) return;
-  entry->second.is_committed = true;
+  Bounds* bounds = FindUndecided(transaction_id);
+  if (bounds == nullptr) return;
+  bounds->is_committed = true;
   RecordStatus(transaction_id, version, /*is_in_flight=*/false);
   if (version <= retention_.horizon) return HandleCommitBelowHorizon(transaction_id, version);
   commits_above_horizon_.emplace_back(transaction_id, version);
 }
 
-// A late request can create and abort another transaction with the ID of one that has committed.
 void RecentWriters::RecordAbort(TransactionId transaction_id) {
-  const auto entry = bounds_.find(transaction_id);
-  if (entry != bounds_.end() && !entry->second.is_committed) RemoveWriter(transaction_id);
+  if (FindUndecided(transaction_id) != nullptr) RemoveWriter(transaction_id);
 }
 
 void RecentWriters::RemoveWriter(TransactionId transaction_id) {

@@ -59,7 +59,8 @@ class RecentWriters {
   }
 
   // A writer is added before any request can meet its rows. It cannot commit before its next vote.
-  void AddWriter(TransactionId transaction_id) { bounds_.try_emplace(transaction_id); }
+  // A late request that has the ID of a committed writer changes nothing.
+  void AddWriter(TransactionId transaction_id);
   void AddSpiller(TransactionId transaction_id);
   // It may have voted under an earlier primary.
   void AddInheritedWriter(TransactionId transaction_id) {
@@ -91,6 +92,8 @@ class RecentWriters {
     }
   };
 
+  // Returns null unless the writer has been added, and has not committed.
+  Bounds* FindUndecided(TransactionId transaction_id);
   // Whether a pinned snapshot's list may contain a transaction that had committed by `version`.
   bool IsPinned(TransactionId transaction_id, SnapshotVersion version) const;
   void HandleCommitBelowHorizon(TransactionId transaction_id, SnapshotVersion version);

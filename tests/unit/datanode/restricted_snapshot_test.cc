@@ -96,6 +96,23 @@ TEST_F(RestrictedSnapshotTest, AWriterCanFinishInTheVersionAfterItsVote) {
   EXPECT_EQ(Run(reader, "read a"), "5");
 }
 
+TEST_F(RestrictedSnapshotTest, ALateRequestDoesNotChangeTheStatusOfACommittedWriter) {
+  for (const bool is_version_exact : {false, true}) {
+    RunAndCommit(Begin(), "update a 1");
+    TestTransaction writer = Begin();
+    TestTransaction before = Begin();
+    protocol::Decide decision = RunAndCommitAtManager(writer, "update a 5");
+    decision.is_version_exact = is_version_exact;
+    SendMessage(decision);
+    TestTransaction after = Begin();
+    EXPECT_EQ(Run(after, "read b"), "2");
+    EXPECT_EQ(Run(writer, "update b 9", {.prepares = true}), "2");
+    SendMessage(protocol::Decide{writer.id});
+    EXPECT_EQ(Run(before, "read a"), "1");
+    EXPECT_EQ(Run(after, "read a; read b"), "5 2");
+  }
+}
+
 TEST_F(RestrictedSnapshotTest, AsksAboutAnInheritedWriter) {
   TestTransaction writer = Begin();
   Run(writer, "update a 5", {.prepares = true});
