@@ -15,6 +15,7 @@ Keeping pinned snapshots in the mirror, within 32 MiB, fixed the second problem 
 |---|---|---|
 | Before | 44, 56 | 32, 33 |
 | After | 28, 37 | 26, 38 |
+| With the design below, two runs | 24, 25, 29, 30 | 26, 24, 31, 30 |
 
 ## Options for the first problem
 
