@@ -30,7 +30,7 @@ void EndFailedAttempt(Attempt& attempt, WaitContext& context);
 // Ends the attempt before a dry run, and a dry run that has found no error.
 Status MakeDryRunError();
 
-// Fails the attempt if one of its trials waits for a lock. It has then passed no lock on.
+// Fails a first attempt if one of its trials waits for a lock. It has then passed no lock on.
 void RevokeClaims(Attempt& attempt, WaitContext& context);
 
 // Lets every group on which the attempt has met contention pass its locks on.

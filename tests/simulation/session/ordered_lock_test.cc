@@ -1,5 +1,7 @@
 // Whole transactions with contended rows on several groups.
 
+#include <fmt/ranges.h>
+
 #include <span>
 
 #include "simulation/session/contention_fixture.h"
@@ -29,7 +31,10 @@ class OrderedLockTest : public testing::Test {
  protected:
   using QueryGenerator = Function<std::string(int client_index)>;
 
-  OrderedLockTest() {
+  explicit OrderedLockTest(Duration round_trip = kRoundTrip)
+      : cluster_(
+            {.simulation = {.group_count = kGroupCount, .packet_delay = {round_trip / 4, 5ms, 100}},
+             .replication = {}}) {
     RunSuccessfully(
         *client_,
         "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0));"
@@ -74,7 +79,7 @@ class OrderedLockTest : public testing::Test {
     const uint64_t initial_abort_count = GetCounterValue("data_dependent_aborts_total");
     for (const Duration end_time = simulation_.GetTime() + duration;
          simulation_.GetTime() < end_time; simulation_.RunFor(200us)) {
-      for (int index = 0; index < kClientCount; ++index) {
+      for (int index = 0; index < std::ssize(clients_); ++index) {
         if (!clients_[index]->IsOpen()) continue;
         if (is_busy_[index]) {
           const std::string replies = clients_[index]->TakeReplies();
@@ -104,9 +109,7 @@ class OrderedLockTest : public testing::Test {
               fmt::format("{};SELECT 1;Z;", kGroupCount * kInitialBalance));
   }
 
-  SqlCluster cluster_{ClusterOptions{
-      .simulation = {.group_count = kGroupCount, .packet_delay = {kRoundTrip / 4, 5ms, 100}},
-      .replication = {}}};
+  SqlCluster cluster_;
   Simulation& simulation_ = cluster_.simulation;
   std::unique_ptr<SqlClient> client_ = LogIn(0);
   std::array<int, kGroupCount> account_ids_{};
@@ -249,6 +252,36 @@ TEST_F(OrderedLockTest, PausedRequestResumesWhenAnotherGroupStaysUnreachable) {
     cluster_.GetNode(GetDataNodeId(3, index)).Kill();
   RunTraffic(100ms);
   EXPECT_TRUE(client_->RunQuery(FormatTransfer(0, 3)).ends_with("error 57P03;Z;"));
+}
+
+// A retry returns before the next deadlock probe.
+class FastNetworkOrderedLockTest : public OrderedLockTest {
+ protected:
+  FastNetworkOrderedLockTest() : OrderedLockTest(200us) {}
+};
+
+TEST_F(FastNetworkOrderedLockTest, ForeignKeyChecksAndForUpdateLocksMakeProgress) {
+  RunSuccessfully(
+      *client_,
+      "CREATE TABLE payments (id bigint PRIMARY KEY, account_id bigint REFERENCES accounts)");
+  clients_.resize(6);
+  Random& random = simulation_.GetRandom();
+  int payment_count = 0;
+  const auto generate = [&](int /*index*/) {
+    const int payer_id = random.Choose(account_ids_);
+    std::vector<std::string> statements = {FormatAddition(payer_id, 0),
+                                           FormatAddition(random.Choose(account_ids_), 0)};
+    if (random.IsOneIn(3)) {
+      statements.insert(statements.begin() + static_cast<int>(random.GenerateBelow(3)),
+                        fmt::format("SELECT FROM accounts WHERE id = {} FOR UPDATE",
+                                    random.Choose(account_ids_)));
+    }
+    statements.insert(
+        random.IsOneIn(2) ? statements.begin() : statements.end(),
+        fmt::format("INSERT INTO payments VALUES ({}, {})", ++payment_count, payer_id));
+    return fmt::format("{}", fmt::join(statements, ";"));
+  };
+  for (int count = 0; count < 10; ++count) ASSERT_GT(RunTraffic(1s, generate).commit_count, 0);
 }
 
 TEST_F(OrderedLockTest, TableLockIsGrantedBetweenOrderedTransactions) {
