@@ -35,7 +35,10 @@ for the host for 93, 60 and 269 s in the runs of 67159d07, and for 279, 344 and 
 | `--pipeline --rate 10000 --merchant-rate 30000 --merchant-connections 500`, merchant transfers/s | 8,048, 15,739, 10,775 | 13,013, 12,824, 12,510 |
 | `--pipeline` | 113,459, 87,667, 15,954 | 35,198, 32,596, 44,892 |
 | None | 59,646, 69,363, 33,031 | 31,247, 22,001, 29,166 |
-SECOND_RUN
+
+On four busy cores (2 groups, `--pipeline`, 200 connections), a plain transaction took 100, 125 and 79 us of server CPU in 67159d07, 117, 124 and 112 in the parent of 45c74c04, and 121, 86 and 79 in 45c74c04.
+That excludes a large cost, but not one of a few percent.
+
 `contention_benchmark --accounts 50000 --duration 1 --hold-rate 0`, seed 1, offers 4,500 transfers/s. Transfer p50 / p99 in ms, or the rate if it fell behind:
 
 | Options | Parent of 45c74c04 | 45c74c04 |
@@ -46,17 +49,21 @@ SECOND_RUN
 | `--merchant-rate 2000 --merchant-failure-percent 5`, the merchant's | 32 / 53 | 32 / 54 |
 | `--hot-accounts 60` | 22 / 43 | 22 / 45 |
 | `--hot-accounts 60 --interactive-percent 50` | 36 / 153 | 36 / 167 |
-| `--zipf 0.7 --interactive-percent 10` | 23 / 217 | 23 / 397 |
+| `--zipf 0.7 --interactive-percent 10` | 23 / 217; p99 of seeds 2 to 5: 266, 103, 151, 100 | 23 / 397; 323, 125, 239, 105 |
 | `--zipf 0.99 --interactive-percent 1` | 2,718/s | 2,862/s |
 
 ## What went wrong
 
 - One DDL commit stalled three hot rows for 1.3 s. It failed all their transactions, and each retry kept its locks until its commit. The first retry of an ordered transaction now stays ordered.
 - A paused request never resumed after a request to another group had timed out in its link's queue, because only the end of a sent request scheduled the next step. One seed in about 4,000 found it.
+- Foreign key checks and `FOR UPDATE` on five hot rows stopped all commits, without any fault. A model-run test on real processes found it; neither simulation has that mix. A younger transaction formed the same
+  cycle in every attempt. Only first attempts now have their claims revoked, so a retry becomes a deadlock's victim and reserves the row. That ends the stall, but no simulated schedule reproduced it,
+  so the exact interleaving is inferred.
 - `INSERT ... ON CONFLICT DO NOTHING` left the chain: its trial read the undecided row, and then probed it with a shared lock. The restart that prevents this had looked redundant.
 
 ## Limits
 
 - An interactive transaction or a reservation drains the chains of its rows, and now also waits for their claims. See the last three rows above.
+  Counting a row as hot from 32 requests/s, not 8, gave 266, 311, 119 and 208 ms there (seeds 1 to 4), and 56 instead of 52 ms with `--zipf 0.99`. It is still 8.
 - Resetting one coordinator's links with `--fee-accounts 10 10` costs 1,072 retries, and latencies of up to 0.9 s.
 - A transaction that queues for an overloaded row holds its other locks. The queue would have to come before its first lock. Not built.
