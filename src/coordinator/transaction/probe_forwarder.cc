@@ -1,5 +1,7 @@
 #include "coordinator/transaction/probe_forwarder.h"
 
+#include "coordinator/transaction/contended_requests.h"
+
 namespace snapshard::coordinator {
 namespace {
 
@@ -36,6 +38,7 @@ bool ProbeForwarder::BreakCycle(const data_protocol::Probe& probe) {
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The locks of an earlier attempt are about to be released.
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
+  if (probe.revokes_claim) return RevokeClaims(attempt_, context_);
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);
