@@ -37,6 +37,9 @@ commit of its successor to the other. The exemption now needs a single key.
 - The guess that a victim without locks leaves no cycle behind was wrong for shared locks. Two victims took theirs back in turn, so the writer never got the row: a livelock, which a model-run test found.
   A victim now first waits for the row at which it has lost. With a timeout that started at 20 ms, 20 sharers still delayed the writer by 18 s, so it starts at 1 s.
 - An older whole transaction with parallel requests caused the same false `40P01`. It now aborts itself, and is retried, when one victim has returned four times.
+- A real deadlock looked like a false one if its victim locked on several groups, or another member held a retry's reservation. The victim ran 32 times, and the row's waiters stalled for about 5.4 s each time:
+  42 of 105 random statement mixes on 2 to 5 rows had a latency above 1.2 s. A reservation now yields like a parallel request, and a victim that loses 6 times to one initiator, without reordered locks of its own, reports the deadlock.
+  Only the oldest member of a cycle yielded, so a parallel member elsewhere still failed the victim. A victim now passes every second probe on. An oldest member that yielded without a bound stalled one mix, so it aborts at most 8 times.
 - A writer that waited 20 ms for DDL while another waited for its row was aborted as a possible deadlock. At this level it waits 1 s, PostgreSQL's `deadlock_timeout`. Longer DDL still aborts it.
 
 ## Cursors

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMaxProbeCountPerSecond = 4096;
 // Only a READ COMMITTED victim returns this often, because it keeps its earlier locks.
 constexpr uint32_t kMaxVictimCycleCount = 4;
+constexpr uint32_t kMaxInitiatorAbortCount = 8;
 
 }  // namespace
 
@@ -21,11 +22,25 @@ ProbeForwarder::~ProbeForwarder() {
   if (entry != forwarders_.end() && entry->second == this) forwarders_.erase(entry);
 }
 
+void ProbeForwarder::SetCycleBreaker(Function<bool()> break_cycle) {
+  break_cycle_ = std::move(break_cycle);
+  initiator_cycles_ = {};
+  victim_probe_count_ = 0;
+}
+
+bool ProbeForwarder::IsVictimOfPersistentCycle() const {
+  // One probe can have started before this transaction released its reordered locks.
+  return initiator_cycles_.cycle_count > kMaxVictimCycleCount + 1;
+}
+
 bool ProbeForwarder::BreakCycle(const data_protocol::Probe& probe) {
   if (!attempt_.snapshot.IsWhole()) return break_cycle_ && break_cycle_();
-  if (std::exchange(victim_age_, probe.victim.age) != probe.victim.age) victim_cycle_count_ = 0;
-  if (++victim_cycle_count_ <= kMaxVictimCycleCount || !attempt_.fatal_status.IsOk() ||
-      !attempt_.HasOutstandingLockingRequest())
+  const bool has_victim = probe.victim.age != kInvalidTransactionId;
+  if ((has_victim && victim_cycles_.CountCycle(probe.victim.age) <= kMaxVictimCycleCount) ||
+      !attempt_.fatal_status.IsOk() || !attempt_.HasOutstandingLockingRequest())
+    return false;
+  // The oldest transaction must finish.
+  if (probe.initiator.age == age_ && ++initiator_abort_count_ > kMaxInitiatorAbortCount)
     return false;
   attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
                                     "could not serialize access due to a possible deadlock");
@@ -45,13 +60,20 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
            .second) {
     return;
   }
-  const bool is_in_cycle = probe.has_found_cycle || probe.initiator.age == age_;
-  if (is_in_cycle && probe.victim.age != age_ && !probe.has_reordered_locks &&
-      attempt_.has_overlapping_requests && BreakCycle(probe)) {
-    return;
-  }
-  probe.has_reordered_locks |=
+  const bool has_reordered_locks =
       attempt_.has_overlapping_requests || probe.target_id == kInvalidTransactionId;
+  // The initiator is the oldest member, so it leaves a cycle to others with reordered locks.
+  const bool may_break_cycle =
+      probe.has_found_cycle || (probe.initiator.age == age_ && !probe.has_reordered_locks);
+  if (may_break_cycle && probe.victim.age != age_ && has_reordered_locks && BreakCycle(probe))
+    return;
+  if (probe.has_found_cycle && probe.victim.age == age_ && !has_reordered_locks) {
+    initiator_cycles_.CountCycle(probe.initiator.age);
+    // Every second probe continues without a victim, so that the later members can break the cycle.
+    if (break_cycle_ && probe.has_reordered_locks && ++victim_probe_count_ % 2 == 1)
+      probe.victim = {};
+  }
+  probe.has_reordered_locks |= has_reordered_locks;
   if (context_.reserving_client != nullptr) return context_.reserving_client->Send(probe);
   for (const Participant& participant : attempt_.participants) {
     if (participant.outstanding_request_count > 0) participant.client->Send(probe);

@@ -52,6 +52,8 @@ void ReadCommittedStatement::StartRun(SnapshotSource source) {
 
 Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  if (cluster_.probe_forwarders.at(attempt_.age)->IsVictimOfPersistentCycle())
+    policy_.RecordPersistentCycle();
   // A cancellation may have replaced that interrupt.
   if (std::exchange(has_broken_cycle_, false) &&
       context_.interrupt.HasCode(sql_state::kDeadlockDetected)) {
@@ -74,7 +76,7 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   confirmation_task_ = {};
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
-  attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
+  attempt_.has_overlapping_requests = action == RepetitionPolicy::Action::kRepeatWithLocks;
   std::optional<ContendedRow> row = context_.retry_policy.GetContendedRow();
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
   if (action == RepetitionPolicy::Action::kRepeatWithoutLocks)

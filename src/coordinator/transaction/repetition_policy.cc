@@ -8,8 +8,9 @@ RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
                                                         const RunReport& report) {
   if (outcome.HasCode(sql_state::kDeadlockDetected)) {
     // Without earlier locks, it leaves no cycle behind, and eventually is the oldest of the next.
-    const bool is_repeated = report.has_reordered_locks &&
-                             (!has_earlier_locks_ || ++conflict_count_ <= kMaxConflictCount);
+    const bool is_repeated =
+        report.has_reordered_locks &&
+        (!has_earlier_locks_ || (!has_persistent_cycle_ && ++conflict_count_ <= kMaxConflictCount));
     return is_repeated ? Action::kRepeatWithoutLocks : Action::kAccept;
   }
   if (outcome.HasCode(sql_state::kLockNotAvailable)) return Action::kAccept;

@@ -28,6 +28,8 @@ class RepetitionPolicy {
   explicit RepetitionPolicy(bool has_earlier_locks) : has_earlier_locks_(has_earlier_locks) {}
 
   Action ChooseAction(const Status& outcome, const RunReport& report);
+  // Further runs would lose the same deadlock, if it has a lock of an earlier statement.
+  void RecordPersistentCycle() { has_persistent_cycle_ = true; }
   // Whether the statement becomes the victim of a deadlock in place of a younger transaction.
   bool TryBreakCycle() { return ++broken_cycle_count_ <= kMaxBrokenCycleCount; }
   // The victim of a deadlock stays without its locks until the other holders of a shared one have
@@ -41,6 +43,7 @@ class RepetitionPolicy {
 
  private:
   const bool has_earlier_locks_;
+  bool has_persistent_cycle_ = false;
   uint32_t conflict_count_ = 0;
   uint32_t broken_cycle_count_ = 0;
   uint32_t deadlock_count_ = 0;

@@ -286,6 +286,17 @@ TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder
   EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
 }
 
+TEST_F(ReadCommittedTest, ParallelLocksYieldInACycleWithAnOlderTransaction) {
+  const auto parallel_client = cluster_.LogIn();
+  RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
+  RunSuccessfully(*parallel_client, fmt::format("{}; SELECT 1", kBegin));
+  RunSuccessfully(*other_client_, fmt::format("{}; INSERT INTO accounts VALUES (4)", kBegin));
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  StartQuery(*client_, "INSERT INTO accounts VALUES (4)");
+  StartQuery(*parallel_client, "UPDATE accounts SET balance = 0 WHERE id IN (1, 2)");
+  EXPECT_EQ(other_client_->RunQuery(FormatAddition(2, 2)), "102;UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, OrderByIsTheOrderOfTheLocks) {
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(2, 1));
   StartQuery(*client_,
@@ -353,6 +364,33 @@ TEST_F(ReadCommittedTest, DeadlockReleasesTheReservationsOfAnEarlierAttempt) {
   simulation_.RunFor(kStepTime);
   client_->SendQuery(FormatAddition(1, 1));
   simulation_.RunFor(1s);
+  EXPECT_EQ(client_->TakeReplies(), "102;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, ParallelStatementDoesNotRepeatAPersistentDeadlock) {
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(2, 1)));
+  client_->SendQuery("UPDATE accounts SET balance = 1");
+  other_client_->SendQuery("UPDATE accounts SET balance = 2");
+  simulation_.RunFor(1500ms);
+  ASSERT_EQ(other_client_->TakeReplies(), "error 40P01;Z;");
+  RunSuccessfully(*other_client_, "ROLLBACK");
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
+}
+
+TEST_F(ReadCommittedTest, ReservationOfARetryDoesNotFailAYoungerTransaction) {
+  const auto holder = cluster_.LogIn();
+  RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 1));
+  StartQuery(*other_client_,
+             fmt::format("{}; SELECT count(*) FROM accounts; INSERT INTO accounts VALUES (3); {}; "
+                         "{}; COMMIT",
+                         kBegin, FormatAddition(2, 1), FormatAddition(1, 1)));
+  // That transaction loses this deadlock, and reserves account 1 for its next attempt.
+  RunSuccessfully(*holder, FormatAddition(2, 1));
+  RunSuccessfully(*client_, "INSERT INTO accounts VALUES (3)");
+  RunSuccessfully(*holder, "COMMIT");
+  client_->SendQuery(FormatAddition(1, 1));
+  simulation_.RunFor(500ms);
   EXPECT_EQ(client_->TakeReplies(), "102;UPDATE 1;Z;");
 }
 
