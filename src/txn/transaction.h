@@ -228,8 +228,6 @@ class Transaction {
   virtual void ClearInterrupt() = 0;
   // Runs `task` as a computation (common/computation.h), which an Interrupt() ends.
   virtual Task<Status> RunComputation(Task<Status> task) = 0;
-  // Whether a computation has been suspended although it waits for no stream.
-  virtual bool IsPreempted() const = 0;
 
   // Returns OK once the commit is recorded, 08007 if the outcome is unknown, and any other error
   // only if the transaction can never commit.
@@ -288,6 +286,8 @@ class TransactionService {
   }
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
+  // Fails in the same way. The count is approximate, and belongs to no snapshot.
+  virtual Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters and sequences are not transactional.

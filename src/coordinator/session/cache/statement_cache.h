@@ -15,6 +15,7 @@
 #include "pgwire/backend_messages.h"
 #include "sql/binder/binder.h"
 #include "sql/executor/request_pattern.h"
+#include "sql/planner/row_counts.h"
 
 namespace snapshard {
 
@@ -80,10 +81,11 @@ struct PlannedStatement {
   bool locks_all_reads = false;
   bool has_ordered_locks = false;  // It may wait for the locks of several rows, and has ORDER BY.
   bool has_non_waiting_lock = false;
-  sql::RequestPattern request_pattern = sql::RequestPattern::kOther;
+  sql::RequestPattern request_pattern;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
   std::vector<ObjectId> view_ids;
+  sql::RowCounts row_counts;  // It is replaced when one of them changes, but stays valid.
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
 
@@ -116,7 +118,9 @@ class ParsedStatement {
   void StorePlan(std::shared_ptr<const PlannedStatement> plan);
   // Thread-safe. Requires: the statement has a query or is a COPY, and the caller is a job of
   // stoppable_job.h.
-  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs) const;
+  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs,
+                                                             const sql::RowCounts& row_counts,
+                                                             GroupId group_count) const;
 
  private:
   std::shared_ptr<const std::string> text_;
