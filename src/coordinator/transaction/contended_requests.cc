@@ -218,7 +218,12 @@ void EndFailedAttempt(Attempt& attempt, WaitContext& context) {
     return IsPaused(participant) || (participant.IsOrdered() && !has_released_row);
   };
   if (std::ranges::none_of(attempt.participants, stalls_row)) return;
-  if (IsConflict(failure)) {
+  // The results before a lock timeout could be shown only after a further wait, for the
+  // predecessors.
+  const bool is_timeout_in_chain =
+      failure.HasCode(sql_state::kLockNotAvailable) &&
+      std::ranges::any_of(attempt.participants, &Participant::IsOrdered);
+  if (IsConflict(failure) || is_timeout_in_chain) {
     attempt.fatal_status = failure;
   } else if (IsDataError(failure) && attempt.snapshot.IsWhole() &&
              context.retry_policy.RequestDryRun()) {

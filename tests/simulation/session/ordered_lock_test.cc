@@ -229,11 +229,27 @@ TEST_F(OrderedLockTest, VictimsOfDeadlocksInTrialsDoNotStarveAnOlderTransaction)
 
 TEST_F(OrderedLockTest, WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTimeout) {
   RunSuccessfully(*client_, "SET lock_timeout = 50");
-  RunTraffic(200ms);
-  cluster_.GetNode(GetCoordinatorId(1)).Pause();
-  client_->SendQuery(FormatTransfer(0, 1));
-  simulation_.RunFor(200ms);
-  EXPECT_EQ(client_->TakeReplies(), "error 55P03;Z;");
+  bool has_timed_out = false;
+  simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    has_timed_out |= message.bytes.find("due to lock timeout") != std::string_view::npos;
+  });
+  SimulatedNode& coordinator = cluster_.GetNode(GetCoordinatorId(1));
+  int timeout_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    RunTraffic(200ms);
+    coordinator.Pause();
+    has_timed_out = false;
+    client_->SendQuery(FormatTransfer(0, 1));
+    simulation_.RunFor(200ms);
+    const std::string replies = client_->TakeReplies();
+    // Without a timeout it has got both rows, and its commit awaits a predecessor.
+    if (has_timed_out) EXPECT_EQ(replies, "error 55P03;Z;");
+    timeout_count += has_timed_out ? 1 : 0;
+    coordinator.Resume();
+    if (replies.empty()) client_->AwaitReplies();
+  }
+  EXPECT_GT(timeout_count, 10);
+  simulation_.GetNetwork().SetObserver(nullptr);
 }
 
 TEST_F(OrderedLockTest, WaitInATrialDoesNotDelayTheErrorOfAnEarlierStatement) {
