@@ -10,6 +10,7 @@
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
 #include "cluster/superuser_urls.h"
+#include "cluster/zones.h"
 #include "crypto/crypto.h"
 #include "verify/verify.h"
 
@@ -30,11 +31,19 @@ Result<FileDescriptor> LockConfig(const ClusterOptions& options) {
 Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::string> hosts) {
   cluster::Topology topology = {.hosts = std::move(hosts),
                                 .manager_hosts = options.manager_hosts,
-                                .coordinator_hosts = options.coordinator_hosts};
+                                .coordinator_hosts = options.coordinator_hosts,
+ .primary_zone = options.primary_zone};
+  for (auto* arguments : {&topology.hosts, &topology.manager_hosts, &topology.coordinator_hosts}) {
+    for (std::string& host : *arguments) {
+      ASSIGN_OR_RETURN(host, cluster::ParseHostArgument(host, topology.host_zones));
+    }
+  }
   topology.group_count = options.group_count.value_or(topology.group_count);
   topology.coordinator_count = options.coordinator_count.value_or(topology.coordinator_count);
   topology.first_port = options.first_port.value_or(topology.first_port);
   Config config = {.cluster_id = GenerateSecureInteger(),
+ .host_zones = topology.host_zones,
+ .primary_zone = topology.primary_zone,
                    .file = cluster::GetConfigFile(options.directory)};
   ASSIGN_OR_RETURN(config.nodes, PlaceNodes(topology));
   config.database_name = options.database_name.value_or(config.database_name);
@@ -111,6 +120,25 @@ Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   return {};
 }
 
+// Returns the host of --host, and adds its zone to `config`.
+Result<std::string> RegisterHost(const ClusterOptions& options, Config& config) {
+  const bool has_zones = !config.host_zones.empty();
+  ASSIGN_OR_RETURN(std::string host, cluster::ParseHostArgument(options.host, config.host_zones));
+  if (has_zones || config.host_zones.empty()) return host;
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "--host {} names a zone, but {} has no table [zones]", options.host,
+                   config.file.string());
+}
+
+Status CheckZoneRisks(const ClusterOptions& options, const Config& old_config,
+                      const Config& new_config) {
+  const std::vector<cluster::ZoneRisk> risks = FindAddedZoneRisks(old_config, new_config);
+  if (risks.empty() || options.allows_zone_risk) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "after this change, {}: pass --allow-zone-risk to accept that",
+                   risks.front().ToString());
+}
+
 Status PublishConfig(const Config& config, NodeId changed_node) {
   RETURN_IF_ERROR(SaveConfig(config));
   std::vector<NodeId> node_ids = config.GetNodes();
@@ -119,6 +147,9 @@ Status PublishConfig(const Config& config, NodeId changed_node) {
     return MakeError(result.GetStatus().GetError().code, "the change of {} is saved in {}, but {}",
                      changed_node.GetName(), config.file.string(),
                      result.GetStatus().GetError().message);
+  }
+  for (const cluster::ZoneRisk& risk : FindZoneRisks(config, {})) {
+    fmt::print(stderr, "Warning: {}\n", risk.ToString());
   }
   if (!SelectLocalNodes(config, "").IsOk()) {
     fmt::print("Copy {} to every host, and run `snapshard cluster reload` there.\n",
@@ -256,17 +287,21 @@ Status ReplaceMember(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId member, config.FindNode(options.node_name));
+  ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
   RETURN_IF_ERROR(CheckIsDown(config, member));
-  RETURN_IF_ERROR(cluster::ReplaceMember(config, member, options.host,
+  Config new_config = config;
+  RETURN_IF_ERROR(cluster::ReplaceMember(new_config, member, host,
                                          options.first_port.value_or(GetFirstPort(config))));
-  return PublishNewNode(config, member);
+  RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
+  return PublishNewNode(new_config, member);
 }
 
 Status AddCoordinator(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
+  ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
   ASSIGN_OR_RETURN(const NodeId node_id,
-                   cluster::AddCoordinator(config, options.host,
+                   cluster::AddCoordinator(config, host,
                                            options.first_port.value_or(GetFirstPort(config))));
   return PublishNewNode(config, node_id);
 }
@@ -277,6 +312,7 @@ Status RemoveCoordinator(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
   Config new_config = config;
   RETURN_IF_ERROR(cluster::RemoveCoordinator(new_config, node_id));
+  RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
   RETURN_IF_ERROR(StopNode(options));
   return PublishConfig(new_config, node_id);
 }

@@ -25,7 +25,9 @@ struct ClusterOptions {
   std::vector<std::string> hosts;
   std::vector<std::string> manager_hosts;
   std::vector<std::string> coordinator_hosts;
+  std::string primary_zone;
   std::string data_directory;
+  bool allows_zone_risk = false;
   bool is_new_cluster = false;
   bool needs_all_members = false;
   bool uses_password_file = false;

@@ -60,6 +60,11 @@ class ClusterCommand {
                      CLI::Range(1, 65535));
   }
 
+  ClusterCommand& AddZoneRiskFlag() {
+    return AddFlag("--allow-zone-risk", &ClusterOptions::allows_zone_risk,
+                   "Accept that one zone's loss would stop a group or all coordinators");
+  }
+
   ClusterCommand& AddTimeout() {
     return AddOption("--timeout", &ClusterOptions::timeout_s,
                      "Seconds to wait for nodes that are not ready (default 120)",
@@ -68,7 +73,7 @@ class ClusterCommand {
 
   ClusterCommand& AddCreationOptions() {
     const auto check_database_name = [](const std::string& name) {
-      const Status status = cluster::CheckDatabaseName(name);
+      const Status status = cluster::CheckName(name);
       return status.IsOk() ? "" : status.GetError().message;
     };
     return AddOption("--database", &ClusterOptions::database_name,
@@ -107,10 +112,11 @@ void AddLifecycleCommands(CLI::App& app) {
   AddCommand(app, "stop", "Hand over or drain one node, and stop it", StopNode).AddNodeName();
   AddCommand(app, "init", "Write the configuration and secrets for separate machines",
              InitializeCluster)
-      .AddRequiredOption("--hosts", &ClusterOptions::hosts, "At least three hosts, with commas")
+      .AddRequiredOption("--hosts", &ClusterOptions::hosts, "At least three hosts, with commas; each is HOST or HOST@ZONE")
       .AddOption("--manager-hosts", &ClusterOptions::manager_hosts, "Three hosts for the managers")
       .AddOption("--coordinator-hosts", &ClusterOptions::coordinator_hosts,
                  "Hosts for coordinators")
+      .AddOption("--primary-zone", &ClusterOptions::primary_zone, "The zone that primaries prefer")
       .AddOption("--data-dir", &ClusterOptions::data_directory, "Where each host keeps its data")
       .AddCreationOptions();
   AddCommand(app, "prepare", "Create this machine's data directories for a new cluster",
@@ -141,13 +147,14 @@ void AddMaintenanceCommands(CLI::App& app) {
       .AddTimeout();
   AddCommand(app, "replace-member", "Move a lost member to a new machine", ReplaceMember)
       .AddNodeName()
-      .AddRequiredOption("--host", &ClusterOptions::host, "The new machine")
+      .AddRequiredOption("--host", &ClusterOptions::host, "The new machine: HOST or HOST@ZONE")
+.AddZoneRiskFlag()
       .AddPort();
   AddCommand(app, "add-coordinator", "Add a coordinator to the configuration", AddCoordinator)
-      .AddRequiredOption("--host", &ClusterOptions::host, "Its machine")
+      .AddRequiredOption("--host", &ClusterOptions::host, "Its machine: HOST or HOST@ZONE")
       .AddPort();
   AddCommand(app, "remove-coordinator", "Drain a coordinator, and remove it", RemoveCoordinator)
-      .AddNodeName();
+      .AddNodeName().AddZoneRiskFlag();
   AddCommand(app, "reload", "Make this machine's nodes reread all addresses", ReloadNodes);
 }
 

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <ctime>
 #include <optional>
 
@@ -55,9 +56,14 @@ size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
 
 PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId node_id) {
   if (IsLoopbackHost(config.nodes.at(node_id).host)) return {};
+  const std::vector<NodeId> members = cluster::GetGroupMembers(node_id);
+  const auto zone_member =
+      std::ranges::find_if(members, [&](NodeId member) { return config.IsInPrimaryZone(member); });
+  const bool has_zone_member = zone_member != members.end();
   // There is only one manager primary, so its host does not affect the balance.
   return {.leaves_degraded_member = true,
-          .returns_to_first_member = node_id.role == NodeRole::kData,
+          .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
+ .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
           .get_cpu_time = GetThreadCpuTime};
 }

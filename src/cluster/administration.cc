@@ -31,7 +31,12 @@ class Rebalancer {
  public:
   Rebalancer(const Config& config, const ClusterStatus& status) : config_(config), status_(status) {
     for (const auto& [node_id, node_status] : status) {
-      if (FindPrimaryOf(node_id) == node_id) primaries_[GetHost(node_id)].insert(node_id);
+      if (FindPrimaryOf(node_id) != node_id) continue;
+      const std::vector<NodeId> candidates = GetCandidates(node_id);
+      const bool must_move = !candidates.empty() && config.IsInPrimaryZone(candidates.front()) &&
+                             !config.IsInPrimaryZone(node_id);
+      const NodeId primary = must_move ? candidates.front() : node_id;
+      primaries_[GetHost(primary)].insert(primary);
     }
   }
 
@@ -59,6 +64,15 @@ class Rebalancer {
     return node_id.role == NodeRole::kCoordinator ? std::nullopt : FindPrimary(status_, node_id);
   }
 
+  // Returns the members of the group of `primary` that may take its role.
+  std::vector<NodeId> GetCandidates(NodeId primary) const {
+    std::vector<NodeId> members = GetGroupMembers(primary);
+    std::erase_if(members, [this](NodeId member) { return !status_.at(member).is_ready; });
+    const auto is_preferred = [this](NodeId member) { return config_.IsInPrimaryZone(member); };
+    if (std::ranges::any_of(members, is_preferred)) std::erase_if(members, std::not_fn(is_preferred));
+    return members;
+  }
+
   bool MovePrimaryFrom(const std::string& first_host) {
     std::map<std::string, Handover> incoming_handovers = {{first_host, {}}};
     for (std::deque hosts = {first_host}; !hosts.empty(); hosts.pop_front()) {
@@ -72,9 +86,8 @@ class Rebalancer {
         return true;
       }
       for (const NodeId source : primaries_[hosts.front()]) {
-        for (const NodeId target : GetGroupMembers(source)) {
-          if (status_.at(target).is_ready &&
-              incoming_handovers.emplace(GetHost(target), Handover{source, target}).second) {
+        for (const NodeId target : GetCandidates(source)) {
+          if (              incoming_handovers.emplace(GetHost(target), Handover{source, target}).second) {
             hosts.push_back(GetHost(target));
           }
         }

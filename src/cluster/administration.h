@@ -15,7 +15,8 @@ namespace snapshard::cluster {
 Status SwitchPrimary(const Config& config, NodeId target);
 
 // Returns the standbys to promote so that the primaries are spread over the hosts as evenly as the
-// members' placement allows. A group without a primary is left out.
+// members' placement allows, within the primary zone for each group that has a ready member there.
+// A group without a primary is left out.
 std::vector<NodeId> PlanRebalance(const Config& config, const ClusterStatus& status);
 
 // These change only `config`, and give a new node ports from `first_port`.

@@ -38,6 +38,14 @@ Address Config::GetListenAddress(NodeId node_id, uint16_t port) const {
   return {listen_host.empty() ? nodes.at(node_id).host : listen_host, port};
 }
 
+std::string Config::GetZone(NodeId node_id) const {
+  return host_zones.empty() ? "" : host_zones.at(nodes.at(node_id).host);
+}
+
+bool Config::IsInPrimaryZone(NodeId node_id) const {
+  return !primary_zone.empty() && GetZone(node_id) == primary_zone;
+}
+
 GroupId Config::GetGroupCount() const { return GetNodes(NodeRole::kData).size() / kMemberCount; }
 
 std::vector<NodeId> Config::GetNodes() const {
@@ -59,15 +67,15 @@ Result<NodeId> Config::FindNode(std::string_view name) const {
   return MakeError(sql_state::kUndefinedObject, "{} has no node {}", file.string(), name);
 }
 
-Status CheckDatabaseName(std::string_view name) {
+Status CheckName(std::string_view name) {
   const auto is_valid = [](char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '-';
   };
-  if (!name.empty() && name.size() <= kMaxDatabaseNameSize && std::ranges::all_of(name, is_valid))
+  if (!name.empty() && name.size() <= kMaxNameSize && std::ranges::all_of(name, is_valid))
     return {};
   return MakeError(sql_state::kInvalidParameterValue,
                    "must have 1 to {} ASCII letters, digits, underscores or hyphens",
-                   kMaxDatabaseNameSize);
+                   kMaxNameSize);
 }
 
 Result<NodeId> ParseNodeName(std::string_view name) {

@@ -18,7 +18,7 @@ inline constexpr int kConfigFormatVersion = 1;
 inline constexpr int kMaxGroupCount = 1024;
 inline constexpr int kMaxCoordinatorCount = 256;
 inline constexpr int kMaxEventLoopCount = 128;
-inline constexpr size_t kMaxDatabaseNameSize = 63;
+inline constexpr size_t kMaxNameSize = 63;
 inline constexpr std::string_view kSuperuserName = "snapshard";
 
 struct NodeConfig {
@@ -34,6 +34,9 @@ struct NodeConfig {
   Address GetMainAddress() const { return sql_port != 0 ? GetSqlAddress() : GetLinkAddress(); }
   std::vector<uint16_t> GetPorts() const;
 };
+
+// The zone of each host.
+using HostZones = std::map<std::string, std::string>;
 
 // The contents of cluster.toml; docs/configuration.md describes each key.
 struct Config {
@@ -65,6 +68,9 @@ struct Config {
   uint32_t slow_statement_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 
+  HostZones host_zones;      // Empty, or has the host of every node.
+  std::string primary_zone;  // Empty if the primaries prefer no zone.
+
   // Every group has all its members, and the data groups are numbered without gaps.
   std::map<NodeId, NodeConfig> nodes;
   Path file;  // The absolute path of cluster.toml.
@@ -73,6 +79,9 @@ struct Config {
   Path GetDataDirectory(NodeId node_id) const;
   Path GetLogFile(NodeId node_id) const;
   Address GetListenAddress(NodeId node_id, uint16_t port) const;
+  // Empty in a cluster without zones.
+  std::string GetZone(NodeId node_id) const;
+  bool IsInPrimaryZone(NodeId node_id) const;
 
   GroupId GetGroupCount() const;
   // These return nodes in the order of `nodes`.
@@ -82,8 +91,8 @@ struct Config {
   Result<NodeId> FindNode(std::string_view name) const;
 };
 
-// A valid name needs no escapes in a URL.
-Status CheckDatabaseName(std::string_view name);
+// For a database or a zone. A valid name needs no escapes in a URL.
+Status CheckName(std::string_view name);
 
 // The inverse of NodeId::GetName().
 Result<NodeId> ParseNodeName(std::string_view name);

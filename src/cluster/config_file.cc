@@ -1,6 +1,7 @@
 #include "cluster/config_file.h"
 
 #define TOML_EXCEPTIONS 0
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <charconv>
@@ -9,6 +10,7 @@
 #include <sstream>
 
 #include "cluster/files.h"
+#include "cluster/zones.h"
 #include "common/functional.h"
 
 namespace snapshard::cluster {
@@ -22,6 +24,7 @@ constexpr int64_t kMaxGeneration = std::numeric_limits<uint32_t>::max();
 void VisitSettings(auto& config, auto visit) {
   visit("database_name", config.database_name);
   visit("listen_host", config.listen_host);
+  visit("primary_zone", config.primary_zone);
   visit("data_directory", config.data_directory);
   visit("log_directory", config.log_directory);
   visit("cluster_key_file", config.cluster_key_file);
@@ -162,6 +165,35 @@ Status ReadNodes(const toml::table& tables, Config& config) {
   return {};
 }
 
+Status ReadZones(const toml::table& table, HostZones& host_zones) {
+  for (const auto& [zone, entry] : table) {
+    const Error type_error = MakeConfigError(
+        entry.source(),
+        fmt::format("key zones.{} must be an array of host names or IP addresses", zone.str()));
+    if (!entry.is_array()) return type_error;
+    for (const toml::node& element : *entry.as_array()) {
+      const std::string host = element.value_exact<std::string>().value_or("");
+      if (!IsValidHost(host)) return type_error;
+      const Status status = AssignZone(host_zones, host, std::string(zone.str()));
+      if (!status.IsOk()) return MakeConfigError(element.source(), status.GetError().message);
+    }
+  }
+  return {};
+}
+
+void CheckZones(TableReader& reader, const Config& config) {
+  bool has_primary_zone = config.primary_zone.empty();
+  for (const auto& [host, zone] : config.host_zones) has_primary_zone |= zone == config.primary_zone;
+  if (!has_primary_zone) {
+    reader.Fail("primary_zone",
+                fmt::format("is {:?}, which has no host in the table [zones]", config.primary_zone));
+  }
+  for (const auto& [node_id, node] : config.nodes) {
+    if (config.host_zones.empty() || config.host_zones.contains(node.host)) continue;
+    reader.Fail("zones", fmt::format("lacks {}, the host of {}", node.host, node_id.GetName()));
+  }
+}
+
 Status CheckTopology(const Config& config) {
   const auto make_error = [&](std::string_view message) {
     return MakeError(sql_state::kConfigFileError, "{}: {}", config.file.string(), message);
@@ -219,6 +251,16 @@ std::string QuoteString(const std::string& text) {
   return stream.str();
 }
 
+std::string FormatZones(const HostZones& host_zones) {
+  std::map<std::string, std::vector<std::string>> hosts_by_zone;
+  for (const auto& [host, zone] : host_zones) hosts_by_zone[zone].push_back(QuoteString(host));
+  std::string text = host_zones.empty() ? "" : "\n[zones]\n";
+  for (const auto& [zone, hosts] : hosts_by_zone) {
+    text += fmt::format("{} = [{}]\n", zone, fmt::join(hosts, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
 Path GetConfigFile(const Path& directory) { return MakeAbsolute(directory / "cluster.toml"); }
@@ -243,7 +285,7 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   ReadClusterId(reader, config);
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
-  if (const Status status = CheckDatabaseName(config.database_name); !status.IsOk()) {
+  if (const Status status = CheckName(config.database_name); !status.IsOk()) {
     reader.Fail("database_name", status.GetError().message);
   }
   if (!config.listen_host.empty() && !IsValidHost(config.listen_host)) {
@@ -253,8 +295,15 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   if (nodes == nullptr || !nodes->is_table()) {
     reader.Fail("nodes", "must have one table [nodes.NAME] for each node");
   }
+  const toml::node* zones = reader.Find("zones");
+  if (zones != nullptr && !zones->is_table()) {
+    reader.Fail("zones", "must be a table with an array of hosts for each zone");
+  }
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(ReadNodes(*nodes->as_table(), config));
+  if (zones != nullptr) RETURN_IF_ERROR(ReadZones(*zones->as_table(), config.host_zones));
+  CheckZones(reader, config);
+  RETURN_IF_ERROR(reader.GetStatus());
   RETURN_IF_ERROR(CheckTopology(config));
   RETURN_IF_ERROR(CheckMemberHosts(config));
   return config;
@@ -277,6 +326,7 @@ std::string FormatConfig(const Config& config) {
                                    [&](std::string_view key, std::integral auto value, auto...) {
                                      text += fmt::format("{} = {}\n", key, value);
                                    }});
+  text += FormatZones(config.host_zones);
   for (const auto& [node_id, node] : config.nodes) {
     text += fmt::format("\n[nodes.{}]\nhost = {}\nport = {}\nmetrics_port = {}\n",
                         node_id.GetName(), QuoteString(node.host), node.port, node.metrics_port);

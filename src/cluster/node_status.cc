@@ -7,6 +7,7 @@
 
 #include "cluster/data_directory.h"
 #include "cluster/http.h"
+#include "cluster/zones.h"
 
 namespace snapshard::cluster {
 namespace {
@@ -95,6 +96,7 @@ std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_
         {"name", node_id.GetName()},
         {"role", GetRoleName(node_id.role)},
         {"group", node_id.role == NodeRole::kData ? value(node_id.group) : value()},
+        {"zone", config.host_zones.empty() ? value() : value(config.GetZone(node_id))},
         {"state", GetStateName(status.state)},
         {"pid", status.pid ? value(*status.pid) : value()},
         {"address", node.GetMainAddress().ToString()},
@@ -103,17 +105,29 @@ std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_
         {"data_dir", config.GetDataDirectory(node_id).string()},
         {"log_file", config.GetLogFile(node_id).string()}});
   }
-  return serialize(boost::json::object{{"nodes", nodes}}) + "\n";
+  boost::json::array risks;
+  for (const ZoneRisk& risk : FindZoneRisks(config, cluster_status)) {
+    risks.push_back(boost::json::object{{"zone", risk.zone},
+                                        {"groups", boost::json::value_from(risk.groups)},
+                                        {"loses_all_coordinators", risk.loses_all_coordinators}});
+  }
+  return serialize(boost::json::object{{"nodes", nodes}, {"zone_risks", risks}}) + "\n";
 }
 
 std::string FormatStatusTable(const Config& config, const ClusterStatus& cluster_status) {
-  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<6} {:<11} {:<8} {}\n";
-  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID", "ADDRESS");
+  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<6} {:<11} {:<8} {}{}\n";
+  const auto format_zone = [&](std::string_view zone) {
+    return config.host_zones.empty() ? "" : fmt::format("{:<16} ", zone);
+  };
+  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID", format_zone("ZONE"), "ADDRESS");
   for (const auto& [node_id, status] : cluster_status) {
     table += fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
                          node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
                          GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
-                         config.nodes.at(node_id).GetMainAddress().ToString());
+                         format_zone(config.GetZone(node_id)), config.nodes.at(node_id).GetMainAddress().ToString());
+  }
+  for (const ZoneRisk& risk : FindZoneRisks(config, cluster_status)) {
+    table += fmt::format("Warning: {}\n", risk.ToString());
   }
   return table;
 }
@@ -124,6 +138,7 @@ std::string FormatPrometheusTargets(const Config& config) {
     boost::json::object labels = {{"node", node_id.GetName()}, {"role", GetRoleName(node_id.role)}};
     if (node_id.role == NodeRole::kData) labels["group"] = std::to_string(node_id.group);
     if (node_id.role == NodeRole::kManager) labels["group"] = "manager";
+    if (!config.host_zones.empty()) labels["zone"] = config.GetZone(node_id);
     boost::json::array addresses;
     addresses.emplace_back(node.GetMetricsAddress().ToString());
     targets.push_back(boost::json::object{{"targets", addresses}, {"labels", labels}});

@@ -49,7 +49,7 @@ std::optional<NodeId> FindPrimary(const ClusterStatus& status, NodeId member);
 std::string FormatStatusJson(const Config& config, const ClusterStatus& status);
 std::string FormatStatusTable(const Config& config, const ClusterStatus& status);
 
-// Returns a file for Prometheus's file_sd_configs, with the labels node, role and group.
+// Returns a file for Prometheus's file_sd_configs, with the labels node, role, group and zone.
 std::string FormatPrometheusTargets(const Config& config);
 
 }  // namespace snapshard::cluster

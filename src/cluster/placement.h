@@ -18,10 +18,13 @@ struct Topology {
   // If they are not empty, these take the managers and the coordinators in place of `hosts`.
   std::vector<std::string> manager_hosts;
   std::vector<std::string> coordinator_hosts;
+  HostZones host_zones;      // Empty, or must have every host.
+  std::string primary_zone;  // If it is not empty, it gets member 0 of every group.
 };
 
 // Spreads the nodes, and the first primaries (member 0), evenly over the hosts, with the members of
-// a group on different hosts. Each host uses consecutive ports from first_port, SQL ports first.
+// a group on different hosts and in different zones. The coordinators are spread over the zones.
+// Each host uses consecutive ports from first_port, SQL ports first.
 Result<std::map<NodeId, NodeConfig>> PlaceNodes(const Topology& topology);
 
 // Returns a node on `host` with the lowest ports from `first_port` that `config` leaves free there.

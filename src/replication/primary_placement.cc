@@ -65,8 +65,8 @@ bool PrimaryPlacement::Samples::HasSlowMean() const {
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
   const std::optional<MemberIndex> previous_index = std::exchange(primary_index_, primary_index);
   if (!previous_index || previous_index == primary_index) return;
-  if (primary_index == 0) return_time_ = now;
-  if (previous_index != 0) return;
+  if (primary_index == options_.preferred_member) return_time_ = now;
+  if (previous_index != options_.preferred_member) return;
   const bool has_failed = return_time_ && now - *return_time_ < kStableTermDuration;
   failed_return_count_ = has_failed ? failed_return_count_ + 1 : 0;
 }
@@ -79,13 +79,18 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
                                  uint64_t random_number) {
   RecordPrimary(now, member_index_);
   state_ = state;
-  term_start_time_ = first_member_healthy_time_ = now;
+  term_start_time_ = preferred_member_healthy_time_ = now;
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
   needs_frequent_probes_ = false;
-  slow_flushes_ = slow_network_ = slow_first_member_ = {};
+  slow_flushes_ = slow_network_ = slow_preferred_member_ = {};
   slow_links_ = slow_standbys_ = {};
   standby_round_trips_.clear();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
+}
+
+size_t PrimaryPlacement::GetPreferredStandby() const {
+  const MemberIndex first_standby_index = member_index_ == 0 ? 1 : 0;
+  return options_.preferred_member == first_standby_index ? 0 : 1;
 }
 
 void PrimaryPlacement::RecordOwnFlush(Duration duration, size_t size) {
@@ -166,7 +171,7 @@ bool PrimaryPlacement::UpdateDegradedStandbys() {
 Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
 
 bool PrimaryPlacement::IsReturnPending() const {
-  return options_.returns_to_first_member && member_index_ != 0 && !state_.is_pinned;
+  return options_.returns_to_preferred_member && member_index_ != options_.preferred_member && !state_.is_pinned;
 }
 
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
@@ -185,7 +190,7 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   }
   if (!handover && IsReturnPending()) {
     handover = CheckReturn(now, observation);
-    needs_frequent_probes_ |= observation.is_first_member_recovered;
+    needs_frequent_probes_ |= observation.is_preferred_member_recovered;
   }
   window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
   const int count = state_.degraded_predecessor_count;
@@ -226,17 +231,18 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
 
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
     Duration now, const Observation& observation) {
-  const auto& [first, other] = window_.standbys;
-  const bool is_slow = !observation.is_first_member_current ||
-                       first.round_trips.IsMuchSlowerThan(other.round_trips) ||
-                       first.flushes.IsMuchSlowerThan(window_.own_flushes);
-  if (RecordWindow(slow_first_member_, is_slow) >= kUnhealthyWindowCount ||
-      !observation.is_first_member_recovered) {
-    first_member_healthy_time_ = now;
+  const StandbySamples& preferred = window_.standbys[GetPreferredStandby()];
+  const StandbySamples& other = window_.standbys[1 - GetPreferredStandby()];
+  const bool is_slow = !observation.is_preferred_member_current ||
+                       preferred.round_trips.IsMuchSlowerThan(other.round_trips) ||
+                       preferred.flushes.IsMuchSlowerThan(window_.own_flushes);
+  if (RecordWindow(slow_preferred_member_, is_slow) >= kUnhealthyWindowCount ||
+      !observation.is_preferred_member_recovered) {
+    preferred_member_healthy_time_ = now;
   }
   const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
-  if (is_slow || now - first_member_healthy_time_ < delay) return std::nullopt;
-  return Handover{.target = 0, .state = state_, .reason = "member 0 is healthy again"};
+  if (is_slow || now - preferred_member_healthy_time_ < delay) return std::nullopt;
+  return Handover{.target = options_.preferred_member, .state = state_, .reason = "the preferred member is healthy again"};
 }
 
 }  // namespace snapshard::replication

@@ -10,13 +10,13 @@
 
 namespace snapshard::replication {
 
-// How long member 0 must be healthy before the primary's role returns to it. A random part of up to
+// How long the preferred member must be healthy before the primary's role returns to it. A random part of up to
 // kMaxReturnJitter spreads the handovers of a machine's groups.
 inline constexpr Duration kMinReturnDelay = std::chrono::seconds(30);
 inline constexpr Duration kMaxReturnJitter = std::chrono::seconds(10);
 
 // Decides when a working primary hands over: because its machine is much slower than both
-// standbys', or to return the role to member 0. A state machine without I/O, one on each member.
+// standbys', or to return the role to the preferred member. A state machine without I/O, one on each member.
 // It compares latencies only with those of the peers, so a group that is slow as a whole stays put.
 class PrimaryPlacement {
  public:
@@ -29,8 +29,8 @@ class PrimaryPlacement {
   // What a primary knows at the end of a window.
   struct Observation {
     Duration cpu_time{};  // Of the loop's thread, cumulative.
-    bool is_first_member_recovered = false;
-    bool is_first_member_current = false;
+    bool is_preferred_member_recovered = false;
+    bool is_preferred_member_current = false;
   };
 
   PrimaryPlacement(MemberIndex member_index, const PlacementOptions& options)
@@ -45,11 +45,14 @@ class PrimaryPlacement {
   void StartTerm(Duration now, HandoverState state, Duration cpu_time, uint64_t random_number);
   void PinPrimary() { state_.is_pinned = true; }
 
+  // Returns the `standby` that is the preferred member, or either one on that member itself.
+  size_t GetPreferredStandby() const;
+
   void RecordOwnFlush(Duration duration, size_t size);
   void RecordAppendReply(size_t standby, Duration round_trip_time, Duration flush_time);
   void RecordProbeReply(size_t standby, Duration round_trip_time, const ProbeReply& reply);
   bool IsEnabled() const {
-    return options_.leaves_degraded_member || options_.returns_to_first_member;
+    return options_.leaves_degraded_member || options_.returns_to_preferred_member;
   }
   // The mean time between measurements of the round trips among all members.
   Duration GetProbeInterval() const;
@@ -102,7 +105,7 @@ class PrimaryPlacement {
   const PlacementOptions options_;
 
   std::optional<MemberIndex> primary_index_;
-  std::optional<Duration> return_time_;  // When member 0 last took over from another member.
+  std::optional<Duration> return_time_;  // When the preferred member last took over.
   int failed_return_count_ = 0;          // Consecutive returns after which it soon lost the role.
   uint64_t large_message_size_ = 0;
 
@@ -115,8 +118,8 @@ class PrimaryPlacement {
   WindowHistory slow_network_;
   std::array<WindowHistory, 2> slow_links_;
   std::array<WindowHistory, 2> slow_standbys_;
-  WindowHistory slow_first_member_;
-  Duration first_member_healthy_time_{};
+  WindowHistory slow_preferred_member_;
+  Duration preferred_member_healthy_time_{};
   Duration return_jitter_{};
 };
 

@@ -22,13 +22,13 @@ void Raft::AssignPrimary(MemberIndex target) {
 void Raft::UpdatePlacement() {
   if (!placement_.IsEnabled()) return;
   if (now_ >= placement_.GetWindowEnd()) {
-    const Peer& first = peers_.front();
+    const Peer& preferred = peers_[placement_.GetPreferredStandby()];
     const auto handover = placement_.EndWindow(
         now_,
         {.cpu_time = get_cpu_time_(),
-         .is_first_member_recovered = first.is_connected && !first.progress.is_recovering,
-         .is_first_member_current = first.lag.IsCurrent(now_) && !first.progress.is_stalled &&
-                                    now_ - first.progress.reply_time < 2 * kHeartbeatInterval});
+         .is_preferred_member_recovered = preferred.is_connected && !preferred.progress.is_recovering,
+         .is_preferred_member_current = preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
+                                    now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval});
     if (handover && !transfer_) {
       host_.ReportHandover(handover->reason);
       transfer_ = {handover->target, now_ + kElectionTimeout, handover->state};

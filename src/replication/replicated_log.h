@@ -67,8 +67,9 @@ class ReplicatedStateMachine {
 // have separate ones (journal/primary-placement.md).
 struct PlacementOptions {
   bool leaves_degraded_member = false;
-  // The configuration spreads the groups' first members evenly over the machines.
-  bool returns_to_first_member = false;
+  // The configuration spreads the groups' preferred members evenly over the machines.
+  bool returns_to_preferred_member = false;
+  uint16_t preferred_member = 0;
   // Member 2 campaigns before member 1. If half of the groups do that, the primaries of a failed
   // machine go to two others.
   bool prefers_last_member = false;

@@ -46,9 +46,10 @@ def check_outages(history):
             continue
         faults = [fault for fault in history.faults if fault.overlaps(gap.start, gap.end)]
         names = [fault.name for fault in faults]
+        limit = max((fault.outage_limit or OUTAGE_LIMIT for fault in faults), default=OUTAGE_LIMIT)
         if not any(is_affected(fault, gap.group, gap.coordinator) for fault in faults):
             yield f"an unaffected group stalled for {gap.end - gap.start:.1f} s: {gap}, {names}"
-        elif (delay := history.measure_delay(*gap)) > OUTAGE_LIMIT:
+        elif (delay := history.measure_delay(*gap)) > limit:
             yield f"writes resumed after {delay:.1f} s: {gap}, {names}"
 
 

@@ -10,8 +10,9 @@ import partial_partition_faults
 import placement_faults
 import process_faults
 import transaction_faults
+import zone_faults
 from hosts import FILTER_ACTIONS
-from testbed import MANAGER
+from testbed import MANAGER, PRIMARY_ZONE
 
 
 def select_standby(testbed, generator, group):
@@ -21,6 +22,10 @@ def select_standby(testbed, generator, group):
 def select_relays(node_indexes, is_data_host, testbed, generator, _):
     node = generator.choice(testbed.data_nodes if is_data_host else testbed.coordinators)
     return [testbed.get_host_nodes(node)[index] for index in node_indexes]
+
+
+def select_zone(zone, testbed, *_):
+    return [node for node in testbed.nodes if node.zone == zone]
 
 
 RELAYS = {f"{role}_host_{name}": functools.partial(select_relays, node_indexes, role == "data")
@@ -42,6 +47,8 @@ TARGETS = {
                                           for group in [MANAGER, *testbed.groups]],
     "one_per_group": lambda testbed, generator, _: [generator.choice(testbed.get_members(group))
                                                     for group in [None, MANAGER, *testbed.groups]],
+    "primary_zone": functools.partial(select_zone, PRIMARY_ZONE),
+    "other_zone": functools.partial(select_zone, PRIMARY_ZONE + 1),
     "all": lambda testbed, *_: list(testbed.nodes),
     "none": lambda *_: [],
     **RELAYS,
@@ -122,6 +129,12 @@ ISOLATED_ACTIONS = [
     (transaction_faults.vanish_before_response, ["none"]),
 ]
 
+# These need zones in the configuration.
+ZONE_ACTIONS = [(zone_faults.restart_zone, ["primary_zone"]),
+                (zone_faults.crash_zone, ["primary_zone"])]
+ISOLATED_ZONE_ACTIONS = [(zone_faults.isolate_zone, ["primary_zone"]),
+                         (zone_faults.silence_zone, ["primary_zone", "other_zone"])]
+
 # The arguments of interrupt_commit().
 COMMIT_STEPS = {
     "2_prepares": {"prepare_count": 2},
@@ -137,9 +150,12 @@ class FaultKind(typing.NamedTuple):
     select_nodes: typing.Callable
 
 
-def list_faults(is_isolated, shared_host_count):
+def list_faults(is_isolated, shared_host_count, has_zones):
     actions = [(action.__name__, action, targets) for action, targets in ACTIONS + (
         RELAY_ACTIONS if shared_host_count else ISOLATED_ACTIONS if is_isolated else [])]
+    if has_zones:
+        actions += [(action.__name__, action, targets) for action, targets
+                    in ZONE_ACTIONS + (ISOLATED_ZONE_ACTIONS if is_isolated else [])]
     if is_isolated:
         partitions = ZONE_PARTITIONS + (ROLE_PARTITIONS if shared_host_count != 3 else [])
         actions += [(f"{action.__name__}_with_{name}",

@@ -49,6 +49,7 @@ class Fault:
     loses_majority: bool = False
     # Their writes may be delayed while their links change routes, but must not fail.
     rerouted_coordinators: list = dataclasses.field(default_factory=list)
+    outage_limit: float = None  # Seconds, if writes must resume sooner than after other faults.
     nodes: list = dataclasses.field(default_factory=list)
     abandoned_ids: list = dataclasses.field(default_factory=list)  # Their clients keep them open.
     violations: list = dataclasses.field(default_factory=list)  # From the fault's own assertions.

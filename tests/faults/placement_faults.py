@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from history import get_time
 from injection import Injection
+from testbed import Node
 
 DEGRADATION_LIMIT = 10
 RETURN_LIMIT = 60
@@ -73,8 +74,12 @@ def restart_first_member(injection: Injection) -> None:
         injection.wait_for_failover()
         testbed.start([member])
         testbed.wait_until_recovered()
+    expect_return(injection, members[:1])
+
+
+def expect_return(injection: Injection, members: list[Node]) -> None:
     start_time = get_time()
-    while testbed.get_primary(injection.node.group) is not members[0]:
+    while any(injection.testbed.get_primary(member.group) is not member for member in members):
         if get_time() - start_time > RETURN_LIMIT:
             return injection.expect(False, "member 0 has not become the primary again")
         time.sleep(0.5)

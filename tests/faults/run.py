@@ -67,8 +67,8 @@ class LoadGenerator:
 
 def draw_faults(options, generator):
     """Yields (kind, duration)."""
-    kinds = [kind for kind in catalog.list_faults(options.isolate, options.shared_hosts)
-             if re.search(options.faults, kind.name)]
+    all_kinds = catalog.list_faults(options.isolate, options.shared_hosts, options.zones)
+    kinds = [kind for kind in all_kinds if re.search(options.faults, kind.name)]
     if not kinds:
         sys.exit(f"no fault matches {options.faults}")
     if options.random_minutes is None:
@@ -184,6 +184,8 @@ def parse_options():
     add("--shared-hosts", type=int, choices=[3, 6], nargs="?", const=3,
         help="put the nodes on that many hosts, so that they share relays; with 6, the data nodes "
              "have three of their own")
+    add("--zones", action="store_true",
+        help="configure three zones, with all primaries in one, and add the faults of a zone")
     add("--setting", action="append", default=[], help="KEY=VALUE, a top-level key of cluster.toml")
     add("--port", type=int, default=7432, help="the first port on each host")
     add("--coordinators", type=int, default=3)

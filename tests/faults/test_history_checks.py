@@ -309,6 +309,8 @@ CASES = {
     "check_outages": [
         ("short", True, [make_probe(0, 9), make_fault(groups=[0])]),
         ("long", False, [make_probe(0, 11), make_fault(groups=[0])]),
+        ("above the fault's own limit", False,
+         [make_probe(0, 4), make_fault(groups=[0], outage_limit=3)]),
         ("never resumed", False,
          [make_probe(0, 1), make_probe(15, 16, **FAILED), make_fault(groups=[0])]),
         ("another group delayed", False, [make_probe(0, 3), make_fault(groups=[1])]),

@@ -57,6 +57,18 @@ def test_the_promises_hold_under_faults(tmp_path, layout_options, faults):
     assert all(f"| {name} " in output for name in faults), output
 
 
+@pytest.mark.xdist_group("zone_faults")
+@pytest.mark.skipif(not can_isolate_nodes(), reason="namespaces or loop devices are not permitted")
+def test_writes_resume_after_the_loss_of_a_zone(tmp_path):
+    faults = ["crash_zone:primary_zone", "silence_zone:primary_zone"]
+    status, output = run_script(
+        "run.py", "--output", tmp_path / "run", "--binary", BINARY, "--zones", "--shared-hosts", 6,
+        "--faults", "|".join(faults), "--accounts", 20_000, "--rate", 300, "--connections", 60,
+        "--load-duration", 25, "--pause", 0.05)
+    assert status == 0, output
+    assert all(f"| {name} " in output for name in faults), output
+
+
 @pytest.mark.parametrize("isolation_level, expected_lines", [
     ("REPEATABLE READ", ["check_snapshot_isolation: ok", "check_snapshot_order: ok",
                          "check_reads_match_snapshots: ok", "check_reports: ok"]),

@@ -25,6 +25,7 @@ PATH_COUNTERS = ["coordinator_early_prepares_total", "coordinator_withdrawn_prep
                  "coordinator_client_retries_total", "data_commit_dependencies_total",
                  "coordinator_statement_retries_total"]
 ZONE_COUNT = 3
+PRIMARY_ZONE = 0
 
 
 @dataclasses.dataclass(eq=False)
@@ -63,7 +64,11 @@ class Testbed:
         if options.shared_hosts:  # The data nodes are on the last three.
             addresses = [addresses[index % 3 + (options.shared_hosts - 3) * (index >= data_index)]
                          for index in range(len(addresses))]
+        if options.zones:
+            addresses = [f"{address}@{index % ZONE_COUNT}"
+                         for index, address in enumerate(addresses)]
         self.run("init", "--manager-hosts", ",".join(addresses[:3]),
+                 *(["--primary-zone", PRIMARY_ZONE] if options.zones else []),
                  "--coordinator-hosts", ",".join(addresses[3:data_index]),
                  "--hosts", ",".join(sorted(set(addresses[data_index:]))),
                  "--groups", options.groups, "--coordinators", options.coordinators,
@@ -82,8 +87,10 @@ class Testbed:
         self.groups = list(range(options.groups))
         self.coordinators = self.get_members(None)
         self.data_nodes = [node for node in self.nodes if node.group in self.groups]
+        zones = {address: int(zone) for zone, zone_addresses in config.get("zones", {}).items()
+                 for address in zone_addresses}
         for node in self.nodes:
-            node.zone = self.get_host_nodes(node)[0].index % ZONE_COUNT
+            node.zone = zones.get(node.address, self.get_host_nodes(node)[0].index % ZONE_COUNT)
         self.urls = self.run("url").split()
         if options.isolate:
             self.isolate_nodes()

@@ -33,7 +33,7 @@ ReplicationOptions GenerateReplicationOptions(Random& random) {
   return {.second_standby_wait = std::chrono::milliseconds(random.IsOneIn(4) ? 0 : 20),
           .max_batch_interval = std::chrono::milliseconds(segment_size >= 4096 ? 3 : 0),
           .placement = {.leaves_degraded_member = true,
-                        .returns_to_first_member = true,
+                        .returns_to_preferred_member = true,
                         .prefers_last_member = segment_size % 3 == 1},
           .scrub = {.interval = std::chrono::seconds(1 << random.GenerateBelow(4))},
           .initial_segment_size = 512,

@@ -16,15 +16,15 @@ constexpr Duration kStepDuration = 10ms;
 // Includes the windows for which a slow one is remembered.
 constexpr Duration kMaxReturnDelay = kMinReturnDelay + kMaxReturnJitter + 10s;
 constexpr PlacementOptions kPlacementOptions{.leaves_degraded_member = true,
-                                             .returns_to_first_member = true};
+                                             .returns_to_preferred_member = true};
 
 class PlacementGroup : public TestGroup {
  public:
   // Called once per kStepDuration. Its effect ends by itself.
   using Fault = void (*)(TestGroup&, SimulatedNode&);
 
-  explicit PlacementGroup(uint64_t seed = 1)
-      : TestGroup({.seed = seed}, {.placement = kPlacementOptions,
+  explicit PlacementGroup(uint64_t seed = 1, const PlacementOptions& options = kPlacementOptions)
+      : TestGroup({.seed = seed}, {.placement = options,
                                    .initial_segment_size = 16384,
                                    .max_segment_size = 16384,
                                    .flush_request_size = 65536}) {
@@ -144,6 +144,22 @@ TEST(ReturnTest, RoleReturnsOnceTheRestartedMemberHasStayedHealthy) {
   EXPECT_EQ(group.CountTerms(), 2);
   group.simulation.RunFor(kMaxReturnDelay - kMinReturnDelay);
   EXPECT_EQ(group.FindPrimary(), 0);
+}
+
+TEST(ReturnTest, RoleMovesToAnyPreferredMemberOnlyWhileThatIsHealthy) {
+  for (const uint16_t preferred_member : {1, 2}) {
+    for (const int first_primary : {0, 3 - preferred_member}) {
+      PlacementGroup group(1, {.returns_to_preferred_member = true, .preferred_member = preferred_member});
+      if (first_primary != 0) group.GetMember(0)->GetLog()->TransferPrimary(first_primary);
+      group.RunLoad(kMaxReturnDelay, DelayPackets, {preferred_member});
+      EXPECT_EQ(group.FindPrimary(), first_primary);
+      group.simulation.RunFor(kMaxReturnDelay);
+      EXPECT_EQ(group.FindPrimary(), preferred_member);
+      const size_t term_count = group.CountTerms();
+      group.simulation.RunFor(2 * kMaxReturnDelay);
+      EXPECT_EQ(group.CountTerms(), term_count);
+    }
+  }
 }
 
 TEST(ReturnTest, MemberThatFailsAsThePrimaryGetsTheRoleEverLessOften) {
