@@ -247,15 +247,30 @@ class HashJoinOperator final : public JoinOperator {
         CreateSortOperator(*std::move(sorter_), nullptr, right_column_count_, state_));
   }
 
+  // Searches for several left rows in one short loop, so that their cache misses overlap.
+  void FindFirstCandidates() {
+    std::array<uint64_t, 64> hashes{};
+    const size_t row_count = std::min(hashes.size(), input_.GetBufferedRowCount());
+    for (size_t offset = 0; offset < row_count; ++offset)
+      hashes[offset] = HashKeys(input_.PeekRow(offset), operation_.left_keys);
+    for (size_t offset = row_count; offset-- > 0;) {
+      const uint32_t candidate = HasNullKey(input_.PeekRow(offset), operation_.left_keys)
+                                     ? HashIndex::kNoRow
+                                     : index_.FindFirstRow(hashes[offset]);
+      first_candidates_.push_back(candidate);
+      if (candidate != HashIndex::kNoRow) __builtin_prefetch(rows_.GetRow(candidate).data());
+    }
+  }
+
   Status Probe(RowBatch& batch, size_t row_count_hint) {
     const Positions left_keys = operation_.left_keys;
     while (input_.HasRow()) {
       const RowView left_row = input_.GetRow();
       if (!is_left_row_started_) {
         StartLeftRow();
-        next_candidate_ = HasNullKey(left_row, left_keys)
-                              ? HashIndex::kNoRow
-                              : index_.FindFirstRow(HashKeys(left_row, left_keys));
+        if (first_candidates_.empty()) FindFirstCandidates();
+        next_candidate_ = first_candidates_.back();
+        first_candidates_.pop_back();
       }
       if (next_candidate_ != HashIndex::kNoRow) {
         const uint32_t candidate =
@@ -284,6 +299,7 @@ class HashJoinOperator final : public JoinOperator {
   RowBatch rows_;
   HashIndex index_;
   size_t size_bytes_ = 0;
+  std::vector<uint32_t> first_candidates_;  // Of the next left rows, in reverse order.
   uint32_t next_candidate_ = HashIndex::kNoRow;
   std::vector<bool> is_matched_;  // By row of `rows_`, for a full join.
   size_t next_unmatched_ = 0;
