@@ -63,7 +63,7 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
   // There is only one manager primary, so its host does not affect the balance.
   return {.leaves_degraded_member = true,
           .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
- .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
+          .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
           .get_cpu_time = GetThreadCpuTime};
 }

@@ -69,7 +69,8 @@ class Rebalancer {
     std::vector<NodeId> members = GetGroupMembers(primary);
     std::erase_if(members, [this](NodeId member) { return !status_.at(member).is_ready; });
     const auto is_preferred = [this](NodeId member) { return config_.IsInPrimaryZone(member); };
-    if (std::ranges::any_of(members, is_preferred)) std::erase_if(members, std::not_fn(is_preferred));
+    if (std::ranges::any_of(members, is_preferred))
+      std::erase_if(members, std::not_fn(is_preferred));
     return members;
   }
 
@@ -87,7 +88,7 @@ class Rebalancer {
       }
       for (const NodeId source : primaries_[hosts.front()]) {
         for (const NodeId target : GetCandidates(source)) {
-          if (              incoming_handovers.emplace(GetHost(target), Handover{source, target}).second) {
+          if (incoming_handovers.emplace(GetHost(target), Handover{source, target}).second) {
             hosts.push_back(GetHost(target));
           }
         }

@@ -74,8 +74,7 @@ Status CheckName(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameSize && std::ranges::all_of(name, is_valid))
     return {};
   return MakeError(sql_state::kInvalidParameterValue,
-                   "must have 1 to {} ASCII letters, digits, underscores or hyphens",
-                   kMaxNameSize);
+                   "must have 1 to {} ASCII letters, digits, underscores or hyphens", kMaxNameSize);
 }
 
 Result<NodeId> ParseNodeName(std::string_view name) {

@@ -183,10 +183,11 @@ Status ReadZones(const toml::table& table, HostZones& host_zones) {
 
 void CheckZones(TableReader& reader, const Config& config) {
   bool has_primary_zone = config.primary_zone.empty();
-  for (const auto& [host, zone] : config.host_zones) has_primary_zone |= zone == config.primary_zone;
+  for (const auto& [host, zone] : config.host_zones)
+    has_primary_zone |= zone == config.primary_zone;
   if (!has_primary_zone) {
-    reader.Fail("primary_zone",
-                fmt::format("is {:?}, which has no host in the table [zones]", config.primary_zone));
+    reader.Fail("primary_zone", fmt::format("is {:?}, which has no host in the table [zones]",
+                                            config.primary_zone));
   }
   for (const auto& [node_id, node] : config.nodes) {
     if (config.host_zones.empty() || config.host_zones.contains(node.host)) continue;

@@ -119,12 +119,14 @@ std::string FormatStatusTable(const Config& config, const ClusterStatus& cluster
   const auto format_zone = [&](std::string_view zone) {
     return config.host_zones.empty() ? "" : fmt::format("{:<16} ", zone);
   };
-  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID", format_zone("ZONE"), "ADDRESS");
+  std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID",
+                                  format_zone("ZONE"), "ADDRESS");
   for (const auto& [node_id, status] : cluster_status) {
     table += fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
                          node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
                          GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
-                         format_zone(config.GetZone(node_id)), config.nodes.at(node_id).GetMainAddress().ToString());
+                         format_zone(config.GetZone(node_id)),
+                         config.nodes.at(node_id).GetMainAddress().ToString());
   }
   for (const ZoneRisk& risk : FindZoneRisks(config, cluster_status)) {
     table += fmt::format("Warning: {}\n", risk.ToString());

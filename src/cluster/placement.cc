@@ -192,7 +192,8 @@ std::map<NodeId, NodeConfig> AssignHosts(const Topology& topology, auto create_p
   }
   for (int index = 0; index < topology.coordinator_count; ++index) {
     nodes[{.role = NodeRole::kCoordinator, .index = static_cast<uint16_t>(index)}].host =
-        (topology.coordinator_hosts.empty() ? shared_hosts : coordinator_hosts).TakeCoordinatorHost();
+        (topology.coordinator_hosts.empty() ? shared_hosts : coordinator_hosts)
+            .TakeCoordinatorHost();
   }
   return nodes;
 }
@@ -204,7 +205,8 @@ Result<std::map<NodeId, NodeConfig>> PlaceNodes(const Topology& topology) {
   std::map<NodeId, NodeConfig> nodes =
       topology.host_zones.empty()
           ? AssignHosts(topology, [](const auto& hosts) { return HostRotation(hosts); })
-          : AssignHosts(topology, [&](const auto& hosts) { return ZoneDistribution(hosts, topology); });
+          : AssignHosts(topology,
+                        [&](const auto& hosts) { return ZoneDistribution(hosts, topology); });
   PortAllocator ports(topology.first_port);
   for (auto& [node_id, node] : nodes) {
     if (node_id.role != NodeRole::kCoordinator) continue;

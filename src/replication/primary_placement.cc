@@ -171,7 +171,8 @@ bool PrimaryPlacement::UpdateDegradedStandbys() {
 Duration PrimaryPlacement::GetWindowEnd() const { return window_.start_time + kWindowDuration; }
 
 bool PrimaryPlacement::IsReturnPending() const {
-  return options_.returns_to_preferred_member && member_index_ != options_.preferred_member && !state_.is_pinned;
+  return options_.returns_to_preferred_member && member_index_ != options_.preferred_member &&
+         !state_.is_pinned;
 }
 
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
@@ -242,7 +243,9 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
   }
   const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
   if (is_slow || now - preferred_member_healthy_time_ < delay) return std::nullopt;
-  return Handover{.target = options_.preferred_member, .state = state_, .reason = "the preferred member is healthy again"};
+  return Handover{.target = options_.preferred_member,
+                  .state = state_,
+                  .reason = "the preferred member is healthy again"};
 }
 
 }  // namespace snapshard::replication

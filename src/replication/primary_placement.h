@@ -10,14 +10,15 @@
 
 namespace snapshard::replication {
 
-// How long the preferred member must be healthy before the primary's role returns to it. A random part of up to
-// kMaxReturnJitter spreads the handovers of a machine's groups.
+// How long the preferred member must be healthy before the primary's role returns to it. A random
+// part of up to kMaxReturnJitter spreads the handovers of a machine's groups.
 inline constexpr Duration kMinReturnDelay = std::chrono::seconds(30);
 inline constexpr Duration kMaxReturnJitter = std::chrono::seconds(10);
 
 // Decides when a working primary hands over: because its machine is much slower than both
-// standbys', or to return the role to the preferred member. A state machine without I/O, one on each member.
-// It compares latencies only with those of the peers, so a group that is slow as a whole stays put.
+// standbys', or to return the role to the preferred member. A state machine without I/O, one on
+// each member. It compares latencies only with those of the peers, so a group that is slow as a
+// whole stays put.
 class PrimaryPlacement {
  public:
   struct Handover {

@@ -24,11 +24,12 @@ void Raft::UpdatePlacement() {
   if (now_ >= placement_.GetWindowEnd()) {
     const Peer& preferred = peers_[placement_.GetPreferredStandby()];
     const auto handover = placement_.EndWindow(
-        now_,
-        {.cpu_time = get_cpu_time_(),
-         .is_preferred_member_recovered = preferred.is_connected && !preferred.progress.is_recovering,
-         .is_preferred_member_current = preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
-                                    now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval});
+        now_, {.cpu_time = get_cpu_time_(),
+               .is_preferred_member_recovered =
+                   preferred.is_connected && !preferred.progress.is_recovering,
+               .is_preferred_member_current =
+                   preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
+                   now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval});
     if (handover && !transfer_) {
       host_.ReportHandover(handover->reason);
       transfer_ = {handover->target, now_ + kElectionTimeout, handover->state};

@@ -41,7 +41,8 @@ ClusterStatus MakeStatus(const Config& config, uint16_t primary_index) {
 
 std::vector<std::string> DescribeRisks(const Config& config, const ClusterStatus& status) {
   std::vector<std::string> descriptions;
-  for (const ZoneRisk& risk : FindZoneRisks(config, status)) descriptions.push_back(risk.ToString());
+  for (const ZoneRisk& risk : FindZoneRisks(config, status))
+    descriptions.push_back(risk.ToString());
   return descriptions;
 }
 
@@ -69,7 +70,8 @@ TEST(ZonesTest, EqualZonesGetEvenNodesAndPrimaries) {
       std::vector<size_t> primary_counts;
       for (const auto& [host, zone] : config.host_zones) {
         std::vector<NodeId> members = config.GetNodesOfHost(host);
-        std::erase_if(members, [](NodeId node_id) { return node_id.role == NodeRole::kCoordinator; });
+        std::erase_if(members,
+                      [](NodeId node_id) { return node_id.role == NodeRole::kCoordinator; });
         member_counts.push_back(members.size());
         primary_counts.push_back(std::ranges::count(members, 0, &NodeId::index));
       }

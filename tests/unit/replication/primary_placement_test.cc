@@ -149,7 +149,8 @@ TEST(ReturnTest, RoleReturnsOnceTheRestartedMemberHasStayedHealthy) {
 TEST(ReturnTest, RoleMovesToAnyPreferredMemberOnlyWhileThatIsHealthy) {
   for (const uint16_t preferred_member : {1, 2}) {
     for (const int first_primary : {0, 3 - preferred_member}) {
-      PlacementGroup group(1, {.returns_to_preferred_member = true, .preferred_member = preferred_member});
+      PlacementGroup group(
+          1, {.returns_to_preferred_member = true, .preferred_member = preferred_member});
       if (first_primary != 0) group.GetMember(0)->GetLog()->TransferPrimary(first_primary);
       group.RunLoad(kMaxReturnDelay, DelayPackets, {preferred_member});
       EXPECT_EQ(group.FindPrimary(), first_primary);
