@@ -48,6 +48,20 @@ CPU time before, and 3.4, 3.3 and 4.2 s after. The coordinators took 6.7, 6.5 an
 Two of the eight mutations first went undetected by the new unit tests: a vote's bound that is one too high, and an inherited writer taken as not having voted.
 A model-labelled review found that a late request with the ID of a committed writer could change that writer's status. Each now has a test.
 
+## A second review
+
+A second model-labelled review found no wrong answer or crash. It added tests for a withdrawn vote, a chain that one decision commits, inherited spills, and the memory
+under a long report. Imported and READ COMMITTED snapshots, skipped IDs and the `CHECK` on unknown writers were only read.
+
+It found a cost: each range cursor of every transaction examined the writers that a pinned snapshot keeps, if their IDs were above its `xmin`. A snapshot at or above the horizon now
+examines only recent spillers, and the cursors of a request share their list. Microseconds for `BuildScanSnapshot()` alone, with 4,000 such writers, in three runs on a loaded machine:
+
+| Snapshot | Cursors in a request | Before | After |
+|---|--:|---|---|
+| New | 1 | 35, 52, 50 | 0.02, 0.04, 0.03 |
+| Pinned | 100 | 40, 59, 60 | 0.5, 0.7, 0.5 |
+| Pinned | 1 | 39, 60, 60 | 54, 49, 50 |
+
 ## What still grows with the cluster
 
 | | 16 groups | 64 | 256 |

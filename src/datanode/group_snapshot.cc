@@ -31,12 +31,16 @@ bool GroupSnapshot::IsInFlight(TransactionId transaction_id) const {
   return status != WriterStatus::kFinished;
 }
 
-ScanSnapshot GroupSnapshot::BuildScanSnapshot() const {
+ScanSnapshot GroupSnapshot::BuildScanSnapshot() {
   if (writers_ == nullptr) return {snapshot_};
+  if (scan_snapshot_ && scan_snapshot_->IsValid()) return *scan_snapshot_;
   std::vector<TransactionId> ids =
-      writers_->ListStoredIds(snapshot_.GetXmin(), snapshot_.GetXmax());
+      writers_->ListStoredIds(snapshot_.GetVersion(), snapshot_.GetXmin(), snapshot_.GetXmax());
   std::erase_if(ids, [&](TransactionId id) { return !IsInFlight(id); });
-  return {Snapshot(snapshot_.GetVersion(), snapshot_.GetXmax(), ids), writers_->WatchStoredIds()};
+  ScanSnapshot result{Snapshot(snapshot_.GetVersion(), snapshot_.GetXmax(), ids),
+                      writers_->WatchStoredIds()};
+  if (!HasUnknownIds()) scan_snapshot_ = result;
+  return result;
 }
 
 }  // namespace snapshard::datanode

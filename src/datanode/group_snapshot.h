@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -40,7 +41,7 @@ class GroupSnapshot final : private InFlightLookup {
   // Records nothing. Requires: the transaction has a row version here.
   WriterStatus GetStatus(TransactionId transaction_id) const;
   // Records unknown IDs like a lookup.
-  ScanSnapshot BuildScanSnapshot() const;
+  ScanSnapshot BuildScanSnapshot();
 
  private:
   void RestrictToWriters(RecentWriters& writers, const SnapshotHeader& header);
@@ -49,6 +50,7 @@ class GroupSnapshot final : private InFlightLookup {
   RecentWriters* writers_ = nullptr;  // Null for a whole snapshot.
   RecentWriters::Reader reader_;
   Snapshot snapshot_;
+  std::optional<ScanSnapshot> scan_snapshot_;  // Shared by the cursors of a request.
   mutable std::vector<TransactionId> unknown_ids_;
 };
 

@@ -22,8 +22,12 @@ std::vector<TransactionId> RecentWriters::ListUnknownIds(SnapshotVersion version
   return ids;
 }
 
-std::vector<TransactionId> RecentWriters::ListStoredIds(TransactionId begin,
+std::vector<TransactionId> RecentWriters::ListStoredIds(SnapshotVersion version,
+                                                        TransactionId begin,
                                                         TransactionId end) const {
+  // The other stored writers had committed by the horizon.
+  if (version >= retention_.horizon)
+    return {recent_spiller_ids_.lower_bound(begin), recent_spiller_ids_.lower_bound(end)};
   std::vector<TransactionId> ids;
   for (auto entry = stored_writers_.lower_bound(begin);
        entry != stored_writers_.end() && entry->first < end; ++entry) {
@@ -54,6 +58,11 @@ void RecentWriters::AddSpiller(TransactionId transaction_id) {
 
 void RecentWriters::AddStoredWriter(TransactionId transaction_id, SnapshotVersion version) {
   stored_writers_[transaction_id] = version;
+  if (version == kNever) {
+    recent_spiller_ids_.insert(transaction_id);
+  } else {
+    recent_spiller_ids_.erase(transaction_id);
+  }
   if (has_new_stored_writer_ != nullptr) *std::exchange(has_new_stored_writer_, nullptr) = true;
 }
 
@@ -94,6 +103,7 @@ void RecentWriters::RecordAbort(TransactionId transaction_id) {
 void RecentWriters::RemoveWriter(TransactionId transaction_id) {
   if (finish_versions_.erase(transaction_id) == 0) bounds_.erase(transaction_id);
   stored_writers_.erase(transaction_id);
+  recent_spiller_ids_.erase(transaction_id);
 }
 
 bool RecentWriters::IsPinned(TransactionId transaction_id, SnapshotVersion version) const {

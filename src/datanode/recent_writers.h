@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -44,8 +45,9 @@ class RecentWriters {
   std::vector<TransactionId> ListUnknownIds(SnapshotVersion version) const;
 
   // Returns the IDs in [`begin`, `end`), in increasing order, whose rows may be in the row store
-  // and invisible to a covered snapshot.
-  std::vector<TransactionId> ListStoredIds(TransactionId begin, TransactionId end) const;
+  // and invisible to the snapshot of `version`.
+  std::vector<TransactionId> ListStoredIds(SnapshotVersion version, TransactionId begin,
+                                           TransactionId end) const;
   // Returns a flag that is set before a further such writer's row reaches the store.
   std::shared_ptr<const std::atomic<bool>> WatchStoredIds();
 
@@ -107,6 +109,7 @@ class RecentWriters {
   // Spillers, and the writers that only a pinned snapshot needs. The value is the commit's version
   // once the horizon has passed that, and otherwise kNever.
   std::map<TransactionId, SnapshotVersion> stored_writers_;
+  std::set<TransactionId> recent_spiller_ids_;  // Those whose value is kNever.
   std::shared_ptr<std::atomic<bool>> has_new_stored_writer_;
   boost::intrusive::list<Reader, boost::intrusive::constant_time_size<false>> readers_;
 

@@ -125,6 +125,62 @@ TEST_F(RestrictedSnapshotTest, AsksAboutAnInheritedWriter) {
   EXPECT_EQ(miss_count_, 0);
 }
 
+TEST_F(RestrictedSnapshotTest, AWriterThatHasWithdrawnItsVoteStaysInFlightAndSeesItsSpills) {
+  TestTransaction writer = Begin();
+  Run(writer, "update a 5");
+  EXPECT_EQ(Await(SendPrepare(writer)), "");
+  SendMessage(protocol::WithdrawPrepare{writer.id});
+  TestTransaction before = Begin();
+  writer.snapshot = before.snapshot;  // As at READ COMMITTED.
+  Run(writer, "update a 6; load k 20 1");
+  EXPECT_EQ(Run(writer, "count k l; read k00019"), "20 1");
+  RunAndCommitAtManager(writer, "update b 7");
+  TestTransaction after = Begin();
+  EXPECT_EQ(Run(after, "count k l; scan a c"), "20 a=6,b=7");
+  EXPECT_EQ(Run(before, "count k l; scan a c"), "0 a=1,b=2");
+}
+
+TEST_F(RestrictedSnapshotTest, ASnapshotSeparatesTheMembersOfAChainThatOneDecisionHasCommitted) {
+  TestTransaction chain[] = {Begin(), Begin()};
+  for (const int index : {0, 1}) {
+    const RequestId request_id = Send(chain[index], index == 0 ? "update a 5" : "update a 6",
+                                      {.prepares = true, .locks_first = true});
+    SendMessage(protocol::Proceed{chain[index].id, protocol::ContentionPolicy::kChaining,
+                                  protocol::LockRelease::kAtPrepare});
+    EXPECT_EQ(Await(request_id), index == 0 ? "1" : "5");
+  }
+  TestTransaction before = Begin();
+  GetManager().Finish(chain[0].id, true);
+  TestTransaction between = Begin();
+  SendMessage(protocol::Decide{.transaction_id = chain[1].id,
+                               .is_committed = true,
+                               .version = GetManager().Finish(chain[1].id, true),
+                               .is_version_exact = true});
+  GetManager().AdvanceHorizon({&before, &between});
+  GetSimulation().RunFor(5s);
+  EXPECT_EQ(Run(between, "scan a z; read a"), "a=5,b=2 5");
+  EXPECT_EQ(Run(before, "read a; scan a z"), "1 a=1,b=2");
+  EXPECT_EQ(miss_count_, 0);
+}
+
+TEST_F(RestrictedSnapshotTest, InheritedSpillsFollowADecisionFromAHeartbeat) {
+  TestTransaction committed_loader = Begin();
+  TestTransaction aborted_loader = Begin();
+  Run(committed_loader, "load k 20 1", {.prepares = true});
+  Run(aborted_loader, "load m 20 1", {.prepares = true});
+  Promote(GetMember(1));
+  TestTransaction before = Begin();
+  GetManager().Finish(committed_loader.id, true);
+  GetManager().Finish(aborted_loader.id, false);
+  TestTransaction after = Begin();
+  Abort(Begin());
+  GetManager().AdvanceHorizon({&before, &after});
+  GetSimulation().RunFor(5s);
+  EXPECT_EQ(Run(after, "count k l; count m n; read m00019"), "20 0 none");
+  EXPECT_EQ(Run(before, "read k00019; count k n"), "none 0");
+  EXPECT_EQ(miss_count_, 0);
+}
+
 TEST_F(RestrictedSnapshotTest, NowaitWaitsForAHolderThatHadCommittedByTheLatestVersion) {
   TestTransaction holder = Begin();
   TestTransaction transaction = Begin();
@@ -205,9 +261,26 @@ TEST(RecentWritersTest, AReaderKeepsItsWritersAndAStoredWriterInvalidatesItsScan
 
   snapshot.reset();
   writers.AdvanceHorizon({.horizon = 3});
-  EXPECT_TRUE(writers.ListStoredIds(1, 10).empty());
+  EXPECT_TRUE(writers.ListStoredIds(/*version=*/2, 1, 10).empty());
   writers.AdvanceHorizon({.horizon = 3, .pinned_snapshots = {{.version = 2, .xmax = 10}}});
   EXPECT_FALSE(writers.CoversVersion(2));
+}
+
+TEST(RecentWritersTest, ALongReportKeepsOnlyItsOwnListWhichNewScansIgnore) {
+  constexpr PinnedSnapshot kReport{.version = 2, .xmax = 10};
+  constexpr TransactionId kEndId = 10'000;
+  RecentWriters writers;
+  writers.RecordStartVersion(1);
+  for (TransactionId id = 7; id < kEndId; ++id) {
+    id % 2 == 0 ? writers.AddSpiller(id) : writers.AddWriter(id);
+    writers.RecordVote(id);
+    writers.RecordCommit(id, /*version=*/id);
+    writers.AdvanceHorizon({.horizon = id, .pinned_snapshots = {kReport}});
+  }
+  EXPECT_EQ(writers.ListUnknownIds(kReport.version).size(), 3U);
+  EXPECT_EQ(writers.ListStoredIds(kReport.version, 1, kEndId),
+            (std::vector<TransactionId>{7, 8, 9}));
+  EXPECT_TRUE(writers.ListStoredIds(/*version=*/kEndId - 1, 1, kEndId).empty());
 }
 
 }  // namespace
