@@ -62,7 +62,9 @@ class ThirdCopyTest : public testing::Test {
 
 TEST_F(ThirdCopyTest, AcknowledgementFollowsTheThirdFlushWhichOverlapsTheDecision) {
   standby_.GetDisk().SetExtraFlushDelay(60ms);
-  cluster_.GetNode(GetManagerId(0)).GetDisk().SetExtraFlushDelay(20ms);
+  // A manager's frame takes two flushes, and the decision can queue behind another frame. So it
+  // takes 20 to 40 ms.
+  cluster_.GetNode(GetManagerId(0)).GetDisk().SetExtraFlushDelay(10ms);
   EXPECT_THAT(MeasureCommitMs(), testing::AllOf(testing::Ge(60), testing::Lt(80)));
 }
 
@@ -139,6 +141,10 @@ TEST_F(ThirdCopyTest, OneNoticeCoversTheVotesOfABatch) {
        {&BeginTransfer(0, 0), &BeginTransfer(0, 1), &BeginTransfer(0, 2)}) {
     commits.push_back(cluster_.GetCoordinator(0).Start(transaction->Commit()));
   }
+  // The primary then receives the three prepares in one turn, so they form one batch.
+  primary_.Pause();
+  simulation_.RunFor(10ms);
+  primary_.Resume();
   for (const Future& commit : commits) EXPECT_TRUE(cluster_.Await(commit, kStandbyWait).IsOk());
   EXPECT_EQ(notice_count, 1);
 }

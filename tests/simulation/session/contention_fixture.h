@@ -30,7 +30,9 @@ class ContentionFixture : public testing::Test {
         "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0));"
         "INSERT INTO accounts VALUES (1, 100), (2, 100)");
     simulation_.GetNetwork().SetObserver([this](const ObservedMessage& message) {
-      if (message.service != Service::kData || message.sender.role != NodeRole::kData) return;
+      if (message.service != Service::kData) return;
+      if (data_message_observer_) data_message_observer_(message);
+      if (message.sender.role != NodeRole::kData) return;
       const auto reply = *Decode<data_protocol::Reply>(message.bytes);
       if (const auto* response = std::get_if<data_protocol::Response>(&reply)) {
         chained_response_count_ += response->predecessor_ids.empty() ? 0 : 1;
@@ -87,6 +89,7 @@ class ContentionFixture : public testing::Test {
   int response_count_ = 0;  // Of the data primaries.
   int chained_response_count_ = 0;
   NodeId last_responder_;
+  Function<void(const ObservedMessage&)> data_message_observer_;
   SqlCluster cluster_{ClusterOptions{}};
   Simulation& simulation_ = cluster_.simulation;
   std::unique_ptr<SqlClient> client_ = cluster_.LogIn(GetCoordinatorId(0));

@@ -125,8 +125,7 @@ Task<Status> RecordingClient::RunAttempt(const Statements& statements, const For
                                    std::array{kSavepoint, kReleaseSavepoint}, {}, &Statement::type);
     index = std::to_address(boundary) - statements.data();
     const bool has_savepoint = index < statements.size() && boundary->type == kReleaseSavepoint;
-    if (response.transaction_indicator == 'E' && has_savepoint &&
-        record.outcome != Outcome::kUnknown) {
+    if (response.transaction_indicator == 'E' && has_savepoint) {
       response = co_await SendRequest({{{.text = "ROLLBACK TO s", .type = kRollBackToSavepoint}}},
                                       form, record);
       if (response.error.IsOk() && !response.is_connection_lost) continue;
@@ -224,10 +223,6 @@ void RecordingClient::CheckTransactionIndicator(const Response& response,
   } else if (EndsTransaction(record.statements.back().statement)) {
     // A cancellation can precede the execution of COMMIT or ROLLBACK.
     expected_indicators = response.error.HasCode(sql_state::kQueryCanceled) ? "IE" : "I";
-    // So can the statement that has reported 08007.
-    const Status& previous_status = record.statements.end()[-2].result.status;
-    if (previous_status.HasCode(sql_state::kTransactionResolutionUnknown))
-      expected_indicators = "E";
   }
   const char indicator = response.transaction_indicator;
   if (indicator == 0 || expected_indicators.find(indicator) != std::string_view::npos) return;

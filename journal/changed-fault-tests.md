@@ -1,0 +1,39 @@
+# Review of the fault tests that changed after 67159d07
+
+A model-labelled review, by a reviewer who wrote none of the changes. It covers every changed or removed line of `tests/faults` and `tests/simulation`, and of the fault
+tests in `tests/unit` and `tests/regressions`, up to 4059f7fb and 8141ef2f. The reviewer wrote the four replacements below.
+"Fails without" means that the rule was removed from the source, and the test then failed.
+
+## Replaced
+
+| Test | Finding | Replacement | Fails without |
+|---|---|---|---|
+| `UpdateOfAllRowsFinishesBesideTrafficInTwoAttempts` | Its `pg_sleep` hid schedules. Without it, 8 of 120 seeds take three attempts. In each, the first attempt is the youngest of a deadlock; in 7 the winner sent its first request later, with a lower prefetched ID. That is the documented rule, and only finitely many IDs are lower. The test and docs/architecture.md claimed too much | No sleep. Exactly two attempts, and one more for each that lost a deadlock to another older transaction, as seen in the messages. Passes 120 of 120 seeds | The locks of an outdated attempt; the age of a retry |
+| `ThirdCopyTest.AcknowledgementFollowsTheThirdFlush…` | Failed on 20 of 200 seeds. In the traced one, the notice arrived after 61 ms, but the decision queued behind a frame of session heartbeats, and each frame takes two flushes of 20 ms. The test was wrong | The manager's flush takes 10 ms. The limits of 60 and 80 ms stay. Passes 500 of 500 | The wait for the third copy; its overlap with the decision |
+| `ThirdCopyTest.OneNoticeCoversTheVotesOfABatch` | Failed on 105 of 200 seeds. Its prepares arrived in different turns, and so formed two batches, which rightly got two notices. The test was wrong | The primary receives them in one turn. Passes 500 of 500 | One notice for a batch |
+| `RecordingClient` | It required a failed block after an 08007 that replaces the statement before `COMMIT`. docs/clients.md promises an idle session, and `TransactionBlock::HandleError()` ends the block | The check of 67159d07. 600 runs pass, but few get 08007 | Not run |
+
+The scrubber's extra random number (0f01d9cf) only selected other schedules of the two `ThirdCopyTest` cases, and a0c8bd0f hid them again.
+
+## As strict as before
+
+| Change | Why | Fails without |
+|---|---|---|
+| `SlowStandbyRejoinsWithExponentialBackoff` times the whole transfer | The limit is the same, and a transfer without the standby stays below it | The rejoin after the longest backoff; the doubling |
+| The SQL checker's snapshot for each statement | Under snapshot isolation all statements have index 0, which is the previous instant with the previous bounds | Of 30 seeds: the write conflict, 26; the wait for a prepared write, 17; the repeated lookup, 13 |
+| `cluster/history.cc` sorts writers by commit, and exempts whole transactions | Any other writer must still see its predecessor, and then both orders agree. Whole transactions are new here. The reads of those that abort are checked only with SQL | The same: 30, 11 and 10 |
+| `ChainedCommitTest::StartChain` lets its head run first | It still requires a chained response | The wait for predecessors; the manager's deferral |
+| `AbortOrWithdrawalClosesTheChain…` replaces `…RemovesAllDependentsAtOnce` | The rule changed on purpose: dependents keep their locks. Both earlier assertions remain. The immediate release is no longer promised | The closing after an abort; that after a withdrawal |
+| `memory_store.cc`, `has_row_cache` | The defaults are the earlier constants | Read only |
+| `OutageTest`, "cannot receive" | It has the limit of a silent fault, which is lower | Read only |
+| `tests/faults`, the workloads, `GenerateReplicationOptions` | They add clients, faults and checks. No limit changed | Read only |
+| The removed tests of `DeltaFeed`, `AddDeltas` and `ConnectLocally` | That code is gone | Read only |
+| `mutations.toml`, `group_state_test`, `manager_state_test`, `snapshot_test` | They follow moved or renamed code | Read only |
+| The fault scripts of `tests/regressions` | Only paths, comments and the addresses of namespaces changed | Read only |
+
+## Other seeds
+
+All scripted tests of `session_test` and `simulation_test`, except `OutageTest`, ran under about ten more seeds. Two further tests failed:
+
+- `OrderedLockTest.PausedRequestResumesWhenAnotherGroupStaysUnreachable`, on all. Since 4a1262e7 it passes 20 of 20.
+- `OrderedLockTest.WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTimeout`, on 4 of 20 at 4a1262e7. Its 55P03 comes after about 1 s with a `lock_timeout` of 50 ms. This review did not find the cause.
