@@ -92,6 +92,10 @@ void DeadlockDetector::Watch::HandleProbe(Probe probe) {
     return std::ranges::any_of(
         blockers, [&](const LockOwner* blocker) { return DescribeWait(*blocker) == wait; });
   };
+  if (probe.victim == Probe::Wait{.age = request_.owner->age}) {
+    deadlock_counter.Increment();
+    return request_.Complete(LockResult::kDeadlockAfterReordering);
+  }
   if (request_.owner->age == probe.initiator.age) {
     if (probe.has_found_cycle || !has_wait(probe.initiator) || probe.probe_id < first_probe_id_)
       return;

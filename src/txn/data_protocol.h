@@ -123,8 +123,10 @@ struct Probe {
   };
 
   Wait initiator;
-  uint64_t probe_id = 0;         // Increases on the initiator's primary.
-  Wait victim;                   // Of the youngest transaction on the path.
+  uint64_t probe_id = 0;  // Increases on the initiator's primary.
+  // Of the youngest transaction on the path. A coordinator may clear it, or set only an age to fail
+  // every wait of that transaction.
+  Wait victim;
   bool has_found_cycle = false;  // It goes round again to fail the victim.
   TransactionId target_age = kInvalidTransactionId;
   TransactionId target_id = kInvalidTransactionId;  // Invalid for a reservation.

@@ -26,28 +26,21 @@ ProbeForwarder::~ProbeForwarder() {
 
 void ProbeForwarder::SetCycleBreaker(Function<bool()> break_cycle) {
   break_cycle_ = std::move(break_cycle);
-  initiator_cycles_ = {};
+  blocker_cycles_ = {};
   victim_probe_count_ = 0;
 }
 
 bool ProbeForwarder::IsVictimOfPersistentCycle() const {
   // One probe can have started before this transaction released its reordered locks.
-  return initiator_cycles_.cycle_count > kMaxVictimCycleCount + 1;
+  return blocker_cycles_.cycle_count > kMaxVictimCycleCount + 1;
 }
 
-bool ProbeForwarder::BreakCycle(const data_protocol::Probe& probe) {
-  if (!attempt_.snapshot.IsWhole()) return break_cycle_ && break_cycle_();
+bool ProbeForwarder::TryReplaceVictim(const data_protocol::Probe& probe) {
   const bool has_victim = probe.victim.age != kInvalidTransactionId;
-  if ((has_victim && victim_cycles_.CountCycle(probe.victim.age) <= kMaxVictimCycleCount) ||
-      !attempt_.fatal_status.IsOk() || !attempt_.HasOutstandingLockingRequest())
+  if (has_victim && victim_cycles_.CountCycle(probe.victim.age) <= kMaxVictimCycleCount)
     return false;
   // The oldest transaction must finish.
-  if (probe.initiator.age == age_ && ++initiator_abort_count_ > kMaxInitiatorAbortCount)
-    return false;
-  attempt_.fatal_status = MakeError(sql_state::kSerializationFailure,
-                                    "could not serialize access due to a possible deadlock");
-  context_.progress.NotifyAll();
-  return true;
+  return probe.initiator.age != age_ || ++initiator_abort_count_ <= kMaxInitiatorAbortCount;
 }
 
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
@@ -68,10 +61,18 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The initiator is the oldest member, so it leaves a cycle to others with reordered locks.
   const bool may_break_cycle =
       probe.has_found_cycle || (probe.initiator.age == age_ && !probe.has_reordered_locks);
-  if (may_break_cycle && probe.victim.age != age_ && has_reordered_locks && BreakCycle(probe))
-    return;
+  if (may_break_cycle && probe.victim.age != age_ && has_reordered_locks) {
+    if (!attempt_.snapshot.IsWhole() && context_.reserving_client == nullptr) {
+      if (break_cycle_ && break_cycle_()) return;
+    } else if (TryReplaceVictim(probe)) {
+      // A victim's retry first waits for the row at which it has lost, so it stays out of the
+      // cycle.
+      probe.victim = {.age = age_};
+      probe.has_found_cycle = true;
+    }
+  }
   if (probe.has_found_cycle && probe.victim.age == age_ && !has_reordered_locks) {
-    initiator_cycles_.CountCycle(probe.initiator.age);
+    blocker_cycles_.CountCycle(probe.victim.blocker_age);
     // Every second probe continues without a victim, so that the later members can break the cycle.
     if (break_cycle_ && probe.has_reordered_locks && ++victim_probe_count_ % 2 == 1)
       probe.victim = {};

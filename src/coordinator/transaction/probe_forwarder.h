@@ -39,8 +39,8 @@ class ProbeForwarder {
     uint32_t cycle_count = 0;
   };
 
-  // Returns whether this transaction gives up locks in place of the victim of `probe`.
-  bool BreakCycle(const data_protocol::Probe& probe);
+  // Returns whether this transaction, which can be retried, becomes the victim of `probe`.
+  bool TryReplaceVictim(const data_protocol::Probe& probe);
 
   ProbeForwarders& forwarders_;
   const TransactionId age_;
@@ -51,7 +51,7 @@ class ProbeForwarder {
   TimePoint expiry_time_;  // Of all those.
   Function<bool()> break_cycle_;
   CycleCounter victim_cycles_;       // Those that this transaction could break, by their victim.
-  CycleCounter initiator_cycles_;    // Those that it has lost, by their initiator.
+  CycleCounter blocker_cycles_;      // Those that it has lost, by its blocker.
   uint32_t victim_probe_count_ = 0;  // Of the probes that have chosen this statement as the victim.
   uint32_t initiator_abort_count_ = 0;  // Of the attempts that it has ended as a cycle's oldest.
 };
