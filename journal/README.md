@@ -1,7 +1,7 @@
 # Journal
 
 One file per decision: the problem, the options with their numbers, and what failed. The figures are
-those of their day; [docs](../docs) has the current ones.
+those of their day; [docs](../docs) has the current ones. [Status](status.md) has the targets, results and unfinished work.
 
 [bugs](bugs) has one file per bug: who found it, how it showed, its cause, its fix and its test. Its
 promise IDs are those of the [list of promises](promises.md).
@@ -30,6 +30,9 @@ promise IDs are those of the [list of promises](promises.md).
 - [READ COMMITTED](read-committed.md)
 - [A hot row's handover at READ COMMITTED](interactive-hot-rows.md)
 - [Transaction IDs after a restore](restored-transaction-ids.md)
+- [Several contended rows in one transaction](ordered-locks.md)
+- [Data primaries without deltas](restricted-snapshots.md)
+- [The round trips of ordinary payments](payment-round-trips.md)
 
 ## Replication and storage
 
@@ -54,6 +57,10 @@ promise IDs are those of the [list of promises](promises.md).
 - [A report that holds its snapshot for an hour](long-report.md)
 - [Finding and repairing damage in the background](scrubbing.md)
 - [The managers' second flush stays](manager-flushes.md)
+- [How soon a silent primary is replaced](failover-timing.md)
+- [Zones](zones.md)
+- [Moving buckets between groups](bucket-moves.md)
+- [The change log: archive, restore, feed and standby region](change-log.md)
 
 ## SQL
 
@@ -80,6 +87,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Keys as indexes of a target list](target-list.md)
 - [Definitions that PostgreSQL refuses](portable-definitions.md)
 - [Stored settings](stored-settings.md)
+- [Row counts, batched look-ups and spilling joins](row-counts.md)
+- [Redistributing rows between data nodes](row-redistribution.md)
 
 ## Runtime and operations
 
@@ -95,6 +104,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Backup at one snapshot, in parallel](backup.md)
 - [Defaults for connections](connection-defaults.md)
 - [Fewer system calls and wake-ups](system-calls.md)
+- [The cluster version](cluster-version.md)
+- [The ports on the reference layout](reference-layout.md)
 
 ## Testing and measurement
 
@@ -111,3 +122,4 @@ promise IDs are those of the [list of promises](promises.md).
 - [Design review of the source outside `src/sql`](design-review.md)
 - [Design review of `src/sql`, the benchmarks and the scripts](design-review-sql.md)
 - [The suite under sanitizers, and a new user's first commands](final-audit.md)
+- [Review of the fault tests that changed after 67159d07](changed-fault-tests.md)

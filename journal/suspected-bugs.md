@@ -4,7 +4,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- `NOWAIT` may take a committed row for locked if Parse or Bind took the snapshot long before.
 - PostgreSQL refuses the dump of a view with a `record` column other than a table's whole row. It may refuse that of a released view whose set operation or condition combines two collations,
   and the rows under a check that compares casts to two differently collated domains.
 
@@ -50,8 +49,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Slower than 45c4b11, each measured at most once on a loaded machine
 
-- A correlated `EXISTS` with a volatile function: 16 to 30 times.
-- A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery: over 8 s instead of 3.3.
+- A correlated `EXISTS` with a volatile function, over a non-unique index: 16 to 30 times.
+- A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery, under `LIMIT` or if its left side is underestimated: over 8 s instead of 3.3.
 - `regexp_replace` with groups: 4 to 6 times.
 - Concurrent DDL: 30 to 40%.
 - Whole transactions that take another advisory lock before a contended one: 2 to 3 times, and one client can starve.
