@@ -114,7 +114,8 @@ bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
 }
 
 bool IsOwnLock(const LockOwner& holder, const LockOwner& requester) {
-  if (holder.is_reservation && holder.age == requester.age) return true;
+  // A deadlock's victim that has kept its earlier locks waits with a revocable reservation.
+  if ((holder.is_reservation || requester.is_revocable) && holder.age == requester.age) return true;
   return &holder == &requester || (holder.transaction_id == requester.transaction_id &&
                                    (holder.IsClaim() || requester.IsClaim()));
 }

@@ -378,6 +378,15 @@ TEST_F(ReadCommittedTest, ParallelStatementDoesNotRepeatAPersistentDeadlock) {
   EXPECT_EQ(client_->AwaitReplies(), "UPDATE 2;Z;");
 }
 
+TEST_F(ReadCommittedTest, DeadlockVictimDoesNotWaitForItsOwnLock) {
+  RunSuccessfully(*client_, "SELECT 1 FROM accounts WHERE id = 1 FOR KEY SHARE");
+  RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  StartQuery(*client_, FormatAddition(1, 1));
+  other_client_->SendQuery("SELECT 1 FROM accounts FOR UPDATE");
+  simulation_.RunFor(5s);
+  EXPECT_EQ(other_client_->TakeReplies(), "error 40P01;Z;");
+}
+
 TEST_F(ReadCommittedTest, ReservationOfARetryDoesNotFailAYoungerTransaction) {
   const auto holder = cluster_.LogIn();
   RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 1));
