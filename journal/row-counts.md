@@ -45,6 +45,11 @@ see [row-redistribution.md](row-redistribution.md).
 - Charging the transfer of the left rows at each step, and none for the right rows, started the star join with its smallest table: 839-1,140 ms. The left rows travel only once.
 - With small counts, a semi join became adaptive, and ran its first 1,024 look-ups one by one. Unbatched look-ups now start with 8.
 - `subquery_batching` assumed that `AddApply()` ends with the Apply, and crashed on the projection after a prefetch. The random differential test found it.
+- With counts, the scan of 500 merchants looked cheaper than the index of 120,000 payments: a key is guessed to have 100 rows, a range a tenth of the table, and
+  `LIMIT` only quartered a cost. The latest 20 payments of a merchant category took 32 ms instead of 1.7, and a range of 50 payments 30 ms instead of 2.1. A full scan of a
+  hashed table no longer starts a join in which a larger table has a key condition, or an index for `ORDER BY ... LIMIT`.
+- The hash join to `DISTINCT ON` or `array_agg` trusted guessed selectivities: 20 left rows took 88 and 270 ms instead of 2 to 3. It now needs an unfiltered left side.
+  A filtered one takes a round trip for each row, however many remain. Counting them at run time would serve both cases.
 
 ## Open
 

@@ -19,6 +19,17 @@ ApplyKind GetApplyKind(JoinKind kind) {
   return kind == JoinKind::kSemi ? ApplyKind::kSemi : ApplyKind::kAnti;
 }
 
+// Whether the tree's estimated row count depends on the guessed selectivity of a condition.
+bool HasGuessedSelectivity(const PlanNode& node) {
+  bool is_found = false;
+  VisitNodes(node, [&](const PlanNode& part) {
+    const auto* join = std::get_if<Join>(&part.operation);
+    is_found |= std::holds_alternative<Filter>(part.operation) ||
+                (join != nullptr && join->kind != JoinKind::kLeft);
+  });
+  return is_found;
+}
+
 class JoinBuilder {
  public:
   JoinBuilder(const Join& join, const BuildArguments& arguments)
@@ -69,9 +80,11 @@ class JoinBuilder {
         left.row_count > kMaxRowCountForPlainLookups && !builder_.IsLoopInvariant(right_node_)) {
       if (CanPlanTwice(right_node_) && !DependsOnRowOrder(right_node_))
         return BuildAdaptiveJoin(std::move(left));
-      // One method must serve all left rows, so the estimates decide.
-      if (!MayStopEarly() && left.row_count * physical::AdaptiveJoin::kRemoteLookupCost >=
-                                 EstimatePlan(right_node_, {}, analysis_).cost)
+      // One method must serve all left rows, so the estimates decide. A condition may leave so few
+      // of them that a scan of the right side would cost many times their look-ups.
+      if (!MayStopEarly() && !HasGuessedSelectivity(left_node_) &&
+          left.row_count * physical::AdaptiveJoin::kRemoteLookupCost >=
+              EstimatePlan(right_node_, {}, analysis_).cost)
         return BuildHashJoin(std::move(left));
     }
     if (!is_lateral && IsVolatile(right_node_)) {

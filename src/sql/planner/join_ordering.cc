@@ -105,6 +105,44 @@ std::optional<ColumnId> FindDistributionColumn(const PlanNode& node) {
   return source->columns[*source->table->distribution_column];
 }
 
+// Returns the input of `node` that is read first, below its joins, projections and DISTINCT.
+const PlanNode& GetFirstInput(const PlanNode& node) {
+  const bool descends = std::holds_alternative<Join>(node.operation) ||
+                        std::holds_alternative<Project>(node.operation) ||
+                        std::holds_alternative<Distinct>(node.operation);
+  return descends ? GetFirstInput(node.children[0]) : node;
+}
+
+// Requires: FindScannedTable(node) is not null.
+AccessPath ChooseScanPath(const PlanNode& node, StatementAnalysis& analysis) {
+  const auto* filter = std::get_if<Filter>(&node.operation);
+  return ChooseAccessPath(*FindScannedTable(node),
+                          filter != nullptr ? SplitConjuncts(filter->condition) : Conjuncts(), {},
+                          analysis);
+}
+
+bool HasKeyCondition(const physical::Scan& scan) {
+  return !scan.prefix.empty() || !scan.lower.values.empty() || !scan.upper.values.empty();
+}
+
+// Whether the first keys of a local index are `columns`, apart from those of the clustered index,
+// which break ties.
+bool HasOrderingIndex(const TableReference& source, const ColumnSet& columns) {
+  const IndexDefinition* clustered_index = source.table->FindClusteredIndex();
+  return std::ranges::any_of(source.table->indexes, [&](const IndexDefinition& index) {
+    if (index.is_global || index.state != BuildState::kValid) return false;
+    ColumnSet remaining_columns = columns;
+    const auto remove_leading_keys = [&](const IndexDefinition& definition) {
+      return std::ranges::all_of(definition.keys, [&](const IndexKey& key) {
+        return key.GetColumn() && remaining_columns.erase(source.columns[*key.GetColumn()]) > 0;
+      });
+    };
+    if (remove_leading_keys(index) && clustered_index != nullptr)
+      remove_leading_keys(*clustered_index);
+    return !columns.empty() && remaining_columns.empty();
+  });
+}
+
 // Approximates the number of calls that PostgreSQL counts for `node`, without its arguments.
 double EstimateCallCount(const Expression& node) {
   using enum ExpressionKind;
@@ -384,6 +422,30 @@ class JoinOrderer {
     return total;
   }
 
+  // A key condition, or an index order under a LIMIT, may need only a few rows of a large table. A
+  // full scan of a smaller hashed table would instead look up all matches, whose number the
+  // estimates do not scale with the large table.
+  void RemoveFullScans(std::vector<size_t>& starts) const {
+    const RowCounts& row_counts = analysis_.GetTableRowCounts();
+    std::vector<double> full_scan_row_counts(relations_.size(), HUGE_VAL);
+    double max_indexed_row_count = 0;
+    for (const size_t start : starts) {
+      const PlanNode& input = GetFirstInput(relations_[start].node);
+      const TableReference* source = FindScannedTable(input);
+      if (source == nullptr || source->table->IsReplicated()) continue;
+      const auto entry = row_counts.find(source->table->storage_id);
+      if (entry == row_counts.end()) continue;
+      const physical::Scan scan = ChooseScanPath(input, analysis_).scan;
+      if (HasKeyCondition(scan) || HasOrderingIndex(*source, order_columns_)) {
+        max_indexed_row_count = std::max(max_indexed_row_count, entry->second);
+      } else if (relations_[start].estimate.cost >= entry->second) {  // Not an indexed OR.
+        full_scan_row_counts[start] = entry->second;
+      }
+    }
+    std::erase_if(
+        starts, [&](size_t start) { return full_scan_row_counts[start] < max_indexed_row_count; });
+  }
+
   std::vector<size_t> ChooseOrder() {
     for (Relation& relation : relations_) {
       if (const auto column = FindDistributionColumn(relation.node))
@@ -397,6 +459,7 @@ class JoinOrderer {
     for (size_t index = 0; index < relations_.size(); ++index) {
       if (relations_[index].lateral_columns.empty()) starts.push_back(index);
     }
+    RemoveFullScans(starts);
     if (relations_.size() > kMaxRelationCountToTryAll) {
       starts = {std::ranges::min(
           starts, {}, [&](size_t index) { return relations_[index].estimate.row_count; })};
