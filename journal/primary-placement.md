@@ -79,3 +79,11 @@ had spread from one standby to all members. The standbys' idle link had stalled 
 
 Now a window does not count if that link stalls as long in it, or if one standby's link was slow alone in 4 of the last 7 windows. 2 of 1,800 seeds remain (589 and 958).
 If the loss starts on all three members at once, 19 of 600 still hand over. Four windows have too few probes to exclude that, and more would delay every real handover.
+
+## A baseline of two probes
+
+At 4a424228, one of 2,000 healthy seeds (26) handed over after a term's first four windows. All links had the same outliers, but the first window has only two probes between the standbys,
+and as the second highest of two it was also the baseline of the second window. That window now does not count if the first has under a quarter of its probes, which can delay a real handover in a new term by 1 s.
+
+Two other rules failed. The highest window as the baseline until there are seven did not help that seed, and missed a real fault beside a standby's pause.
+Ten probes as a minimum in the first two windows helped, but failed `TimeoutsMustAffectBothLinksButNeedNotCoincide`.

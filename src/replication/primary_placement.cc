@@ -17,6 +17,8 @@ constexpr Duration kMinExcessLatency = 5ms;
 constexpr Duration kMinSlowRoundTrip = 10ms;
 // A single round trip is a stall if it is this many times as long as a much slower mean.
 constexpr int kStallFactor = 3;
+// A window alone cannot overrule one with over this multiple of its probes.
+constexpr int64_t kSparseWindowFactor = 4;
 // Of the windows in a WindowHistory.
 constexpr size_t kDegradedWindowCount = 4;
 constexpr size_t kUnhealthyWindowCount = 2;
@@ -130,6 +132,8 @@ PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
                     [](const Samples& samples) { return samples.total / samples.count; });
   const size_t rank = std::min<size_t>(1, windows.size() - 1);
   Samples baseline = windows[rank];
+  // A term's first window has so few probes that it can miss the jitter that all links share.
+  if (windows.size() == 2 && baseline.count * kSparseWindowFactor < windows[0].count) return {};
   if (baseline.IsMuchSlowerThan(windows.back())) return {};
   std::ranges::sort(windows, std::greater(), &Samples::max);
   baseline.max = std::max(windows[rank].max, window_.standby_round_trips.max);

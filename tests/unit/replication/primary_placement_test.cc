@@ -242,6 +242,19 @@ TEST(PrimaryPlacementTest, JitterThatTheStandbysShareIsNotDegradation) {
   }
 }
 
+TEST(PrimaryPlacementTest, SparseFirstWindowIsNoBaselineForTheSecond) {
+  PrimaryPlacement placement(0, kPlacementOptions);
+  placement.StartTerm({}, {}, {}, 0);
+  for (int second = 1; second <= 5; ++second) {
+    for (int index = 0; index < (second == 1 ? 2 : 40); ++index) {
+      placement.RecordProbeReply(
+          index % 2, 30ms,
+          {.standby_round_trip_sum_us = second == 1 ? 500 : 3000, .standby_round_trip_count = 1});
+    }
+    EXPECT_EQ(placement.EndWindow(second * 1s, {}).has_value(), second == 5) << second;
+  }
+}
+
 TEST(PrimaryPlacementTest, RoundTripsDoNotCountDuringLargeTransfers) {
   PrimaryPlacement placement(0, kPlacementOptions);
   placement.StartTerm({}, {}, {}, 0);
