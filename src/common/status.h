@@ -64,6 +64,14 @@ Error MakeError(SqlState code, fmt::format_string<Arguments...> format, Argument
   return {.code = code, .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+// Returns the error of `status` with `context` as its outermost context line.
+inline Error AddErrorContext(const Status& status, std::string_view context) {
+  Error error = status.GetError();
+  error.context.append(error.context.empty() ? "" : "\n").append(context);
+  error.position = 0;
+  return error;
+}
+
 // A value, or the Status that explains its absence.
 template <typename T>
 class [[nodiscard]] Result {

@@ -40,7 +40,7 @@ enum class AuthenticationCode : int32_t {
 
 enum class TransactionIndicator : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
 
-enum class Severity : uint8_t { kNotice, kWarning, kError, kFatal };
+enum class Severity : uint8_t { kDebug, kLog, kInfo, kNotice, kWarning, kError, kFatal };
 
 struct FieldDescription {
   std::string name;

@@ -10,6 +10,7 @@
 #include "sql/catalog/access.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
+#include "sql/binder/variable_names.h"
 
 namespace snapshard::sql {
 
@@ -24,7 +25,7 @@ struct ResultColumn {
   bool operator==(const ResultColumn&) const = default;
 };
 
-enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete };
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCall, kDo };
 
 struct BindResult {
   // For PlanStatement(). statement.parameter_types has the declared and the inferred types.
@@ -35,6 +36,8 @@ struct BindResult {
   std::vector<ResultColumn> columns;
   bool uses_time_zone = false;     // It depends on BindContext::time_zone.
   std::vector<ObjectId> view_ids;  // Of the views that it reads, other than system views.
+// For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
+std::vector<size_t> output_argument_indexes;
 };
 
 struct BindContext {
@@ -47,11 +50,15 @@ struct BindContext {
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
   std::optional<TimeZone> time_zone;  // Without `settings`, fixes only timestamptz literals.
+const VariableNames* variables = nullptr;  // Set for a statement of a routine.
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and
 // context.access stay the same.
 Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context);
+// Returns the output of `SELECT expression`, or null for any other query. Fails if the expression
+// needs a plan, as a subquery does.
+Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context);
 // COPY TO is a SELECT; COPY FROM is an INSERT over a SourceScan. It ignores `copy.options`.
 Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context);
 

@@ -8,6 +8,7 @@
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
+#include "sql/catalog/routine_format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -168,7 +169,9 @@ std::string QueryFormatter::FormatNode(const ast::Collate& node) {
 }
 
 std::string QueryFormatter::FormatNode(const ast::FunctionCall& node) {
-  std::string text = FormatName(node.name) + (node.is_distinct ? "(DISTINCT "
+  const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id);
+std::string text = routine != nullptr ? FormatRoutineName(catalog_, access_, *routine) : FormatName(node.name);
+text += (node.is_distinct ? "(DISTINCT "
                                               : node.is_star   ? "(*"
                                                                : "(");
   const size_t positional_count = node.arguments.size() - node.argument_names.size();

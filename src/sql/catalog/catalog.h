@@ -13,6 +13,7 @@
 #include "sql/catalog/definitions.h"
 #include "sql/catalog/stored_settings.h"
 #include "txn/catalog_image.h"
+#include "sql/catalog/routine_definition.h"
 
 namespace snapshard::sql {
 
@@ -26,7 +27,7 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 // "public", which otherwise exists without being stored.
 using CatalogObject =
     std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
-                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition>;
+                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition, RoutineDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -122,7 +123,9 @@ class Catalog {
   const SchemaDefinition* FindSchema(std::string_view name) const;
   const RoleDefinition* FindRole(std::string_view name) const;
   const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
-  Relation FindRelation(ObjectId id) const;
+  // Those of all schemas.
+std::vector<const RoutineDefinition*> ListRoutines(std::string_view name) const;
+Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;
 
   // The views that read the relation `id`, the sequences that it owns, and the tables whose
@@ -167,6 +170,7 @@ class Catalog {
   PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
   PersistentMap<std::pair<ObjectId, std::string_view>, const UserTypeDefinition*> types_;
   PersistentMap<ObjectId, Relation> relations_by_id_;
+PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;

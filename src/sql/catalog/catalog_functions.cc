@@ -11,6 +11,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -330,6 +331,7 @@ constexpr TypeId kObjectTypes[] = {TypeId::kRegclass, TypeId::kRegtype, TypeId::
 
 void RegisterDefinitions() {
   using enum TypeId;
+RegisterRoutineCalls();
   constexpr Volatility kVolatile = Volatility::kVolatile;
   std::vector<FunctionDefinition> functions = {
       DefineFunction("nextval", {kRegclass}, kInt8,

@@ -125,6 +125,7 @@ void DdlEditor::RemoveObject(ObjectId id) {
     add_contents(catalog_->List<ViewDefinition>());
     add_contents(catalog_->List<SequenceDefinition>());
     add_contents(catalog_->List<UserTypeDefinition>());
+add_contents(catalog_->List<RoutineDefinition>());
     for (const ObjectId content_id : contents) RemoveDependent(content_id);
     if (id == kPublicSchemaId) return Store(id, std::monostate());
     return ApplyChange({.definitions = {{id, std::nullopt}}});
@@ -136,9 +137,11 @@ void DdlEditor::RemoveObject(ObjectId id) {
   if (relation.sequence != nullptr) RemoveSequence(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
+RemoveDependentRoutines(id);
 }
 
 void DdlEditor::RemoveDependent(ObjectId id) {
+if (catalog_->Find<RoutineDefinition>(id) != nullptr) return RemoveRoutine(id);
   if (const auto* type = catalog_->Find<UserTypeDefinition>(id)) {
     if (!drop_targets_.contains(id))
       dependents_.push_back("type " + FormatUserTypeName(*catalog_, options_.access, *type));
@@ -174,14 +177,15 @@ void DdlEditor::RemoveTable(ObjectId id) {
 void DdlEditor::RemoveSequence(ObjectId id) {
   ApplyChange(
       {.definitions = {{catalog_->Find<SequenceDefinition>(id)->counter_id, std::nullopt}}});
-  const auto uses_sequence = [&](const ColumnDefinition& column) {
-    return std::ranges::count(ListNamedRelations(column.default_value), id) > 0;
-  };
+  RemoveDefaultsThatUse(id, ListNamedRelations);
+}
+
+void DdlEditor::RemoveDefaultsThatUse(ObjectId id, std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&)) {
   for (const TableDefinition* listed : catalog_->ListDependents<TableDefinition>(id)) {
     if (drop_targets_.contains(listed->id)) continue;
     TableDefinition table = CopyTable(listed->id);
     for (ColumnDefinition& column : table.columns) {
-      if (!uses_sequence(column)) continue;
+      if (std::ranges::count(list_used_ids(column.default_value), id) == 0) continue;
       dependents_.push_back(
           fmt::format("default value for column {} of table {}", column.name, table.name));
       column.default_value = nullptr;

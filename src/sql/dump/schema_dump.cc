@@ -11,6 +11,7 @@
 #include "sql/dump/type_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/catalog/routine_format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -86,6 +87,7 @@ class SchemaDumper {
       AddAttributes("TABLE", FormatName(*table), *table);
     }
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
+for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>()) AddRoutine(*routine);
     std::ranges::move(expressions, std::back_inserter(before_));
   }
 
@@ -139,11 +141,26 @@ class SchemaDumper {
     privileges &= ~kUsagePrivilege;
   }
 
-  // CREATE OR REPLACE can make a view depend on a later one.
+  // Views and routines can depend on later ones of either kind.
+void AddDependency(ObjectId id) {
+if (const auto* view = catalog_.Find<ViewDefinition>(id)) AddView(*view);
+if (const auto* routine = catalog_.Find<RoutineDefinition>(id)) AddRoutine(*routine);
+}
+
+void AddRoutine(const RoutineDefinition& routine) {
+if (!dumped_ids_.insert(routine.id).second) return;
+for (const ObjectId id : routine.dependency_ids) AddDependency(id);
+const AccessContext access{.search_path = {}};
+before_.push_back(FormatRoutineDefinition(catalog_, access, routine));
+const std::string name = FormatRoutineSignature(catalog_, access, routine);
+after_.push_back(fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", name));
+AddAttributes("ROUTINE", name, routine);
+}
+
   void AddView(const ViewDefinition& view) {
-    if (!dumped_view_ids_.insert(view.id).second) return;
+    if (!dumped_ids_.insert(view.id).second) return;
     for (const QueryDependency& dependency : view.query.dependencies) {
-      if (const auto* other = catalog_.Find<ViewDefinition>(dependency.object_id)) AddView(*other);
+      AddDependency(dependency.object_id);
     }
     std::vector<std::string> names;
     names.reserve(view.columns.size());
@@ -180,7 +197,7 @@ class SchemaDumper {
   std::vector<std::string> before_;
   std::vector<std::string> after_;
   ViolationQueries violation_queries_;
-  std::set<ObjectId> dumped_view_ids_;
+  std::set<ObjectId> dumped_ids_;
 };
 
 // Without a sequence ID in the operation, only the removal of the counter affects the read.

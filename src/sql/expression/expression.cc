@@ -267,6 +267,12 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
   return is_relabeling ? SkipRelabeling(expression->arguments[0]) : expression;
 }
 
+bool IsRoutineCall(const Expression& node) {
+if (node.kind != kCall) return false;
+const std::string& name = node.function.definition->name;
+return name == kVolatileRoutineFunctionName || name == kStableRoutineFunctionName;
+}
+
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit) {
   AddPlanningWork(kNodeVisitCost);
   visit(root);

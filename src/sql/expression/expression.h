@@ -139,6 +139,9 @@ std::vector<ExpressionPtr> SplitConjuncts(const ExpressionPtr& predicate);
 // bigint.
 const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression);
 
+// Whether `node` calls a function or a procedure of the catalog.
+bool IsRoutineCall(const Expression& node);
+
 // Calls `visit` on every node, parents first.
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit);
 

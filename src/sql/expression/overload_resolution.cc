@@ -209,7 +209,11 @@ Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types
   Candidates overloads = FindOverloads(name);
   if (function_id != 0)
     std::erase_if(overloads, [&](const auto* function) { return function->id != function_id; });
-  const Candidates candidates =
+  return SelectOverload(name, std::move(overloads), argument_types);
+}
+
+Result<BoundFunction> SelectOverload(std::string_view name, Candidates overloads, Types argument_types) {
+const Candidates candidates =
       SelectCandidates(std::move(overloads), argument_types, /*is_operator=*/false);
   if (candidates.size() == 1) return BindTypes(*candidates[0], argument_types);
   const std::string signature =

@@ -13,6 +13,8 @@ class FunctionHost {
   virtual ~FunctionHost() = default;
 };
 
+class CallingStatement;  // See sql/executor/calling_statement.h.
+
 // What an expression can read besides its row. Cheap to copy; it owns nothing.
 struct EvaluationContext {
   RowView parameters;
@@ -21,6 +23,7 @@ struct EvaluationContext {
   FunctionHost* host = nullptr;              // Null on a data node.
   bool is_statement_reading_tables = false;  // Set only on a coordinator.
   uint32_t command_id = 0;  // Of the start of the execution on a coordinator, and otherwise 0.
+CallingStatement* statement = nullptr;  // That execution, or null.
 };
 
 }  // namespace snapshard::sql

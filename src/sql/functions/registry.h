@@ -25,6 +25,9 @@ inline constexpr std::string_view kIdentityFunctionName = "(identity)";
 inline constexpr std::string_view kSubscriptFunctionName = "(subscript)";
 inline constexpr std::string_view kNameSubscriptFunctionName = "(name subscript)";
 inline constexpr std::string_view kSliceFunctionName = "(slice)";
+// See sql/catalog/routine_calls.h.
+inline constexpr std::string_view kVolatileRoutineFunctionName = "(volatile routine)";
+inline constexpr std::string_view kStableRoutineFunctionName = "(stable routine)";
 // These convert a date for a comparison. One past the range of timestamps follows all finite ones.
 inline constexpr std::string_view kDateAsTimestampFunctionName = "(date as timestamp)";
 inline constexpr std::string_view kDateAsTimestampTzFunctionName = "(date as timestamptz)";

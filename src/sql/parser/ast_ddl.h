@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "sql/parser/ast_session.h"
+#include "sql/parser/ast_routine.h"
 
 namespace snapshard::sql::ast {
 
@@ -323,7 +323,7 @@ struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
-               AlterDomain, SetTypeOwner, SetSchemaOwner, DoBlock, AlterSetting>
+               AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines, GrantExecution, DoBlock, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

@@ -227,7 +227,10 @@ struct LockingClause {
 };
 
 struct Query {
-  std::vector<CommonTableExpression> with;
+// CALL and DO are a SELECT of the call, or of the body as a literal.
+enum class Invocation : uint8_t { kNone, kCall, kDo };
+
+std::vector<CommonTableExpression> with;
   bool is_recursive = false;
   std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
   std::vector<SortItem> order_by;
@@ -238,6 +241,7 @@ struct Query {
   // If not 0, it is shared by the equal subquery expressions of a SELECT with GROUP BY or DISTINCT.
   size_t equivalence_id = 0;
   uint32_t range_id = 0;  // In a resolved tree: of the result of VALUES or of a set operation.
+  Invocation invocation = Invocation::kNone;  // Never stored.
 
   // Returns null unless the body is an INSERT, an UPDATE or a DELETE.
   const Modification* GetModification() const {

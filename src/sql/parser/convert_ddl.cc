@@ -10,6 +10,7 @@
 namespace snapshard::sql {
 
 ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
+if (auto statement = ConvertRoutineDdl(node)) return *std::move(statement);
   switch (node->type) {
     case T_CreateStmt:
       return ConvertCreateTable(CastNode<CreateStmt>(node));
@@ -120,8 +121,6 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return {ast::CreateEnum{ConvertQualifiedName(raw.typeName), ConvertNames(raw.vals)},
               "CREATE TYPE"};
     }
-    case T_DoStmt:
-      return ConvertDoBlock(CastNode<DoStmt>(node));
     case T_AlterEnumStmt:
       return ConvertAlterEnum(CastNode<AlterEnumStmt>(node));
     case T_CreateDomainStmt:
@@ -134,27 +133,18 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
   }
 }
 
-// There is no PL/pgSQL. This is the block that migration tools use where IF NOT EXISTS is missing.
-ast::Ddl TreeConverter::ConvertDoBlock(const DoStmt& node) {
+// Migration tools use this DO block where IF NOT EXISTS is missing. As DDL, it can run online.
+std::optional<ast::Ddl> TreeConverter::ConvertConditionalDdl(const std::string& body) {
   static const LazyRE2 kBlockPattern = {
       R"((?i)\s*BEGIN\s+((?:CREATE\s+(?:TYPE|DOMAIN|ROLE|USER)|ALTER\s+TABLE)\b[^;]*;)\s*)"
       R"(EXCEPTION\s+WHEN\s+duplicate_object\s+THEN\s+NULL\s*;\s*END\s*;?\s*)"};
   std::string inner_text;
-  for (const DefElem* option : GetElements<DefElem>(node.args)) {
-    const std::string value = ConvertScalar(option->arg);
-    RefuseIf(ToText(option->defname) == "language"
-                 ? value != "plpgsql"
-                 : !RE2::FullMatch(value, *kBlockPattern, &inner_text),
-             "DO");
-  }
-  RefuseIf(inner_text.empty(), "DO");
-  if (HasFailed()) return {};
+  if (!RE2::FullMatch(body, *kBlockPattern, &inner_text)) return std::nullopt;
   const auto statements = ParseStatements(inner_text);
   if (const auto* inner = statements.IsOk() ? statements->front()->GetIf<ast::Ddl>() : nullptr) {
-    return {ast::DoBlock{{statements->front(), inner}}, "DO"};
+    return ast::Ddl{ast::DoBlock{{statements->front(), inner}}, "DO"};
   }
-  Refuse("the statement in this DO block");
-  return {};
+  return std::nullopt;
 }
 
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {

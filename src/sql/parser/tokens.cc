@@ -17,17 +17,6 @@ namespace {
 
 constexpr size_t kScanCostPerByte = 64;  // For AddWork().
 
-struct Token {
-  uint32_t offset = 0;
-  std::string_view text;
-  int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
-
-  bool Is(std::string_view word) const {
-    return std::ranges::equal(text, word, {},
-                              [](char character) { return absl::ascii_tolower(character); });
-  }
-};
-
 std::vector<Token> RunLexer(std::string_view text) {
   const PgQueryScanResult scan = pg_query_scan(std::string(text).c_str());
   std::vector<Token> tokens;
@@ -47,16 +36,6 @@ std::vector<Token> RunLexer(std::string_view text) {
     pg_query__scan_result__free_unpacked(result, nullptr);
   }
   pg_query_free_scan_result(scan);
-  return tokens;
-}
-
-// Omits comments. Returns no tokens if `text` has a lexical error.
-std::vector<Token> ScanTokens(std::string_view text) {
-  AddWork(kScanCostPerByte * text.size());
-  if (text.size() <= kMaxOnLoopTextSize) return RunLexer(text);
-  std::vector<Token> tokens =
-      RunOffLoop(OffLoopWork::kFunctionCall, [copy = std::string(text)] { return RunLexer(copy); });
-  for (Token& token : tokens) token.text = text.substr(token.offset, token.text.size());
   return tokens;
 }
 
@@ -136,6 +115,15 @@ std::string ReadLastName(std::string_view text, std::span<const Token> tokens, u
 }
 
 }  // namespace
+
+std::vector<Token> ScanTokens(std::string_view text) {
+  AddWork(kScanCostPerByte * text.size());
+  if (text.size() <= kMaxOnLoopTextSize) return RunLexer(text);
+  std::vector<Token> tokens =
+      RunOffLoop(OffLoopWork::kFunctionCall, [copy = std::string(text)] { return RunLexer(copy); });
+  for (Token& token : tokens) token.text = text.substr(token.offset, token.text.size());
+  return tokens;
+}
 
 Status CheckLexerCost(std::string_view text) {
   constexpr size_t kMaxRescannedSize = kMaxSqlTextSize;

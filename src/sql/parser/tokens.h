@@ -10,11 +10,27 @@
 
 #include "common/status.h"
 #include "sql/parser/ast_ddl.h"
+#include <absl/strings/ascii.h>
+#include <algorithm>
 
 namespace snapshard::sql {
 
 // libpg_query has no checkpoints, so a computation scans and parses a longer text off the loop.
 inline constexpr size_t kMaxOnLoopTextSize = size_t{32} << 10;
+
+struct Token {
+  uint32_t offset = 0;
+  std::string_view text;
+  int parenthesis_depth = 0;  // A parenthesis has the depth outside it.
+
+  bool Is(std::string_view word) const {
+    return std::ranges::equal(text, word, {},
+                              [](char character) { return absl::ascii_tolower(character); });
+  }
+};
+
+// Omits comments. Returns no tokens if `text` has a lexical error.
+std::vector<Token> ScanTokens(std::string_view text);
 
 // PostgreSQL's lexer reads the rest of a sequence of operator characters again after each sign and
 // comment start in it, which takes quadratic time. Returns 54001 if that is excessive for `text`.

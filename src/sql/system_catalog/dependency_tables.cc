@@ -4,6 +4,7 @@
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
+#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -18,6 +19,12 @@ struct ObjectAddress {
 constexpr std::string_view kNormal = "n";
 constexpr std::string_view kAutomatic = "a";
 constexpr std::string_view kInternal = "i";
+
+ObjectAddress GetAddress(const Catalog& catalog, ObjectId id) {
+if (catalog.FindRelation(id).Exists()) return {kClassTableId, id};
+if (catalog.Find<SchemaDefinition>(id) != nullptr) return {kNamespaceTableId, id};
+return {catalog.Find<RoutineDefinition>(id) != nullptr ? kRoutineTableId : kTypeTableId, id};
+}
 
 void AddDependency(RowWriter& writer, ObjectAddress dependent, ObjectAddress referenced,
                    std::string_view type = kNormal) {
@@ -36,10 +43,12 @@ void AddSchemaAndTypes(RowWriter& writer, ObjectId class_id, const auto& object)
   }
 }
 
-void AddNamedRelations(RowWriter& writer, ObjectAddress dependent,
+void AddNamedObjects(RowWriter& writer, ObjectAddress dependent,
                        const ExpressionPtr& expression) {
   for (const ObjectId id : ListNamedRelations(expression))
     AddDependency(writer, dependent, {kClassTableId, id});
+for (const ObjectId id : ListCalledRoutines(expression))
+AddDependency(writer, dependent, {kRoutineTableId, id});
 }
 
 void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
@@ -65,13 +74,8 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
 void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
-  for (const QueryDependency& dependency : view.query.dependencies) {
-    const ObjectId id = dependency.object_id;
-    const ObjectId class_id = writer.GetCatalog().FindRelation(id).Exists()    ? kClassTableId
-                              : writer.GetCatalog().Find<SchemaDefinition>(id) ? kNamespaceTableId
-                                                                               : kTypeTableId;
-    AddDependency(writer, rule, {class_id, id});
-  }
+  for (const QueryDependency& dependency : view.query.dependencies)
+AddDependency(writer, rule, GetAddress(writer.GetCatalog(), dependency.object_id));
   for (const ObjectId id : view.query.grouped_table_ids) {
     const auto* table = writer.GetCatalog().Find<TableDefinition>(id);
     const IndexDefinition* key = table == nullptr ? nullptr : table->FindPrimaryKey();
@@ -100,7 +104,7 @@ void WriteDependencies(RowWriter& writer) {
     const ColumnDefinition& column = table->columns[position];
     AddDependency(writer, {kDefaultTableId, id}, {kClassTableId, table->id, position + 1},
                   column.is_generated ? kInternal : kAutomatic);
-    AddNamedRelations(writer, {kDefaultTableId, id}, column.default_value);
+    AddNamedObjects(writer, {kDefaultTableId, id}, column.default_value);
   }
   for (const auto* view : catalog.List<ViewDefinition>()) {
     AddSchemaAndTypes(writer, kClassTableId, *view);
@@ -112,8 +116,13 @@ void WriteDependencies(RowWriter& writer) {
   }
   for (const auto* type : catalog.List<UserTypeDefinition>()) {
     AddSchemaAndTypes(writer, kTypeTableId, *type);
-    AddNamedRelations(writer, {kTypeTableId, type->id}, type->default_value);
+    AddNamedObjects(writer, {kTypeTableId, type->id}, type->default_value);
   }
+for (const auto* routine : catalog.List<RoutineDefinition>()) {
+AddDependency(writer, {kRoutineTableId, routine->id}, {kNamespaceTableId, routine->schema_id});
+for (const ObjectId id : routine->dependency_ids)
+AddDependency(writer, {kRoutineTableId, routine->id}, GetAddress(catalog, id));
+}
 }
 
 // The rule of a view has the view's OID.

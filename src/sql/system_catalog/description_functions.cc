@@ -12,6 +12,8 @@
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/system_tables.h"
+#include "sql/catalog/routine_format.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -37,7 +39,7 @@ OptionalText FormatTypeName(const Value& oid, const Value& modifier, const Funct
   if (oid.IsNull()) return std::nullopt;
   std::optional<Type> type = Type::FromOid(oid.AsInteger());
   if (!type) {
-    return FormatUserTypeOid(GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(),
+    return FormatTypeId(GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(),
                              oid.AsInteger())
         .value_or(oid.AsInteger() == 0 ? "-" : "???");
   }
@@ -129,6 +131,7 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
   const Catalog& catalog = GetHost(call).GetCatalog();
   if (const auto* schema = catalog.Find<SchemaDefinition>(id)) return OmitEmpty(schema->comment);
   if (const auto* type = catalog.Find<UserTypeDefinition>(id)) return OmitEmpty(type->comment);
+if (const auto* routine = catalog.Find<RoutineDefinition>(id)) return OmitEmpty(routine->comment);
   if (const Relation relation = FindRelation(call, id); relation.Exists()) {
     return OmitEmpty(relation.index != nullptr ? relation.index->comment
                                                : relation.GetOwnedObject().comment);
@@ -183,6 +186,7 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const PrivilegeMask privileges,
                    ParsePrivileges(call.arguments.back().AsString()));
   const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
+if (kType == kRegprocedure) object = catalog.Find<RoutineDefinition>(id.AsInteger());
   if (kType == kRegclass) {
     const Relation relation = FindRelation(call, id.AsInteger());
     object = relation.Exists() ? &relation.GetOwnedObject() : nullptr;
@@ -210,7 +214,8 @@ Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({
 
 // array_in is the only function that has an OID.
 Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
-  if (id != kArrayInputFunctionId)
+  if (const auto name = FormatRoutineReference(id, call)) return Value::FromNamedOid(id, *name);
+if (id != kArrayInputFunctionId)
     return Value::FromNamedOid(id, id == 0 ? "-" : std::to_string(id));
   return Value::FromNamedOid(
       id, call.result_type.Is(kRegproc) ? "array_in" : "array_in(cstring,oid,integer)");
@@ -222,7 +227,13 @@ Result<Value> ConvertNameToFunction(std::string_view name, const FunctionCall& c
     const std::string text = FormatValue(call.result_type, function);
     if (name == text || name == "pg_catalog." + text) return function;
   }
-  return MakeError(sql_state::kFeatureNotSupported, "{} value \"{}\" is not supported",
+  const Result<ObjectId> id = ParseRoutineReference(name, call);
+if (id.IsOk()) return ConvertOidToFunction(*id, call);
+// Built-in functions have no OID.
+const std::string_view qualified_name = name.substr(0, name.find('('));
+const std::string_view function_name = qualified_name.substr(qualified_name.rfind('.') + 1);
+if (FindOverloads(function_name).empty() && !IsMissingFunction(function_name, {})) return id.GetStatus();
+return MakeError(sql_state::kFeatureNotSupported, "{} value \"{}\" is not supported",
                    call.result_type.ToString(), name);
 }
 
@@ -278,6 +289,7 @@ std::optional<bool> IsCollationVisible(int64_t id) {
 }
 
 void AddCatalogReaders(FunctionSet& set) {
+AddRoutineReaders(set);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid}, kText);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
@@ -295,7 +307,8 @@ void AddCatalogReaders(FunctionSet& set) {
     for (const auto& [name, function] :
          {std::pair("has_table_privilege", &TestPrivilege<kRegclass>),
           std::pair("has_sequence_privilege", &TestPrivilege<kRegclass>),
-          std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
+          std::pair("has_function_privilege", &TestPrivilege<kRegprocedure>),
+std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
       set.AddDefinition(name, {object, kText}, kBool, function);
       set.AddDefinition(name, {kName, object, kText}, kBool, function);
     }
@@ -318,8 +331,7 @@ void AddFormatters(FunctionSet& set) {
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
 // one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
-  for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_function_result",
-                           "pg_get_function_arguments", "pg_get_partkeydef"}) {
+  for (const char* name : {"pg_get_statisticsobjdef_columns",  "pg_get_partkeydef"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
@@ -330,7 +342,7 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
     set.Add<ReturnNull>(name, {kRegclass}, kInt8);
   }
   set.Add<ReturnNull>("shobj_description", {kOid, kName}, kText);
-  for (const char* kind : {"function", "opclass", "operator", "opfamily"}) {
+  for (const char* kind : {"opclass", "operator", "opfamily"}) {
     set.Add<ReturnNull>(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool);
   }
   set.Add("pg_relation_is_publishable", {kRegclass}, kBool, [] { return false; });
@@ -354,10 +366,10 @@ void RegisterDescriptionFunctions() {
   for (const TypeId type : {kRegproc, kRegprocedure}) {
     RegisterCast(CoercionContext::kExplicit, {.argument_types = {kText},
                                               .result_type = type,
-                                              .implementation = CallScalar<ConvertNameToFunction>});
+                                              .implementation = CallScalar<ConvertNameToFunction>, .volatility = Volatility::kStable});
     RegisterCast(CoercionContext::kImplicit, {.argument_types = {kOid},
                                               .result_type = type,
-                                              .implementation = CallScalar<ConvertOidToFunction>});
+                                              .implementation = CallScalar<ConvertOidToFunction>, .volatility = Volatility::kStable});
   }
 }
 

@@ -82,7 +82,7 @@ std::span<const SystemTable> GetSystemTables() {
        "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
       {3394, "pg_init_privs", WriteInitialPrivileges,
        "objoid:oid classoid:oid objsubid:int4 privtype:char=i initprivs:_aclitem"},
-      {2612, "pg_language", nullptr,
+      {2612, "pg_language", WriteLanguages,
        "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
        "laninline:oid lanvalidator:oid lanacl:_aclitem"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem"},
@@ -105,7 +105,7 @@ std::span<const SystemTable> GetSystemTables() {
       {3256, "pg_policy", nullptr,
        "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
        "polqual:pg_node_tree polwithcheck:pg_node_tree"},
-      {1255, "pg_proc", nullptr,
+      {1255, "pg_proc", WriteRoutines,
        "oid:oid proname:name pronamespace:oid proowner:oid prolang:oid procost:float4 "
        "prorows:float4 provariadic:oid prosupport:regproc prokind:char prosecdef:bool "
        "proleakproof:bool proisstrict:bool proretset:bool provolatile:char proparallel:char "

@@ -6,11 +6,13 @@
 
 #include "common/query_memory.h"
 #include "sql/system_catalog/system_catalog.h"
+#include "sql/functions/function_set.h"
 
 namespace snapshard::sql {
 
 // PostgreSQL's OIDs.
 inline constexpr ObjectId kTypeTableId = 1247;
+inline constexpr ObjectId kRoutineTableId = 1255;
 inline constexpr ObjectId kClassTableId = 1259;
 inline constexpr ObjectId kDefaultTableId = 2604;
 inline constexpr ObjectId kConstraintTableId = 2606;
@@ -120,6 +122,14 @@ void WriteRoleMembers(RowWriter& writer);
 void WriteRoleSettings(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
+
+// In routine_catalog.cc.
+void WriteLanguages(RowWriter& writer);
+void WriteRoutines(RowWriter& writer);
+void AddRoutineReaders(FunctionSet& set);
+// These convert a regproc or a regprocedure, whichever `call` returns.
+std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call);
+Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall& call);
 
 // In type_tables.cc.
 void WriteDomainConstraints(RowWriter& writer);

@@ -40,14 +40,6 @@ inline Result<sql::Value> ParseFormattedValue(sql::Type type, std::optional<std:
                     [parse, copy = std::move(copy), settings] { return parse(copy, settings); });
 }
 
-// Returns the error of `status` with `context` as its outermost context line.
-inline Error AddErrorContext(const Status& status, std::string_view context) {
-  Error error = status.GetError();
-  error.context.append(error.context.empty() ? "" : "\n").append(context);
-  error.position = 0;
-  return error;
-}
-
 inline Error AddParameterContext(const Status& status, size_t parameter_index) {
   return AddErrorContext(status, fmt::format("parameter ${}", parameter_index + 1));
 }

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "coordinator/session/cache/statement_cache.h"
+#include "sql/routine/variables.h"
+
+namespace snapshard {
+
+// The parsed body of a routine, with the plans and the bound expressions of its queries.
+class CompiledRoutine {
+ public:
+  // May suspend a computation, as AddWork() does.
+  static Result<std::shared_ptr<CompiledRoutine>> Create(std::shared_ptr<const sql::RoutineDefinition> definition);
+
+  const sql::RoutineDefinition& GetDefinition() const { return *definition_; }
+  const sql::program::Program& GetProgram() const { return program_; }
+
+  std::shared_ptr<ParsedStatement> GetStatement(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs);
+
+  // As ProgramHost::FindExpression(). The result uses the session only to call routines.
+  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs,
+                                    const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access);
+
+ private:
+  struct BoundExpression {
+    std::weak_ptr<const sql::Catalog> catalog;
+    sql::AccessContext access;
+    std::vector<sql::Type> types;
+    sql::ExpressionPtr expression;  // May be null.
+  };
+
+  struct CachedQuery {
+    std::vector<sql::ast::NameList> expanded_names;  // The other members are valid only for these.
+    std::shared_ptr<ParsedStatement> statement;
+    std::vector<BoundExpression> expressions;
+  };
+
+  CachedQuery& GetCachedQuery(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs);
+
+  std::shared_ptr<const sql::RoutineDefinition> definition_;
+  sql::program::Program program_;
+  std::vector<CachedQuery> queries_;
+  MemoryCharge memory_charge_;  // Only if the cache does not bound it.
+};
+
+// The compiled routines that the sessions of one loop share.
+class RoutineCache {
+ public:
+  // As in StatementCache.
+  static constexpr size_t kMaxTotalBodySize = size_t{512} << 10;
+  static constexpr size_t kMaxBodySize = size_t{64} << 10;
+
+  // `definition` is in `catalog`.
+  Result<std::shared_ptr<CompiledRoutine>> Compile(const sql::Catalog& catalog, const sql::RoutineDefinition& definition);
+
+ private:
+  // An entry retains its definition, so no other one can have that address.
+  std::map<const sql::RoutineDefinition*, std::shared_ptr<CompiledRoutine>> entries_;
+  size_t total_size_ = 0;
+};
+
+}  // namespace snapshard

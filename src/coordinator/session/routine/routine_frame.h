@@ -1,0 +1,71 @@
+#pragma once
+
+#include <list>
+
+#include "coordinator/session/state/session_state.h"
+#include "sql/routine/program_host.h"
+
+namespace snapshard {
+
+// One call of a routine. It runs the call's queries in the session's transaction; the README of
+// sql/routine has the rules.
+class RoutineFrame final : private sql::program::ProgramHost {
+ public:
+  static constexpr size_t kMaxDepth = 1000;
+
+  // `caller` is null if an expression of another routine has made the call.
+  RoutineFrame(SessionState& session, CompiledRoutine& routine, sql::CallingStatement* caller);
+  RoutineFrame(const RoutineFrame&) = delete;
+  ~RoutineFrame();
+
+  Task<Result<sql::Value>> Run(sql::RowView inputs, const sql::DataType& result_type);
+
+ private:
+  using QueryRequest = sql::program::QueryRequest;
+  using QueryResult = sql::program::QueryResult;
+
+  const sql::Catalog& GetCatalog() override { return session_.GetCatalog(); }
+  const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
+  sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
+  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) override;
+  Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) override;
+  bool HasStartedQuery() const override { return !portals_.empty(); }
+  Task<Result<std::optional<Error>>> RunProtected(Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) override;
+  void RecordRaise(SqlState code) override { outermost_->raised_code_ = code; }
+Task<Status> SendNotice(std::string_view level, const Error& notice) override;
+
+  Task<Status> SuspendEnclosingStatements();
+  Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests);
+  // Appends an unstarted portal to `portals_`, even if it fails.
+  Task<Status> AddPortal(std::shared_ptr<ParsedStatement> statement, const QueryRequest& request);
+  Status CheckUtilityStatement(const ParsedStatement& statement) const;
+  Status CheckPlan(const PlannedStatement& plan) const;
+  Task<Status> StartFirstPortal(std::span<QueryRequest> requests);
+  Task<Status> StartStableQuery(Portal& portal);
+  void StartEarlyQueries(std::span<QueryRequest> requests);
+  bool IsLastOfTransaction(const QueryRequest& request) const;
+  Task<Result<QueryResult>> ReadResult(Portal& portal, const QueryRequest& request);
+
+  SessionState& session_;
+  TransactionBlock& block_;
+  CompiledRoutine& routine_;
+  sql::CallingStatement* caller_;
+  RoutineFrame* parent_;
+  RoutineFrame* outermost_ = this;
+size_t depth_ = 1;
+std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
+
+  // These describe the statements that wait for this call, directly or through other calls.
+  TableAccessSet enclosing_accesses_;
+  bool is_within_ddl_ = false;
+  bool is_within_run_ = false;  // Of a READ COMMITTED statement that locks.
+
+  // What the queries of a stable or immutable routine see. Null for a volatile one.
+  sql::CallingStatement::ReadView* read_view_ = nullptr;
+  sql::CallingStatement::ReadView own_read_view_;
+
+  std::list<Portal> portals_;  // The running query, and those that were started early.
+  Task<Result<sql::Value>> task_;
+};
+
+}  // namespace snapshard

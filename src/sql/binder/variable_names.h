@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/parser/ast_expression.h"
+#include "sql/types/type.h"
+
+namespace snapshard::sql {
+
+// What a name denotes if it is that of both a variable and a column.
+enum class NameConflictRule : uint8_t { kError, kUseVariable, kUseColumn };
+
+// In a statement of a routine, each variable or field of one is a parameter.
+struct VariableNames {
+  // A parameter of one of these types fails the statement that reads it.
+  static constexpr TypeId kMissingField = TypeId::kInternal;
+  static constexpr TypeId kFieldOfUnassignedRecord = TypeId::kAny;
+
+  std::vector<ast::NameList> names;  // By parameter index: {"$1"}, {"label", "account", "id"}.
+  // `name.*` stands for those of the parameters from this index on that extend `name`.
+  size_t first_expanded_index = 0;
+  NameConflictRule conflict_rule = NameConflictRule::kError;
+};
+
+}  // namespace snapshard::sql

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sql/catalog/routines.h"
+
+// The call of a routine in an expression. It is a call of kVolatileRoutineFunctionName or
+// kStableRoutineFunctionName, whose arguments are the routine's ID, DataType::MakeNullRow() of the result
+// that the caller expects, and the routine's inputs. A set is returned as an array.
+
+namespace snapshard::sql {
+
+// The ID of a DO block, whose only input is its body.
+inline constexpr ObjectId kInlineRoutineId = 0;
+
+// What these calls need from their session; see FunctionHost.
+class RoutineHost {
+ public:
+  virtual Task<Result<Value>> CallRoutine(const FunctionCall& call) = 0;
+
+ protected:
+  ~RoutineHost() = default;
+};
+
+// Requires: `inputs` have the types of the routine's input parameters.
+ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result, std::vector<ExpressionPtr> inputs);
+// Returns a set-returning function that takes the value of such a call, and yields each result.
+BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type);
+
+// `expression` may be null.
+std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression);
+
+// Whether nothing but a routine can read or change the session in `expression`.
+bool UsesSessionOnlyForRoutines(const Expression& expression);
+
+// The stored default with the current labels of its enums.
+ExpressionPtr GetCurrentDefault(const Catalog& catalog, const RoutineParameter& parameter);
+
+// For RegisterCatalogFunctions().
+void RegisterRoutineCalls();
+
+}  // namespace snapshard::sql

@@ -1,0 +1,110 @@
+#include "sql/catalog/routine_format.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include "sql/catalog/format.h"
+#include "sql/catalog/routine_calls.h"
+#include "sql/catalog/routines.h"
+#include "sql/catalog/user_types.h"
+#include "sql/functions/string_functions.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum ast::ParameterMode;
+
+std::string_view FormatMode(const RoutineDefinition& routine, ast::ParameterMode mode) {
+  if (mode == kOut) return "OUT ";
+  if (mode == kInOut) return "INOUT ";
+  if (mode == kVariadic) return "VARIADIC ";
+  return routine.is_procedure ? "IN " : "";
+}
+
+std::string FormatParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine,
+                             bool selects_table_columns, bool includes_defaults) {
+  std::vector<std::string> items;
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if ((parameter.mode == kTable) != selects_table_columns) continue;
+    std::string& text = items.emplace_back(FormatMode(routine, parameter.mode));
+    if (!parameter.name.empty()) text += QuoteIdentifier(parameter.name) + " ";
+    text += FormatTypeId(catalog, access, parameter.type_id).value_or("???");
+    if (!includes_defaults || parameter.default_value == nullptr) continue;
+    const ColumnDefinition column{.default_value = GetCurrentDefault(catalog, parameter)};
+    text += " DEFAULT " + FormatStoredExpression(catalog, access, {}, column.GetWrittenDefault());
+  }
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
+// Each has a leading space.
+std::string FormatAttributes(const RoutineDefinition& routine) {
+  std::string text;
+  if (routine.volatility != Volatility::kVolatile)
+    text.append(" ").append(kVolatilityNames[static_cast<size_t>(routine.volatility)]);
+  if (!routine.parallel_mode.empty()) text += " parallel " + routine.parallel_mode;
+  if (routine.is_strict) text += " strict";
+  if (routine.is_security_definer) text += " security definer";
+  if (routine.is_leakproof) text += " leakproof";
+  if (!routine.cost.empty()) text += " cost " + routine.cost;
+  if (!routine.row_count.empty()) text += " rows " + routine.row_count;
+  return absl::AsciiStrToUpper(text);
+}
+
+}  // namespace
+
+std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access, ObjectId type_id) {
+  if (const std::optional<Type> type = Type::FromOid(type_id)) return type->ToString();
+  if (const Relation relation = catalog.FindRelation(type_id); relation.IsTable() || relation.view != nullptr)
+    return FormatRelationName(catalog, access, relation);
+  return FormatUserTypeOid(catalog, access, type_id);
+}
+
+std::string FormatRoutineName(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  if (IsRoutineVisible(catalog, access, routine)) return QuoteIdentifier(routine.name);
+  return QuoteIdentifier(catalog.Find<SchemaDefinition>(routine.schema_id)->name) + "." + QuoteIdentifier(routine.name);
+}
+
+std::string FormatInputTypes(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  std::vector<std::string> names;
+  for (const ObjectId id : routine.ListInputTypeIds()) names.push_back(FormatTypeId(catalog, access, id).value_or("???"));
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::string FormatRoutineSignature(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  return fmt::format("{}({})", FormatRoutineName(catalog, access, routine), FormatInputTypes(catalog, access, routine));
+}
+
+std::string FormatRoutineParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false, /*includes_defaults=*/true);
+}
+
+std::string FormatIdentityParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false, /*includes_defaults=*/false);
+}
+
+std::string FormatRoutineResult(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  const std::string columns = FormatParameters(catalog, access, routine, /*selects_table_columns=*/true, /*includes_defaults=*/false);
+  if (!columns.empty()) return fmt::format("TABLE({})", columns);
+  return (routine.returns_set ? "SETOF " : "") + FormatTypeId(catalog, access, routine.result_type_id).value_or("???");
+}
+
+std::string FormatRoutineDefinition(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+  std::string text = fmt::format("CREATE OR REPLACE {} {}({})\n", absl::AsciiStrToUpper(routine.GetKindName()),
+                                 FormatRoutineName(catalog, {.search_path = {}}, routine),
+                                 FormatRoutineParameters(catalog, access, routine));
+  if (!routine.is_procedure) text += fmt::format(" RETURNS {}\n", FormatRoutineResult(catalog, access, routine));
+  text += fmt::format(" LANGUAGE {}\n", routine.language);
+  if (const std::string attributes = FormatAttributes(routine); !attributes.empty()) text += attributes + "\n";
+  for (const StoredSetting& setting : routine.settings) {
+    std::vector<std::string> items;
+    items.reserve(setting.items.size());
+    for (const std::string& item : setting.items) items.push_back(QuoteLiteral(item));
+    text += fmt::format(" SET {} TO {}\n", QuoteIdentifier(setting.name), fmt::join(items, ", "));
+  }
+  std::string tag = fmt::format("${}", routine.GetKindName());
+  for (size_t count = 1; routine.body.find(tag) != std::string::npos; count *= 2) tag.append(count, 'x');
+  return text + fmt::format("AS {0}${1}{0}$\n", tag, routine.body);
+}
+
+}  // namespace snapshard::sql

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "txn/transaction.h"
+
+namespace snapshard::sql {
+
+struct ExecutablePlan;
+
+// An execution, as a routine that it calls sees it.
+class CallingStatement {
+ public:
+  // Determines the rows that a query sees.
+  struct ReadView {
+    CommandId command_id = 0;
+    std::shared_ptr<const RetainedSnapshot> snapshot;  // Null for that of the transaction.
+    SnapshotVersion catalog_version = 0;               // Of `snapshot`.
+  };
+
+  virtual const ExecutablePlan& GetPlan() const = 0;
+  virtual ReadView GetReadView() const = 0;
+  // As in ExecutionArguments.
+  virtual bool IsLastStatement() const = 0;
+  virtual bool IsPartOfDdl() const = 0;
+  // Reads the outcomes of all writes that it has sent.
+  virtual Task<Status> AwaitWrites() = 0;
+
+ protected:
+  ~CallingStatement() = default;
+};
+
+enum class RoutineUse : uint8_t {
+  kNone,
+  // It calls one routine at most once, and itself uses no table and nothing else of the session.
+  kSoleCall,
+  kOther,
+};
+
+RoutineUse GetRoutineUse(const ExecutablePlan& plan);
+
+}  // namespace snapshard::sql

@@ -1,0 +1,1 @@
+snapshard_add_library(sql_routine sql_binder sql_executor)

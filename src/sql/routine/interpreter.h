@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/routine/program_host.h"
+
+namespace snapshard::sql::program {
+
+// Runs one call of `program`, the body of `routine`, within a computation. Returns a value of
+// `result_type`, or for a set an array of them. The arguments outlive the task.
+Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine, RowView inputs,
+                               const DataType& result_type, ProgramHost& host);
+
+}  // namespace snapshard::sql::program

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/binder/binder.h"
+#include "sql/executor/row_buffer.h"
+#include "sql/routine/variables.h"
+
+// What a running program needs from its session.
+
+namespace snapshard::sql::program {
+
+struct QueryRequest {
+  static constexpr uint64_t kAllRows = UINT64_MAX;
+
+  QueryIndex index = 0;
+  std::optional<std::string> dynamic_text;  // If it is set, it replaces `index`.
+  QueryInputs inputs;
+  uint64_t max_row_count = kAllRows;  // A statement that writes still runs to its end.
+  bool keeps_rows = true;
+  bool is_last = false;  // The call runs no further query.
+};
+
+struct QueryResult {
+  std::optional<CommandKind> command;  // Empty for a utility statement.
+  bool returns_rows = false;
+  std::vector<std::string> names;
+  std::vector<Type> types;
+  RowBuffer rows;
+  uint64_t row_count = 0;                       // Returned or modified.
+  std::vector<size_t> output_argument_indexes;  // As in BindResult.
+};
+
+class ProgramHost {
+ public:
+  // A query can replace both.
+  virtual const Catalog& GetCatalog() = 0;
+  virtual const AccessContext& GetAccessContext() = 0;
+  virtual EvaluationContext GetEvaluationContext() = 0;
+
+  // Returns the only output of the query as an expression over `inputs`, or null if the query needs
+  // RunQuery().
+  virtual ExpressionPtr FindExpression(QueryIndex index, const QueryInputs& inputs) = 0;
+
+  // Runs the first of `requests`, and may start the others. Unless the call fails first, those
+  // must be its next queries.
+  virtual Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) = 0;
+  // Whether the next query has started in that way. RunQuery() then needs only its row limit.
+  virtual bool HasStartedQuery() const = 0;
+
+  // Runs `body` under a savepoint. If it fails with an error that may be caught and for which
+  // `has_handler` holds, undoes its effects and returns that error as the value.
+  virtual Task<Result<std::optional<Error>>> RunProtected(Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) = 0;
+
+  // The program fails with `code` by its own choice, so a handler may catch it whatever it is.
+virtual void RecordRaise(SqlState code) = 0;
+
+// `level` is as in Raise.
+  virtual Task<Status> SendNotice(std::string_view level, const Error& notice) = 0;
+
+ protected:
+  ~ProgramHost() = default;
+};
+
+}  // namespace snapshard::sql::program
