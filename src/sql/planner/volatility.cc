@@ -4,6 +4,7 @@
 
 #include "sql/catalog/catalog_functions.h"
 #include "sql/planner/analysis.h"
+#include "sql/functions/registry.h"
 
 namespace snapshard::sql {
 namespace {

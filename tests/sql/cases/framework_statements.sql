@@ -35,7 +35,6 @@ SELECT enum_range(NULL::state)::text;
 DO $$ BEGIN ALTER TABLE terms ${action}; EXCEPTION WHEN duplicate_object THEN null; END $$;
 INSERT INTO terms VALUES (0);
 INSERT INTO terms VALUES (7) RETURNING *;
--- expect: 0A000
 DO $$ BEGIN NULL; END $$;
 ALTER SCHEMA missing_schema OWNER TO CURRENT_USER;
 ALTER SCHEMA public OWNER TO missing_role;

@@ -1,1 +1,1 @@
-snapshard_add_library(session_cache pgwire sql_binder sql_executor sql_planner)
+snapshard_add_library(session_cache pgwire sql_planner sql_routine)

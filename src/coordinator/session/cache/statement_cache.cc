@@ -157,7 +157,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
                                  .access = inputs.access,
                                  .parameter_types = inputs.declared_types,
                                  .allows_parameters = inputs.allows_parameters,
-                                 .time_zone = inputs.time_zone};
+                                 .time_zone = inputs.time_zone, .variables = variable_names_.get()};
   const auto* copy = node_->GetIf<sql::ast::Copy>();
   ASSIGN_OR_RETURN(sql::BindResult bound,
                    copy ? sql::BindCopy(*copy, context) : sql::BindQuery(*FindQuery(), context));
@@ -175,7 +175,10 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
                                                      planned->row_counts, group_count));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
-  planned->locks_all_reads = sql::LocksAllReads(*planned->plan);
+  planned->output_argument_indexes = std::move(bound.output_argument_indexes);
+planned->routine_use = sql::GetRoutineUse(*planned->plan);
+// Each query of the routine confirms the snapshot if it needs to.
+planned->locks_all_reads = sql::LocksAllReads(*planned->plan) || planned->routine_use == sql::RoutineUse::kSoleCall;
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   const sql::ast::Query* ordered_query = FindQuery();
   planned->has_ordered_locks = ordered_query != nullptr && !ordered_query->order_by.empty() &&

@@ -16,6 +16,7 @@
 #include "coordinator/session/host/session_directory.h"
 #include "coordinator/session/variables/variables.h"
 #include "txn/transaction.h"
+#include "coordinator/session/cache/routine_cache.h"
 
 namespace snapshard {
 
@@ -30,7 +31,8 @@ class SessionHost {
   TransactionService& GetTransactionService() { return transaction_service_; }
   const SessionServerOptions& GetOptions() const { return options_; }
   StatementCache& GetStatementCache() { return statement_cache_; }
-  LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
+  RoutineCache& GetRoutineCache() { return routine_cache_; }
+LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
   BackgroundThread& GetFormattingThread() { return formatting_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
@@ -56,6 +58,7 @@ class SessionHost {
   TransactionService& transaction_service_;
   const SessionServerOptions options_;
   StatementCache statement_cache_;
+RoutineCache routine_cache_;
   LiteralExtractor literal_extractor_;
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};

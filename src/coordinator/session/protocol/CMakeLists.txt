@@ -1,1 +1,1 @@
-snapshard_add_library(session_protocol session_statement session_views)
+snapshard_add_library(session_protocol session_routine session_views)

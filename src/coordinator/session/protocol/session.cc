@@ -6,6 +6,7 @@
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
+#include "coordinator/session/routine/routine_call.h"
 
 namespace snapshard {
 namespace {
@@ -21,11 +22,6 @@ constexpr std::chrono::milliseconds kErrorLockReleaseTimeout{500};
 bool StartsStatement(char message_type) {
   return message_type == frontend::kQuery || message_type == frontend::kParse ||
          message_type == frontend::kBind;
-}
-
-bool MayDependOnCatalog(const Status& error) {
-  const std::string_view code = error.GetError().code.GetText();
-  return code.starts_with("42") || code.starts_with("3F") || code.starts_with("22");
 }
 
 Error MakeShutdownError() {
@@ -53,7 +49,7 @@ uint64_t HashParameters(const pgwire::BindMessage& bind) {
 
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                  Function<void()> on_close)
-    : state_(host, process_id, std::move(stream), ReadSystemView, std::move(on_close)) {
+    : state_(host, process_id, std::move(stream), ReadSystemView, CallRoutine, std::move(on_close)) {
   state_.block.SetWholeTransactionTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;
@@ -280,18 +276,9 @@ Task<bool> Session::RecoverFromError(Status error) {
   if (Status pending_error = state_.block.TakePendingError(); !pending_error.IsOk())
     error = std::move(pending_error);
   // The error and the results before it count only under a current snapshot.
-  if (state_.block.HasUnconfirmedSnapshot() && !state_.block.IsCommitRequested() &&
-      !state_.block.GetTransaction().CanRetry(error)) {
-    if (Status status = co_await state_.block.ConfirmSnapshot(); !status.IsOk())
-      error = std::move(status);
-  }
-  // A name or a label may be missing only because the snapshot precedes a lock's previous holder.
-  if (MayDependOnCatalog(error) && state_.block.HasSnapshot() &&
-      !state_.block.UsesStatementSnapshots() && !state_.block.IsCommitRequested() &&
-      !state_.block.GetTransaction().CanAccessTables({})) {
-    if (Status status = co_await state_.block.GetTransaction().WaitForTables({}); !status.IsOk())
-      error = std::move(status);
-  }
+  if (state_.block.HasSnapshot() && !state_.block.IsCommitRequested() && !state_.block.GetTransaction().CanRetry(error)) {
+if (Status status = co_await state_.block.ConfirmError(error); !status.IsOk()) error = std::move(status);
+}
   if (ShouldRetry(error)) {
     if (state_.interrupter.GetReason().IsOk()) {
       state_.block.Rewind();

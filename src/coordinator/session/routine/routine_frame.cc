@@ -44,6 +44,7 @@ depth_ = parent_->depth_ + 1;
     is_within_run_ |= block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
     own_read_view_ = caller->GetReadView();
   }
+block_.SetSnapshotShared(is_within_run_);
   if (routine.GetDefinition().volatility == sql::Volatility::kVolatile) return;
   const bool shares_view = caller == nullptr && parent_ != nullptr && parent_->read_view_ != nullptr;
   read_view_ = shares_view ? parent_->read_view_ : &own_read_view_;
@@ -54,6 +55,7 @@ RoutineFrame::~RoutineFrame() {
   for (RoutineFrame* frame = session_.routine_frame; frame != parent_; frame = frame->parent_) frame->task_ = {};
   portals_.clear();
   session_.routine_frame = parent_;
+block_.SetSnapshotShared(parent_ != nullptr && parent_->is_within_run_);
 }
 
 Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataType& result_type) {
@@ -238,7 +240,10 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(Task<Status> body,
 if (!has_handler(code)) co_return status;
 if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !IsStatementError(code)) co_return status;
   CO_RETURN_IF_ERROR(session_.interrupter.GetReason());
-  // The validation of the enclosing run covers the error.
+  // The existing object may be one whose build will fail.
+if ((code == sql_state::kDuplicateObject || code == sql_state::kDuplicateTable) && !GetCatalog().ListTablesWithBuilds().empty())
+co_return MakeConcurrentSchemaChangeError();
+// The validation of the enclosing run covers the error.
   if (!is_within_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
   co_return session_.RevealRowDetail(status.GetError());

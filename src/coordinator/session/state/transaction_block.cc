@@ -8,6 +8,11 @@
 namespace snapshard {
 namespace {
 
+bool MayDependOnCatalog(const Status& error) {
+  const std::string_view code = error.GetError().code.GetText();
+  return code.starts_with("42") || code.starts_with("3F") || code.starts_with("22");
+}
+
 Task<Status> DecodeCatalog(CatalogCache* cache, std::shared_ptr<const sql::Catalog>* catalog,
                            std::shared_ptr<const CatalogImage> image) {
   CO_ASSIGN_OR_RETURN(*catalog, co_await cache->LoadCatalog(std::move(image)));
@@ -171,6 +176,13 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   co_return interrupter_.GetReason();
 }
 
+Task<Status> TransactionBlock::ConfirmError(const Status& error) {
+if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+// A name or a label may be missing only because the snapshot precedes a lock's previous holder.
+if (!MayDependOnCatalog(error) || UsesStatementSnapshots() || transaction_->CanAccessTables({})) co_return Status();
+co_return co_await transaction_->WaitForTables({});
+}
+
 Task<Status> TransactionBlock::MakeInteractive() {
   if (!is_whole_) co_return Status();
   CO_RETURN_IF_ERROR(
@@ -231,7 +243,7 @@ Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
 }
 
 Task<Status> TransactionBlock::RefreshSnapshotWithinQuery() {
-  if (snapshot_use_ == SnapshotUse::kFirstQueryWithoutTables) snapshot_use_ = SnapshotUse::kNone;
+  ForgetQueryWithoutTables();
   return RefreshUnusedSnapshot();
 }
 
@@ -248,9 +260,13 @@ Status TransactionBlock::MakeSavepointLast(std::string_view name) {
 
 Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
   RETURN_IF_ERROR(MakeSavepointLast(name));
-  modes_ = savepoints_.back().modes;
-  savepoints_.pop_back();
-  return {};
+  RemoveLastSavepoint();
+return {};
+}
+
+void TransactionBlock::RemoveLastSavepoint() {
+modes_ = savepoints_.back().modes;
+savepoints_.pop_back();
 }
 
 Status TransactionBlock::RollBackToSavepoint(std::string_view name) {

@@ -121,7 +121,9 @@ class TransactionBlock {
   // Replaces the snapshot and the catalog together, or neither. Requires: HasUnconfirmedSnapshot()
   // or IsSnapshotUnused().
   Task<Status> ConfirmSnapshot();
-  // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
+  // Fails unless the statement that has given `error` would give it under a current snapshot too.
+Task<Status> ConfirmError(const Status& error);
+// The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
   // or an advisory lock, so that it shows what the previous holder has committed.
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
   bool HasRunQueryOrDdl() const { return has_run_query_or_ddl_; }
@@ -145,7 +147,11 @@ class TransactionBlock {
     snapshot_use_ = IsSnapshotUnused() && !accesses_tables ? SnapshotUse::kFirstQueryWithoutTables
                                                            : SnapshotUse::kFixed;
   }
-  Task<Status> RefreshUnusedSnapshot();
+  // The running query, if it accesses no table, leaves it to a later one to fix the snapshot.
+void ForgetQueryWithoutTables() {
+if (snapshot_use_ == SnapshotUse::kFirstQueryWithoutTables) snapshot_use_ = SnapshotUse::kNone;
+}
+Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
   // Awaits the locks of a whole transaction, confirms its snapshot and calls EndWhole().
@@ -166,7 +172,9 @@ class TransactionBlock {
   // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
   // each statement has its own snapshot, and is treated like the transaction's first query.
   bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
-  bool UsesStatementSnapshots() const { return IsReadCommitted() && HasSnapshot() && !is_whole_; }
+  bool UsesStatementSnapshots() const { return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_; }
+// While this is set, statements are parts of an enclosing one, and use its snapshot.
+void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
   // Precedes a query that may read without a lock, at any level.
   Task<Status> EnsureStatementSnapshot();
   // Follows each statement. If UsesStatementSnapshots(), NeedsSnapshot() is then true.
@@ -187,6 +195,9 @@ class TransactionBlock {
   Status AddSavepoint(std::string name);
   Status ReleaseSavepoint(std::string_view name);
   Status RollBackToSavepoint(std::string_view name);
+// These keep the State. Requires: HasSavepoints().
+Status UndoToLastSavepoint();
+void RemoveLastSavepoint();
 
   // After an error, the caller calls Rewind() or HandleError().
   Task<Status> Commit();
@@ -241,7 +252,6 @@ class TransactionBlock {
   Task<Status> LoadCatalog();
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
-  Status UndoToLastSavepoint();
   void ResetState(bool is_committed);
   void End(bool is_committed);
   void DestroyTransaction();
@@ -273,6 +283,7 @@ class TransactionBlock {
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
   bool is_snapshot_expired_ = false;
+bool is_snapshot_shared_ = false;
   bool can_repeat_statement_ = false;
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;

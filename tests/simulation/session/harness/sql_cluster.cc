@@ -99,6 +99,7 @@ std::string SqlClient::TakeReplies() {
     const std::optional<pgwire::Message> message = *pgwire::PeekMessage(rest, rest.size());
     CHECK(message.has_value());
     replies += SummarizeMessage(*message);
+    if (message->type == 'N') ++notice_count_;
     rest.remove_prefix(message->GetFramedSize());
   }
   return replies;
