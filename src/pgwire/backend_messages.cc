@@ -110,7 +110,8 @@ void WriteCopyResponse(std::string& output, char type, Format format, size_t col
 
 void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
                      std::string_view statement_text) {
-  constexpr std::array<std::string_view, 7> kNames = {"DEBUG", "LOG", "INFO", "NOTICE", "WARNING", "ERROR", "FATAL"};
+  constexpr std::array<std::string_view, 7> kNames = {"DEBUG",   "LOG",   "INFO", "NOTICE",
+                                                      "WARNING", "ERROR", "FATAL"};
   MessageWriter writer(output, severity >= Severity::kError ? 'E' : 'N');
   const auto write_field = [&](char code, std::string_view text) {
     if (!text.empty()) writer.WriteInteger<char>(code).WriteString(EscapeInvalidBytes(text));

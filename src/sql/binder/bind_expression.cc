@@ -130,8 +130,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
     return BindWholeRow(*range);
   }
   ASSIGN_OR_RETURN(ExpressionPtr variable, FindVariable(scope, node.names));
-if (variable != nullptr) return variable;
-const NamedExpression* column = nullptr;
+  if (variable != nullptr) return variable;
+  const NamedExpression* column = nullptr;
   if (names.size() == 1) {
     ASSIGN_OR_RETURN(column, FindColumn(scope, names[0]));
     if (column == nullptr) {
@@ -215,11 +215,13 @@ ExpressionResult StatementBinder::BindComparedOperand(Scope& scope,
 }
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Parameter& node) {
-if (variables_ != nullptr) {
-ASSIGN_OR_RETURN(ExpressionPtr variable, FindVariable(scope, {fmt::format("${}", node.number)}));
-if (variable != nullptr) return variable;
-}
-if (!allows_parameters_ || variables_ != nullptr || node.number == 0 || node.number > kMaxParameterCount) {
+  if (variables_ != nullptr) {
+    ASSIGN_OR_RETURN(ExpressionPtr variable,
+                     FindVariable(scope, {fmt::format("${}", node.number)}));
+    if (variable != nullptr) return variable;
+  }
+  if (!allows_parameters_ || variables_ != nullptr || node.number == 0 ||
+      node.number > kMaxParameterCount) {
     return MakeError(sql_state::kUndefinedParameter, "there is no parameter ${}", node.number);
   }
   std::vector<Type>& types = statement_.parameter_types;
@@ -522,7 +524,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subscript& node)
 ExpressionPtr StatementBinder::FindRowStructure(const ExpressionPtr& record) const {
   if (record->kind == ExpressionKind::kColumn) return columns_[record->index].row;
   if (record->kind == ExpressionKind::kRow) return record;
-if (const auto entry = routine_rows_.find(record); entry != routine_rows_.end()) return entry->second;
+  if (const auto entry = routine_rows_.find(record); entry != routine_rows_.end())
+    return entry->second;
   // The whole row of the nullable side of an outer join has this form.
   const bool is_row_or_null = record->kind == ExpressionKind::kCase &&
                               record->arguments.size() == 3 &&
@@ -548,12 +551,12 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
                      node.field, record->type.ToString());
   }
   if (variables_ != nullptr && record->kind == ExpressionKind::kParameter) {
-ast::NameList names = variables_->names[record->index];
-names.push_back(node.field);
-ASSIGN_OR_RETURN(ExpressionPtr field, FindVariable(Scope(nullptr), names));
-if (field != nullptr) return field;
-}
-const ExpressionPtr row = FindRowStructure(record);
+    ast::NameList names = variables_->names[record->index];
+    names.push_back(node.field);
+    ASSIGN_OR_RETURN(ExpressionPtr field, FindVariable(Scope(nullptr), names));
+    if (field != nullptr) return field;
+  }
+  const ExpressionPtr row = FindRowStructure(record);
   if (row == nullptr) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "selecting field \"{}\" of a computed record is not supported", node.field);

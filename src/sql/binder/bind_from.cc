@@ -265,8 +265,8 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
   const ScopedValue recording(record_, nullptr);
-const ScopedValue variables(variables_, nullptr);
-const ScopedValue sees_routines(sees_routines_, false);
+  const ScopedValue variables(variables_, nullptr);
+  const ScopedValue sees_routines(sees_routines_, false);
   Scope barrier(nullptr);  // The view sees no name of the enclosing query.
   barrier.level = scope.level;
   if (const Status status = query.IsOk() ? BindQuery(&barrier, **query, output) : query.GetStatus();
@@ -328,11 +328,11 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
   if (!function.columns.empty()) return BindRecordFunction(scope, function, plan);
   FunctionScan scan;
   Project project;
-Project fields;
-Range range{.name = GetColumnName(*function.calls.front())};
+  Project fields;
+  Range range{.name = GetColumnName(*function.calls.front())};
   for (const ast::ExpressionPointer& call : function.calls) {
-    RETURN_IF_ERROR(
-        AddPosition(BindFromCall(scope, *call, scan, project, fields, range.columns), call->position));
+    RETURN_IF_ERROR(AddPosition(BindFromCall(scope, *call, scan, project, fields, range.columns),
+                                call->position));
   }
   if (!project.columns.empty() && function.calls.size() > 1) {
     return MakeError(sql_state::kFeatureNotSupported,
@@ -356,7 +356,7 @@ Range range{.name = GetColumnName(*function.calls.front())};
   plan = MakeSingleRow();
   if (project.columns.empty()) {
     AddParent(plan, std::move(scan));
-if (!fields.columns.empty()) AddParent(plan, std::move(fields));
+    if (!fields.columns.empty()) AddParent(plan, std::move(fields));
   } else {
     AddParent(plan, std::move(project));
   }
@@ -364,18 +364,20 @@ if (!fields.columns.empty()) AddParent(plan, std::move(fields));
 }
 
 Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expression,
-                                     FunctionScan& scan, Project& project, Project& fields, NamedExpressions& columns) {
+                                     FunctionScan& scan, Project& project, Project& fields,
+                                     NamedExpressions& columns) {
   const std::string name = GetColumnName(expression);
   const auto* node = expression.GetIf<ast::FunctionCall>();
   if (node != nullptr) {
-ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(*node));
-if (!routines.empty()) {
-ASSIGN_OR_RETURN(Expressions arguments, BindArguments(scope, *node));
-ASSIGN_OR_RETURN(RoutineCall call, ResolveRoutineCall(*node, std::move(arguments)));
-if (call.routine != nullptr) return ScanRoutine(scope, std::move(call), name, scan, fields, columns);
-}
-}
-if (node == nullptr ||
+    ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(*node));
+    if (!routines.empty()) {
+      ASSIGN_OR_RETURN(Expressions arguments, BindArguments(scope, *node));
+      ASSIGN_OR_RETURN(RoutineCall call, ResolveRoutineCall(*node, std::move(arguments)));
+      if (call.routine != nullptr)
+        return ScanRoutine(scope, std::move(call), name, scan, fields, columns);
+    }
+  }
+  if (node == nullptr ||
       std::ranges::none_of(FindOverloads(name), &FunctionDefinition::IsSetReturning)) {
     ASSIGN_OR_RETURN(ExpressionPtr value, BindExpression(scope, expression));
     columns.push_back({name, AddProjection(scope, name, std::move(value), project)});

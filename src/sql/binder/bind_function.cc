@@ -90,8 +90,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
   const BindingStart start{references_.size(), columns_.size()};
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
   ASSIGN_OR_RETURN(RoutineCall routine_call, ResolveRoutineCall(node, arguments));
-if (routine_call.routine != nullptr) return BindRoutineCall(scope, std::move(routine_call));
-if (const auto type = FindCastFunctionType(node);
+  if (routine_call.routine != nullptr) return BindRoutineCall(scope, std::move(routine_call));
+  if (const auto type = FindCastFunctionType(node);
       type && !arguments[0]->type.Is(TypeId::kRecord) &&
       ExpressionResolver::CanCoerce(arguments[0]->type, *type, CoercionContext::kExplicit)) {
     return resolver_.Coerce(arguments[0], *type, CoercionContext::kExplicit);
@@ -131,8 +131,8 @@ Result<StatementBinder::Expressions> StatementBinder::BindArguments(Scope& scope
   if (node.name.name == "make_interval") {
     RETURN_IF_ERROR(ArrangeIntervalArguments(node, arguments));
   } else if (!node.argument_names.empty()) {
-ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(node));
-if (!routines.empty() || FindOverloads(node.name.name).empty()) return arguments;
+    ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(node));
+    if (!routines.empty() || FindOverloads(node.name.name).empty()) return arguments;
     return MakeError(sql_state::kFeatureNotSupported,
                      "named arguments of function {} are not supported", node.name.name);
   }

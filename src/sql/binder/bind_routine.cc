@@ -19,11 +19,12 @@ struct Overload {
   const RoutineDefinition* routine = nullptr;
   FunctionDefinition function;            // Has the types of the written arguments.
   std::vector<size_t> parameter_indexes;  // For each written argument.
-  bool is_expanded = false;               // Some arguments are the elements of a VARIADIC parameter.
+  bool is_expanded = false;  // Some arguments are the elements of a VARIADIC parameter.
 };
 
 // Returns nothing if the arguments of `node` do not fit the parameters by their number and names.
-std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDefinition& routine, const ast::FunctionCall& node) {
+std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDefinition& routine,
+                                        const ast::FunctionCall& node) {
   const std::vector<RoutineParameter>& parameters = routine.parameters;
   std::list<size_t> open_indexes;
   for (size_t index = 0; index < parameters.size(); ++index) {
@@ -33,8 +34,9 @@ std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDef
   const size_t positional_count = node.arguments.size() - node.argument_names.size();
   for (size_t index = 0; index < node.arguments.size(); ++index) {
     const auto match = std::ranges::find_if(open_indexes, [&](size_t candidate) {
-      return index < positional_count || (parameters[candidate].name == node.argument_names[index - positional_count] &&
-                                          parameters[candidate].mode != ast::ParameterMode::kVariadic);
+      return index < positional_count ||
+             (parameters[candidate].name == node.argument_names[index - positional_count] &&
+              parameters[candidate].mode != ast::ParameterMode::kVariadic);
     });
     if (match == open_indexes.end()) return std::nullopt;
     const Type type = GetDataType(catalog, parameters[*match].type_id).type.WithoutModifier();
@@ -43,25 +45,32 @@ std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDef
     overload.parameter_indexes.push_back(*match);
     if (!overload.is_expanded) open_indexes.erase(match);
   }
-  if (overload.is_expanded || std::ranges::all_of(open_indexes, [&](size_t index) { return parameters[index].default_value != nullptr; }))
+  if (overload.is_expanded || std::ranges::all_of(open_indexes, [&](size_t index) {
+        return parameters[index].default_value != nullptr;
+      }))
     return overload;
   return std::nullopt;
 }
 
 // `overloads` are in the order of the search path, which starts with the built-in functions.
-std::vector<const FunctionDefinition*> ListCandidates(const ast::FunctionCall& node, const std::vector<Overload>& overloads) {
+std::vector<const FunctionDefinition*> ListCandidates(const ast::FunctionCall& node,
+                                                      const std::vector<Overload>& overloads) {
   std::vector<const FunctionDefinition*> candidates;
-  if (node.name.schema.empty() && node.routine_id == 0 && node.argument_names.empty()) candidates = FindOverloads(node.name.name);
+  if (node.name.schema.empty() && node.routine_id == 0 && node.argument_names.empty())
+    candidates = FindOverloads(node.name.name);
   const size_t built_in_count = candidates.size();
   for (const Overload& overload : overloads) {
     const std::vector<Type>& types = overload.function.argument_types;
     const auto hides = [&](const Overload& other) {
       if (other.function.argument_types != types) return false;
-      return other.routine->schema_id == overload.routine->schema_id ? overload.is_expanded && !other.is_expanded : &other < &overload;
+      return other.routine->schema_id == overload.routine->schema_id
+                 ? overload.is_expanded && !other.is_expanded
+                 : &other < &overload;
     };
     AddPlanningWork(kNodeVisitCost * overloads.size());
     if (std::ranges::none_of(overloads, hides) &&
-        std::ranges::count(std::span(candidates).first(built_in_count), types, &FunctionDefinition::argument_types) == 0)
+        std::ranges::count(std::span(candidates).first(built_in_count), types,
+                           &FunctionDefinition::argument_types) == 0)
       candidates.push_back(&overload.function);
   }
   return candidates;
@@ -69,33 +78,43 @@ std::vector<const FunctionDefinition*> ListCandidates(const ast::FunctionCall& n
 
 }  // namespace
 
-Result<std::vector<const RoutineDefinition*>> StatementBinder::ListNamedRoutines(const ast::FunctionCall& node) const {
+Result<std::vector<const RoutineDefinition*>> StatementBinder::ListNamedRoutines(
+    const ast::FunctionCall& node) const {
   if (node.function_id != 0) return std::vector<const RoutineDefinition*>();
-  if (node.routine_id == 0) return sees_routines_ ? LookUpRoutines(catalog_, *access_, node.name) : std::vector<const RoutineDefinition*>();
-  if (const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id)) return std::vector{routine};
+  if (node.routine_id == 0)
+    return sees_routines_ ? LookUpRoutines(catalog_, *access_, node.name)
+                          : std::vector<const RoutineDefinition*>();
+  if (const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id))
+    return std::vector{routine};
   // DROP ... CASCADE has not reached this view yet.
   return MakeError(sql_state::kUndefinedFunction, "function {} does not exist", node.name.name);
 }
 
-Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(const ast::FunctionCall& node, Expressions arguments,
-                                                                         bool is_procedure) {
+Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
+    const ast::FunctionCall& node, Expressions arguments, bool is_procedure) {
   ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(node));
   if (routines.empty() || arguments.size() != node.arguments.size()) return RoutineCall();
   std::vector<Overload> overloads;
   for (const RoutineDefinition* routine : routines) {
-    if (auto overload = MatchParameters(catalog_, *routine, node)) overloads.push_back(*std::move(overload));
+    if (auto overload = MatchParameters(catalog_, *routine, node))
+      overloads.push_back(*std::move(overload));
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
-  const auto selected = SelectOverload(node.name.ToString(), ListCandidates(node, overloads), GetTypes(arguments));
+  const auto selected =
+      SelectOverload(node.name.ToString(), ListCandidates(node, overloads), GetTypes(arguments));
   // The name can still be that of a type.
-  if (selected.GetStatus().HasCode(sql_state::kUndefinedFunction) && node.argument_names.empty()) return RoutineCall();
+  if (selected.GetStatus().HasCode(sql_state::kUndefinedFunction) && node.argument_names.empty())
+    return RoutineCall();
   RETURN_IF_ERROR(selected.GetStatus());
-  const auto overload = std::ranges::find(overloads, selected->definition, [](const Overload& entry) { return &entry.function; });
+  const auto overload = std::ranges::find(overloads, selected->definition,
+                                          [](const Overload& entry) { return &entry.function; });
   if (overload == overloads.end()) return RoutineCall();
 
   const RoutineDefinition& routine = *overload->routine;
-  if (routine.is_procedure != is_procedure || node.is_star || node.is_distinct || node.window || node.filter || !node.order_by.empty()) {
-    return MakeError(sql_state::kWrongObjectType, "{} is a plain {}, and cannot be called in this way",
+  if (routine.is_procedure != is_procedure || node.is_star || node.is_distinct || node.window ||
+      node.filter || !node.order_by.empty()) {
+    return MakeError(sql_state::kWrongObjectType,
+                     "{} is a plain {}, and cannot be called in this way",
                      FormatRoutineSignature(catalog_, *access_, routine), routine.GetKindName());
   }
   if (record_ != nullptr) record_->routine_ids[&node] = routine.id;
@@ -106,8 +125,10 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(const a
     for (size_t argument_index = 0; argument_index < arguments.size(); ++argument_index) {
       if (overload->parameter_indexes[argument_index] != index) continue;
       if (parameter.IsOutput()) call.output_argument_indexes.push_back(argument_index);
-      ASSIGN_OR_RETURN(const ExpressionPtr value, resolver_.Coerce(RefreshParameter(arguments[argument_index]),
-                                                                   selected->argument_types[argument_index], CoercionContext::kImplicit));
+      ASSIGN_OR_RETURN(
+          const ExpressionPtr value,
+          resolver_.Coerce(RefreshParameter(arguments[argument_index]),
+                           selected->argument_types[argument_index], CoercionContext::kImplicit));
       ASSIGN_OR_RETURN(values.emplace_back(), ResolveObjectName(value));
     }
     if (parameter.IsOutput() && values.empty()) call.output_argument_indexes.push_back(SIZE_MAX);
@@ -117,11 +138,15 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(const a
   return call;
 }
 
-Result<ExpressionPtr> StatementBinder::MakeRoutineInput(const RoutineParameter& parameter, Expressions values) {
-  if (parameter.mode != ast::ParameterMode::kVariadic && !values.empty()) return sql::CheckDepth(values[0]);
+Result<ExpressionPtr> StatementBinder::MakeRoutineInput(const RoutineParameter& parameter,
+                                                        Expressions values) {
+  if (parameter.mode != ast::ParameterMode::kVariadic && !values.empty())
+    return sql::CheckDepth(values[0]);
   // A stored expression would neither follow a later default, nor print the elements as arguments.
   if (keeps_domain_casts_) {
-    return MakeError(sql_state::kFeatureNotSupported, "a call with omitted or variadic arguments is not supported in a stored expression");
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        "a call with omitted or variadic arguments is not supported in a stored expression");
   }
   if (values.empty()) return ExpandDomainCasts(catalog_, GetCurrentDefault(catalog_, parameter));
   return resolver_.ResolveArray(std::move(values));
@@ -130,7 +155,8 @@ Result<ExpressionPtr> StatementBinder::MakeRoutineInput(const RoutineParameter& 
 Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall call) {
   ExpressionPtr value = MakeRoutineCall(*call.routine, call.result, std::move(call.inputs));
   if (call.routine->returns_set) {
-    ASSIGN_OR_RETURN(value, AddSetCall(scope, {MakeResultScan(*call.routine, call.result.type), {value}}));
+    ASSIGN_OR_RETURN(value,
+                     AddSetCall(scope, {MakeResultScan(*call.routine, call.result.type), {value}}));
   }
   if (call.result.fields.empty()) return value;
   Expressions fields;
@@ -143,15 +169,20 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
 
 // A view addresses the fields by index, which ALTER TABLE would change.
 Status StatementBinder::CheckRoutineInView(const RoutineCall& call) const {
-  if (record_ == nullptr || call.routine->result_type_id < kFirstUserObjectId || call.result.fields.empty()) return {};
-  return MakeError(sql_state::kFeatureNotSupported, "a function that returns the row type of a relation is not supported in a view");
+  if (record_ == nullptr || call.routine->result_type_id < kFirstUserObjectId ||
+      call.result.fields.empty())
+    return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a function that returns the row type of a relation is not supported in a view");
 }
 
-Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name, FunctionScan& scan,
-                                    Project& fields, NamedExpressions& columns) {
+Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name,
+                                    FunctionScan& scan, Project& fields,
+                                    NamedExpressions& columns) {
   RETURN_IF_ERROR(CheckRoutineInView(call));
   if (call.result.type.Is(TypeId::kRecord) && call.result.fields.empty())
-    return MakeError(sql_state::kSyntaxError, R"(a column definition list is required for functions returning "record")");
+    return MakeError(sql_state::kSyntaxError,
+                     R"(a column definition list is required for functions returning "record")");
   const ExpressionPtr result = AddColumn(scope, name, call.result.type);
   FunctionScan::Call& added = scan.calls.emplace_back();
   added.function = MakeResultScan(*call.routine, call.result.type);
@@ -160,11 +191,14 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   if (call.result.fields.empty()) columns.push_back({name, result});
   for (size_t index = 0; index < call.result.fields.size(); ++index) {
     const DataType& field = call.result.fields[index];
-    columns.push_back({field.name, AddProjection(scope, field.name, MakeRecordField(result, index, field.type), fields)});
+    columns.push_back(
+        {field.name,
+         AddProjection(scope, field.name, MakeRecordField(result, index, field.type), fields)});
   }
   // The only output parameter names the column.
   for (const RoutineParameter& parameter : call.routine->parameters) {
-    if (call.result.fields.empty() && parameter.IsOutput() && !parameter.name.empty()) columns.back().name = parameter.name;
+    if (call.result.fields.empty() && parameter.IsOutput() && !parameter.name.empty())
+      columns.back().name = parameter.name;
   }
   return {};
 }
@@ -181,10 +215,12 @@ Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {
     ASSIGN_OR_RETURN(Expressions arguments, BindList(scope, node.arguments));
     ASSIGN_OR_RETURN(call, ResolveRoutineCall(node, std::move(arguments), /*is_procedure=*/true));
     if (call.routine == nullptr) {
-      return MakeErrorAt(operand.position, sql_state::kUndefinedFunction, "procedure {} does not exist for these arguments", node.name.ToString());
+      return MakeErrorAt(operand.position, sql_state::kUndefinedFunction,
+                         "procedure {} does not exist for these arguments", node.name.ToString());
     }
   } else {
-    call.inputs = {MakeConstant(Value::FromString(std::get<ast::Literal>(operand.node).text), TypeId::kText)};
+    call.inputs = {
+        MakeConstant(Value::FromString(std::get<ast::Literal>(operand.node).text), TypeId::kText)};
   }
   BoundQuery bound{.plan = MakeSingleRow()};
   FunctionScan scan;
@@ -192,7 +228,8 @@ Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {
   RETURN_IF_ERROR(ScanRoutine(scope, call, call.routine->name, scan, fields, bound.columns));
   AddParent(bound.plan, std::move(scan));
   if (!fields.columns.empty()) AddParent(bound.plan, std::move(fields));
-  ASSIGN_OR_RETURN(BindResult result, Finish(bound, is_call ? CommandKind::kCall : CommandKind::kDo, !call.result.fields.empty()));
+  ASSIGN_OR_RETURN(BindResult result, Finish(bound, is_call ? CommandKind::kCall : CommandKind::kDo,
+                                             !call.result.fields.empty()));
   result.output_argument_indexes = std::move(call.output_argument_indexes);
   return result;
 }

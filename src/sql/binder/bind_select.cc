@@ -228,7 +228,7 @@ Status StatementBinder::ExpandStar(Scope& scope, const ast::ColumnReference& sta
     }
   };
   if (!star.names.empty()) {
-if (ExpandVariable(scope, star.names, output)) return {};
+    if (ExpandVariable(scope, star.names, output)) return {};
     ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, star.names));
     expand(*range);
     return {};

@@ -6,31 +6,41 @@
 
 namespace snapshard::sql {
 
-Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope, const ast::NameList& names) const {
+Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope,
+                                                    const ast::NameList& names) const {
   if (variables_ == nullptr) return nullptr;
   const size_t index = std::ranges::find(variables_->names, names) - variables_->names.begin();
   if (index == variables_->names.size()) return nullptr;
   Result<const NamedExpression*> column = nullptr;
   if (names.size() == 1) {
     column = FindColumn(scope, names[0]);
-  } else if (const auto range = FindRange(scope, catalog_, std::span(names).first(names.size() - 1)); range.IsOk()) {
+  } else if (const auto range =
+                 FindRange(scope, catalog_, std::span(names).first(names.size() - 1));
+             range.IsOk()) {
     column = FindRangeColumn(**range, names.back());
   }
-  const bool is_column = !column.IsOk() || *column != nullptr || (names.size() == 1 && FindRange(scope, catalog_, names).IsOk());
+  const bool is_column = !column.IsOk() || *column != nullptr ||
+                         (names.size() == 1 && FindRange(scope, catalog_, names).IsOk());
   const Type type = statement_.parameter_types[index];
-  if (is_column && (type.Is(VariableNames::kMissingField) || variables_->conflict_rule == NameConflictRule::kUseColumn))
+  if (is_column && (type.Is(VariableNames::kMissingField) ||
+                    variables_->conflict_rule == NameConflictRule::kUseColumn))
     return nullptr;
   if (type.Is(VariableNames::kMissingField))
-    return MakeError(sql_state::kUndefinedColumn, R"(record "{}" has no field "{}")", names.end()[-2], names.back());
+    return MakeError(sql_state::kUndefinedColumn, R"(record "{}" has no field "{}")",
+                     names.end()[-2], names.back());
   if (type.Is(VariableNames::kFieldOfUnassignedRecord))
-    return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(record "{}" is not assigned yet)", names.end()[-2]);
-  if (!is_column || variables_->conflict_rule == NameConflictRule::kUseVariable) return MakeParameter(index, type);
-  return Error{.code = sql_state::kAmbiguousColumn,
-               .message = fmt::format(R"(column reference "{}" is ambiguous)", fmt::join(names, ".")),
-               .detail = "It could refer to either a PL/pgSQL variable or a table column."};
+    return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(record "{}" is not assigned yet)",
+                     names.end()[-2]);
+  if (!is_column || variables_->conflict_rule == NameConflictRule::kUseVariable)
+    return MakeParameter(index, type);
+  return Error{
+      .code = sql_state::kAmbiguousColumn,
+      .message = fmt::format(R"(column reference "{}" is ambiguous)", fmt::join(names, ".")),
+      .detail = "It could refer to either a PL/pgSQL variable or a table column."};
 }
 
-bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& names, NamedExpressions& output) const {
+bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& names,
+                                     NamedExpressions& output) const {
   if (variables_ == nullptr || FindRange(scope, catalog_, names).IsOk()) return false;
   const size_t previous_count = output.size();
   for (size_t index = variables_->first_expanded_index; index < variables_->names.size(); ++index) {
@@ -43,14 +53,18 @@ bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& na
 
 Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context) {
   const auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr || query.invocation != ast::Query::Invocation::kNone || select->items.size() != 1 ||
-      select->is_distinct || !select->from.empty() || select->where || select->has_group_by || select->having ||
-      !select->windows.empty() || !query.with.empty() || !query.order_by.empty() || query.limit || query.offset)
+  if (select == nullptr || query.invocation != ast::Query::Invocation::kNone ||
+      select->items.size() != 1 || select->is_distinct || !select->from.empty() || select->where ||
+      select->has_group_by || select->having || !select->windows.empty() || !query.with.empty() ||
+      !query.order_by.empty() || query.limit || query.offset)
     return nullptr;
   const ast::Expression& node = *select->items[0].expression;
-  if (const auto* reference = node.GetIf<ast::ColumnReference>(); reference != nullptr && reference->is_star) return nullptr;
+  if (const auto* reference = node.GetIf<ast::ColumnReference>();
+      reference != nullptr && reference->is_star)
+    return nullptr;
   StatementBinder binder(context);
-  ASSIGN_OR_RETURN(ExpressionPtr value, binder.BindStandalone(node, {"simple expressions", 0}, nullptr));
+  ASSIGN_OR_RETURN(ExpressionPtr value,
+                   binder.BindStandalone(node, {"simple expressions", 0}, nullptr));
   return binder.GetResolver().CoerceUnknownToText(std::move(value));
 }
 

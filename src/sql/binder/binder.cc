@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -40,13 +40,14 @@ void SetCollations(const NamedExpressions& outputs, std::vector<NamedColumn>& co
 StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
       access_(&context.access),
-      allows_parameters_(context.allows_parameters), variables_(context.variables),
+      allows_parameters_(context.allows_parameters),
+      variables_(context.variables),
       resolver_(&statement_.parameter_types, context.settings, context.time_zone) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 
 Result<BindResult> StatementBinder::BindStatement(const ast::Query& query) {
-if (query.invocation != ast::Query::Invocation::kNone) return BindInvocation(query);
+  if (query.invocation != ast::Query::Invocation::kNone) return BindInvocation(query);
   BoundQuery bound;
   RETURN_IF_ERROR(BindQuery(nullptr, query, bound));
   const ast::Modification* modification = query.GetModification();
@@ -107,7 +108,7 @@ Status StatementBinder::RecordQuery(const ast::Query& query, const ViewDefinitio
                                     const ViewNesting& nesting, QueryRecord& record) {
   record_ = &record;
   current_view_ = view;
-sees_routines_ = view == nullptr;
+  sees_routines_ = view == nullptr;
   view_nesting_ = nesting;
   depth_ = nesting.depth;
   is_view_definition_ = true;
@@ -292,10 +293,12 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
     return MakeErrorAt(result.GetStatus().GetError().position, sql_state::kFeatureNotSupported,
                        "cannot use column reference in DEFAULT expression");
   }
-  if (result.IsOk() && kind != kDefault && kind != kConversion && !ListCalledRoutines(*result).empty()) {
-return MakeError(sql_state::kFeatureNotSupported, "user-defined functions are not supported in {}", GetClause(kind).name);
-}
-if (!result.IsOk() || (kind != kCheck && kind != kIndexPredicate)) return result;
+  if (result.IsOk() && kind != kDefault && kind != kConversion &&
+      !ListCalledRoutines(*result).empty()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "user-defined functions are not supported in {}", GetClause(kind).name);
+  }
+  if (!result.IsOk() || (kind != kCheck && kind != kIndexPredicate)) return result;
   return binder.GetResolver().CoerceToBoolean(*result, kind == kCheck ? "CHECK" : "WHERE");
 }
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "sql/binder/variable_names.h"
 #include "sql/catalog/access.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
-#include "sql/binder/variable_names.h"
 
 namespace snapshard::sql {
 
@@ -36,8 +36,8 @@ struct BindResult {
   std::vector<ResultColumn> columns;
   bool uses_time_zone = false;     // It depends on BindContext::time_zone.
   std::vector<ObjectId> view_ids;  // Of the views that it reads, other than system views.
-// For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
-std::vector<size_t> output_argument_indexes;
+  // For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
+  std::vector<size_t> output_argument_indexes;
 };
 
 struct BindContext {
@@ -49,8 +49,8 @@ struct BindContext {
   bool allows_parameters = true;
   // Fixes the value of literals that depend on the session; see ExpressionResolver.
   const SessionSettings* settings = nullptr;
-  std::optional<TimeZone> time_zone;  // Without `settings`, fixes only timestamptz literals.
-const VariableNames* variables = nullptr;  // Set for a statement of a routine.
+  std::optional<TimeZone> time_zone;         // Without `settings`, fixes only timestamptz literals.
+  const VariableNames* variables = nullptr;  // Set for a statement of a routine.
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

@@ -82,10 +82,10 @@ void ExpressionResolution::ResolveOperation(ast::Expression& node) {
     return;
   }
   if (auto* call = std::get_if<ast::FunctionCall>(&node.node); record_.routine_ids.contains(call)) {
-call->routine_id = record_.routine_ids.at(call);
-return;
-}
-// A set-returning call in FROM has a function, but is not an expression for the binder.
+    call->routine_id = record_.routine_ids.at(call);
+    return;
+  }
+  // A set-returning call in FROM has a function, but is not an expression for the binder.
   if (auto* call = std::get_if<ast::FunctionCall>(&node.node); record_.functions.contains(call))
     call->function_id = record_.functions.at(call)->id;
   if (bound == nullptr) return;

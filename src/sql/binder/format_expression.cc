@@ -4,11 +4,11 @@
 #include "common/computation.h"
 #include "sql/binder/query_formatter.h"
 #include "sql/binder/query_resolution.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
-#include "sql/catalog/routine_format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -170,10 +170,9 @@ std::string QueryFormatter::FormatNode(const ast::Collate& node) {
 
 std::string QueryFormatter::FormatNode(const ast::FunctionCall& node) {
   const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id);
-std::string text = routine != nullptr ? FormatRoutineName(catalog_, access_, *routine) : FormatName(node.name);
-text += (node.is_distinct ? "(DISTINCT "
-                                              : node.is_star   ? "(*"
-                                                               : "(");
+  std::string text =
+      routine != nullptr ? FormatRoutineName(catalog_, access_, *routine) : FormatName(node.name);
+  text += (node.is_distinct ? "(DISTINCT " : node.is_star ? "(*" : "(");
   const size_t positional_count = node.arguments.size() - node.argument_names.size();
   for (size_t index = 0; index < node.arguments.size(); ++index) {
     if (index > 0) text += ", ";

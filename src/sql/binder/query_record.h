@@ -56,7 +56,7 @@ struct QueryRecord {
   size_t finished_expression_count = 0;
   ExpressionResolver::LiteralConversions literal_conversions;
   std::map<const ast::FunctionCall*, const FunctionDefinition*> functions;
-std::map<const ast::FunctionCall*, ObjectId> routine_ids;
+  std::map<const ast::FunctionCall*, ObjectId> routine_ids;
   std::map<const ast::ColumnReference*, std::vector<StarColumn>> stars;
   std::map<const ast::SelectItem*, std::string> output_names;
   std::map<const ast::Join*, std::vector<ast::Join::MergedColumn>> merged_columns;

@@ -124,7 +124,7 @@ void ApplyRecord(ast::Query& root, const QueryRecord& record, const Catalog& cat
 std::vector<QueryDependency> ListDependencies(ast::Query& query, const QueryRecord& record,
                                               const Catalog& catalog) {
   std::map<ObjectId, std::set<ColumnPosition>> used_columns = record.used_columns;
-for (const auto& [call, id] : record.routine_ids) used_columns.try_emplace(id);
+  for (const auto& [call, id] : record.routine_ids) used_columns.try_emplace(id);
   const auto add_type = [&](ObjectId oid) {
     if (catalog.Find<UserTypeDefinition>(oid) != nullptr) {
       used_columns.try_emplace(oid);

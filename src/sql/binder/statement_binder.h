@@ -11,8 +11,8 @@
 #include "sql/binder/definition_binder.h"
 #include "sql/binder/query_record.h"
 #include "sql/binder/scope.h"
-#include "sql/expression/resolver.h"
 #include "sql/catalog/routines.h"
+#include "sql/expression/resolver.h"
 
 namespace snapshard::sql {
 
@@ -190,27 +190,31 @@ class StatementBinder {
   ExpressionResult PrepareKey(ExpressionPtr key, bool is_for_ordering, ast::Position position);
 
   // bind_routine.cc
-struct RoutineCall {
-const RoutineDefinition* routine = nullptr;  // Null if the name denotes no routine.
-DataType result;
-Expressions inputs;
-std::vector<size_t> output_argument_indexes;  // As in BindResult.
-};
-Result<std::vector<const RoutineDefinition*>> ListNamedRoutines(const ast::FunctionCall& node) const;
-Result<RoutineCall> ResolveRoutineCall(const ast::FunctionCall& node, Expressions arguments, bool is_procedure = false);
-// `values` are the written arguments for `parameter`.
-ExpressionResult MakeRoutineInput(const RoutineParameter& parameter, Expressions values);
-ExpressionResult BindRoutineCall(Scope& scope, RoutineCall call);
-Status CheckRoutineInView(const RoutineCall& call) const;
-// `fields` belongs above `scan`.
-Status ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name, FunctionScan& scan, Project& fields, NamedExpressions& columns);
-Result<BindResult> BindInvocation(const ast::Query& query);
+  struct RoutineCall {
+    const RoutineDefinition* routine = nullptr;  // Null if the name denotes no routine.
+    DataType result;
+    Expressions inputs;
+    std::vector<size_t> output_argument_indexes;  // As in BindResult.
+  };
+  Result<std::vector<const RoutineDefinition*>> ListNamedRoutines(
+      const ast::FunctionCall& node) const;
+  Result<RoutineCall> ResolveRoutineCall(const ast::FunctionCall& node, Expressions arguments,
+                                         bool is_procedure = false);
+  // `values` are the written arguments for `parameter`.
+  ExpressionResult MakeRoutineInput(const RoutineParameter& parameter, Expressions values);
+  ExpressionResult BindRoutineCall(Scope& scope, RoutineCall call);
+  Status CheckRoutineInView(const RoutineCall& call) const;
+  // `fields` belongs above `scan`.
+  Status ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name,
+                     FunctionScan& scan, Project& fields, NamedExpressions& columns);
+  Result<BindResult> BindInvocation(const ast::Query& query);
 
-// bind_variable.cc. These return null or false unless `names` denotes a variable.
-ExpressionResult FindVariable(const Scope& scope, const ast::NameList& names) const;
-bool ExpandVariable(const Scope& scope, const ast::NameList& names, NamedExpressions& output) const;
+  // bind_variable.cc. These return null or false unless `names` denotes a variable.
+  ExpressionResult FindVariable(const Scope& scope, const ast::NameList& names) const;
+  bool ExpandVariable(const Scope& scope, const ast::NameList& names,
+                      NamedExpressions& output) const;
 
-// bind_window.cc
+  // bind_window.cc
   ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);
   // Binds the definitions of the calls, and makes the targets read one column for equal calls.
   Status BindWindows(Scope& scope, TargetList& targets);
@@ -395,9 +399,9 @@ bool ExpandVariable(const Scope& scope, const ast::NameList& names, NamedExpress
   const Catalog& catalog_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
-const VariableNames* variables_;  // Null within a view.
-bool sees_routines_ = true;  // False within a view, whose calls are resolved or built in.
-std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
+  const VariableNames* variables_;  // Null within a view.
+  bool sees_routines_ = true;       // False within a view, whose calls are resolved or built in.
+  std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().

@@ -8,10 +8,10 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/system_view_ids.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
-#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -43,11 +43,11 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
     for (const ColumnDefinition& column : table->columns) {
       std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
-std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
-}
-} else if (const auto* routine = std::get_if<RoutineDefinition>(&object)) {
-return routine->dependency_ids;
-}
+      std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
+    }
+  } else if (const auto* routine = std::get_if<RoutineDefinition>(&object)) {
+    return routine->dependency_ids;
+  }
   return ids;
 }
 
@@ -217,9 +217,11 @@ const UserTypeDefinition* Catalog::FindType(ObjectId schema_id, std::string_view
 }
 
 std::vector<const RoutineDefinition*> Catalog::ListRoutines(std::string_view name) const {
-std::vector<const RoutineDefinition*> routines;
-routines_.VisitRange({name, 0}, {name, ~ObjectId{0}}, [&](const auto&, const RoutineDefinition* routine) { routines.push_back(routine); });
-return routines;
+  std::vector<const RoutineDefinition*> routines;
+  routines_.VisitRange(
+      {name, 0}, {name, ~ObjectId{0}},
+      [&](const auto&, const RoutineDefinition* routine) { routines.push_back(routine); });
+  return routines;
 }
 
 Relation Catalog::FindRelation(ObjectId id) const {
@@ -302,8 +304,10 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [&](const UserTypeDefinition& type) {
             update(types_, std::pair(type.schema_id, std::string_view(type.name)), &type);
           },
-          [&](const RoutineDefinition& routine) { update(routines_, std::pair(std::string_view(routine.name), id), &routine); },
-[&](const ViewDefinition& view) {
+          [&](const RoutineDefinition& routine) {
+            update(routines_, std::pair(std::string_view(routine.name), id), &routine);
+          },
+          [&](const ViewDefinition& view) {
             update_relation({.view = &view});
             if (view.IsText() || view.query.has_unresolved_literal)
               update(unresolved_view_ids_, id);

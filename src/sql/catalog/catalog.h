@@ -11,9 +11,9 @@
 #include "common/persistent_map.h"
 #include "common/status.h"
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/routine_definition.h"
 #include "sql/catalog/stored_settings.h"
 #include "txn/catalog_image.h"
-#include "sql/catalog/routine_definition.h"
 
 namespace snapshard::sql {
 
@@ -25,9 +25,9 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 
 // std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
 // "public", which otherwise exists without being stored.
-using CatalogObject =
-    std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
-                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition, RoutineDefinition>;
+using CatalogObject = std::variant<std::monostate, SchemaDefinition, TableDefinition,
+                                   ViewDefinition, SequenceDefinition, RoleDefinition,
+                                   UserTypeDefinition, DatabaseDefinition, RoutineDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -124,8 +124,8 @@ class Catalog {
   const RoleDefinition* FindRole(std::string_view name) const;
   const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
   // Those of all schemas.
-std::vector<const RoutineDefinition*> ListRoutines(std::string_view name) const;
-Relation FindRelation(ObjectId id) const;
+  std::vector<const RoutineDefinition*> ListRoutines(std::string_view name) const;
+  Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;
 
   // The views that read the relation `id`, the sequences that it owns, and the tables whose
@@ -170,7 +170,7 @@ Relation FindRelation(ObjectId id) const;
   PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
   PersistentMap<std::pair<ObjectId, std::string_view>, const UserTypeDefinition*> types_;
   PersistentMap<ObjectId, Relation> relations_by_id_;
-PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
+  PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;

@@ -6,12 +6,12 @@
 #include <charconv>
 #include <mutex>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -331,7 +331,7 @@ constexpr TypeId kObjectTypes[] = {TypeId::kRegclass, TypeId::kRegtype, TypeId::
 
 void RegisterDefinitions() {
   using enum TypeId;
-RegisterRoutineCalls();
+  RegisterRoutineCalls();
   constexpr Volatility kVolatile = Volatility::kVolatile;
   std::vector<FunctionDefinition> functions = {
       DefineFunction("nextval", {kRegclass}, kInt8,

@@ -36,12 +36,13 @@ enum Privilege : uint16_t {
   kTriggerPrivilege = 1 << 6,
   kUsagePrivilege = 1 << 7,
   kCreatePrivilege = 1 << 8,
-kExecutePrivilege = 1 << 9,
+  kExecutePrivilege = 1 << 9,
 };
 using PrivilegeMask = uint16_t;
 // In the order of the bits of Privilege.
 inline constexpr std::array<std::string_view, 10> kPrivilegeNames = {
-    "select", "insert", "update", "delete", "truncate", "references", "trigger", "usage", "create", "execute"};
+    "select",     "insert",  "update", "delete", "truncate",
+    "references", "trigger", "usage",  "create", "execute"};
 
 // The grantee that stands for every role.
 inline constexpr std::string_view kPublicRole = "public";

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/routine_format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -28,12 +28,16 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   return id == 0 ? "-" : std::to_string(id);
 }
 
-ExpressionPtr UpdateRoutineName(const Catalog& catalog, const AccessContext& access, const ExpressionPtr& call) {
-std::vector<ExpressionPtr> arguments = call->arguments;
-for (ExpressionPtr& argument : arguments) argument = UpdateObjectNames(catalog, access, argument);
-const RoutineDefinition& routine = *catalog.Find<RoutineDefinition>(arguments[0]->value.AsInteger());
-arguments[0] = MakeConstant(Value::FromNamedOid(routine.id, FormatRoutineName(catalog, access, routine)), arguments[0]->type);
-return ReplaceArguments(call, std::move(arguments));
+ExpressionPtr UpdateRoutineName(const Catalog& catalog, const AccessContext& access,
+                                const ExpressionPtr& call) {
+  std::vector<ExpressionPtr> arguments = call->arguments;
+  for (ExpressionPtr& argument : arguments) argument = UpdateObjectNames(catalog, access, argument);
+  const RoutineDefinition& routine =
+      *catalog.Find<RoutineDefinition>(arguments[0]->value.AsInteger());
+  arguments[0] =
+      MakeConstant(Value::FromNamedOid(routine.id, FormatRoutineName(catalog, access, routine)),
+                   arguments[0]->type);
+  return ReplaceArguments(call, std::move(arguments));
 }
 
 // Returns an empty string for the default collation.
@@ -99,7 +103,7 @@ ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& acc
                                 const ExpressionPtr& expression) {
   return RewriteExpression(expression, [&](const ExpressionPtr& node) {
     if (IsRoutineCall(*node)) return UpdateRoutineName(catalog, access, node);
-if (!IsObjectConstant(*node)) return ExpressionPtr();
+    if (!IsObjectConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
     return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),
                         node->type);

@@ -1,10 +1,10 @@
 #include "sql/catalog/routine_calls.h"
 
+#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/catalog_functions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -13,54 +13,68 @@ constexpr std::string_view kSetScanName = "(routine set)";
 constexpr std::string_view kValueScanName = "(routine value)";
 
 Task<Result<Value>> CallRoutine(const FunctionCall& call) {
-  if (auto* host = dynamic_cast<RoutineHost*>(call.context.host)) co_return co_await host->CallRoutine(call);
-  co_return MakeError(sql_state::kFeatureNotSupported, "a user-defined function cannot run in this context");
+  if (auto* host = dynamic_cast<RoutineHost*>(call.context.host))
+    co_return co_await host->CallRoutine(call);
+  co_return MakeError(sql_state::kFeatureNotSupported,
+                      "a user-defined function cannot run in this context");
 }
 
 Result<std::unique_ptr<RowGenerator>> ScanSet(const FunctionCall& call) {
   return MakeListGenerator(call[0].AsArray().elements);
 }
 
-Result<std::unique_ptr<RowGenerator>> ScanValue(const FunctionCall& call) { return MakeListGenerator({call[0]}); }
+Result<std::unique_ptr<RowGenerator>> ScanValue(const FunctionCall& call) {
+  return MakeListGenerator({call[0]});
+}
 
 }  // namespace
 
-ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result, std::vector<ExpressionPtr> inputs) {
+ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result,
+                              std::vector<ExpressionPtr> inputs) {
   inputs.insert(inputs.begin(),
-                {MakeConstant(Value::FromNamedOid(routine.id, QuoteIdentifier(routine.name)), TypeId::kRegproc),
+                {MakeConstant(Value::FromNamedOid(routine.id, QuoteIdentifier(routine.name)),
+                              TypeId::kRegproc),
                  MakeConstant(result.MakeNullRow(), TypeId::kRecord)});
   // An immutable routine counts as stable, because it can be replaced.
-  const std::string_view name = routine.volatility == Volatility::kVolatile ? kVolatileRoutineFunctionName : kStableRoutineFunctionName;
-  BoundFunction function{.definition = FindOverloads(name).front(),
-                         .result_type = routine.returns_set ? Type(TypeId::kInternal) : result.type};
+  const std::string_view name = routine.volatility == Volatility::kVolatile
+                                    ? kVolatileRoutineFunctionName
+                                    : kStableRoutineFunctionName;
+  BoundFunction function{
+      .definition = FindOverloads(name).front(),
+      .result_type = routine.returns_set ? Type(TypeId::kInternal) : result.type};
   for (const ExpressionPtr& input : inputs) function.argument_types.push_back(input->type);
   return MakeCall(std::move(function), std::move(inputs));
 }
 
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type) {
-  return {FindOverloads(routine.returns_set ? kSetScanName : kValueScanName).front(), {TypeId::kInternal}, result_type};
+  return {FindOverloads(routine.returns_set ? kSetScanName : kValueScanName).front(),
+          {TypeId::kInternal},
+          result_type};
 }
 
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
   if (expression == nullptr || !expression->Has(Expression::kAsync)) return ids;
   VisitExpression(*expression, [&](const Expression& node) {
-    if (IsRoutineCall(node)) ids.push_back(static_cast<ObjectId>(node.arguments[0]->value.AsInteger()));
+    if (IsRoutineCall(node))
+      ids.push_back(static_cast<ObjectId>(node.arguments[0]->value.AsInteger()));
   });
   return ids;
 }
 
 bool UsesSessionOnlyForRoutines(const Expression& expression) {
-bool has_other_use = false;
-VisitExpression(expression, [&](const Expression& node) {
-const FunctionDefinition* function = node.function.definition;
-has_other_use |= function != nullptr && function->is_coordinator_only && !IsRoutineCall(node) && function->name != kRecordFieldFunction;
-});
-return !has_other_use;
+  bool has_other_use = false;
+  VisitExpression(expression, [&](const Expression& node) {
+    const FunctionDefinition* function = node.function.definition;
+    has_other_use |= function != nullptr && function->is_coordinator_only && !IsRoutineCall(node) &&
+                     function->name != kRecordFieldFunction;
+  });
+  return !has_other_use;
 }
 
 ExpressionPtr GetCurrentDefault(const Catalog& catalog, const RoutineParameter& parameter) {
-  return ReplaceEnumTypes(parameter.default_value, [&](Type type) { return GetCurrentType(catalog, type); });
+  return ReplaceEnumTypes(parameter.default_value,
+                          [&](Type type) { return GetCurrentType(catalog, type); });
 }
 
 void RegisterRoutineCalls() {

@@ -3,8 +3,8 @@
 #include "sql/catalog/routines.h"
 
 // The call of a routine in an expression. It is a call of kVolatileRoutineFunctionName or
-// kStableRoutineFunctionName, whose arguments are the routine's ID, DataType::MakeNullRow() of the result
-// that the caller expects, and the routine's inputs. A set is returned as an array.
+// kStableRoutineFunctionName, whose arguments are the routine's ID, DataType::MakeNullRow() of the
+// result that the caller expects, and the routine's inputs. A set is returned as an array.
 
 namespace snapshard::sql {
 
@@ -21,7 +21,8 @@ class RoutineHost {
 };
 
 // Requires: `inputs` have the types of the routine's input parameters.
-ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result, std::vector<ExpressionPtr> inputs);
+ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result,
+                              std::vector<ExpressionPtr> inputs);
 // Returns a set-returning function that takes the value of such a call, and yields each result.
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type);
 

@@ -17,7 +17,9 @@ struct RoutineParameter {
   ObjectId type_id = 0;
   ExpressionPtr default_value;  // May be null.
 
-  bool IsInput() const { return mode != ast::ParameterMode::kOut && mode != ast::ParameterMode::kTable; }
+  bool IsInput() const {
+    return mode != ast::ParameterMode::kOut && mode != ast::ParameterMode::kTable;
+  }
   bool IsOutput() const { return !IsInput() || mode == ast::ParameterMode::kInOut; }
 
   SNAPSHARD_FIELDS(name, mode, type_id, default_value)
@@ -53,11 +55,12 @@ struct RoutineDefinition : OwnedObject {
   }
 
   SNAPSHARD_OBJECT_FIELDS(is_procedure, parameters, result_type_id, returns_set, language, body,
-                          volatility, is_strict, is_security_definer, settings, dependency_ids, is_leakproof,
-                          parallel_mode, cost, row_count)
+                          volatility, is_strict, is_security_definer, settings, dependency_ids,
+                          is_leakproof, parallel_mode, cost, row_count)
 };
 
 // In the order of Volatility.
-inline constexpr std::array<std::string_view, 3> kVolatilityNames = {"immutable", "stable", "volatile"};
+inline constexpr std::array<std::string_view, 3> kVolatilityNames = {"immutable", "stable",
+                                                                     "volatile"};
 
 }  // namespace snapshard::sql

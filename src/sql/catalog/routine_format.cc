@@ -22,8 +22,9 @@ std::string_view FormatMode(const RoutineDefinition& routine, ast::ParameterMode
   return routine.is_procedure ? "IN " : "";
 }
 
-std::string FormatParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine,
-                             bool selects_table_columns, bool includes_defaults) {
+std::string FormatParameters(const Catalog& catalog, const AccessContext& access,
+                             const RoutineDefinition& routine, bool selects_table_columns,
+                             bool includes_defaults) {
   std::vector<std::string> items;
   for (const RoutineParameter& parameter : routine.parameters) {
     if ((parameter.mode == kTable) != selects_table_columns) continue;
@@ -53,49 +54,68 @@ std::string FormatAttributes(const RoutineDefinition& routine) {
 
 }  // namespace
 
-std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access, ObjectId type_id) {
+std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access,
+                                        ObjectId type_id) {
   if (const std::optional<Type> type = Type::FromOid(type_id)) return type->ToString();
-  if (const Relation relation = catalog.FindRelation(type_id); relation.IsTable() || relation.view != nullptr)
+  if (const Relation relation = catalog.FindRelation(type_id);
+      relation.IsTable() || relation.view != nullptr)
     return FormatRelationName(catalog, access, relation);
   return FormatUserTypeOid(catalog, access, type_id);
 }
 
-std::string FormatRoutineName(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+std::string FormatRoutineName(const Catalog& catalog, const AccessContext& access,
+                              const RoutineDefinition& routine) {
   if (IsRoutineVisible(catalog, access, routine)) return QuoteIdentifier(routine.name);
-  return QuoteIdentifier(catalog.Find<SchemaDefinition>(routine.schema_id)->name) + "." + QuoteIdentifier(routine.name);
+  return QuoteIdentifier(catalog.Find<SchemaDefinition>(routine.schema_id)->name) + "." +
+         QuoteIdentifier(routine.name);
 }
 
-std::string FormatInputTypes(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+std::string FormatInputTypes(const Catalog& catalog, const AccessContext& access,
+                             const RoutineDefinition& routine) {
   std::vector<std::string> names;
-  for (const ObjectId id : routine.ListInputTypeIds()) names.push_back(FormatTypeId(catalog, access, id).value_or("???"));
+  for (const ObjectId id : routine.ListInputTypeIds())
+    names.push_back(FormatTypeId(catalog, access, id).value_or("???"));
   return fmt::to_string(fmt::join(names, ","));
 }
 
-std::string FormatRoutineSignature(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
-  return fmt::format("{}({})", FormatRoutineName(catalog, access, routine), FormatInputTypes(catalog, access, routine));
+std::string FormatRoutineSignature(const Catalog& catalog, const AccessContext& access,
+                                   const RoutineDefinition& routine) {
+  return fmt::format("{}({})", FormatRoutineName(catalog, access, routine),
+                     FormatInputTypes(catalog, access, routine));
 }
 
-std::string FormatRoutineParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
-  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false, /*includes_defaults=*/true);
+std::string FormatRoutineParameters(const Catalog& catalog, const AccessContext& access,
+                                    const RoutineDefinition& routine) {
+  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false,
+                          /*includes_defaults=*/true);
 }
 
-std::string FormatIdentityParameters(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
-  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false, /*includes_defaults=*/false);
+std::string FormatIdentityParameters(const Catalog& catalog, const AccessContext& access,
+                                     const RoutineDefinition& routine) {
+  return FormatParameters(catalog, access, routine, /*selects_table_columns=*/false,
+                          /*includes_defaults=*/false);
 }
 
-std::string FormatRoutineResult(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
-  const std::string columns = FormatParameters(catalog, access, routine, /*selects_table_columns=*/true, /*includes_defaults=*/false);
+std::string FormatRoutineResult(const Catalog& catalog, const AccessContext& access,
+                                const RoutineDefinition& routine) {
+  const std::string columns = FormatParameters(
+      catalog, access, routine, /*selects_table_columns=*/true, /*includes_defaults=*/false);
   if (!columns.empty()) return fmt::format("TABLE({})", columns);
-  return (routine.returns_set ? "SETOF " : "") + FormatTypeId(catalog, access, routine.result_type_id).value_or("???");
+  return (routine.returns_set ? "SETOF " : "") +
+         FormatTypeId(catalog, access, routine.result_type_id).value_or("???");
 }
 
-std::string FormatRoutineDefinition(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
-  std::string text = fmt::format("CREATE OR REPLACE {} {}({})\n", absl::AsciiStrToUpper(routine.GetKindName()),
-                                 FormatRoutineName(catalog, {.search_path = {}}, routine),
-                                 FormatRoutineParameters(catalog, access, routine));
-  if (!routine.is_procedure) text += fmt::format(" RETURNS {}\n", FormatRoutineResult(catalog, access, routine));
+std::string FormatRoutineDefinition(const Catalog& catalog, const AccessContext& access,
+                                    const RoutineDefinition& routine) {
+  std::string text =
+      fmt::format("CREATE OR REPLACE {} {}({})\n", absl::AsciiStrToUpper(routine.GetKindName()),
+                  FormatRoutineName(catalog, {.search_path = {}}, routine),
+                  FormatRoutineParameters(catalog, access, routine));
+  if (!routine.is_procedure)
+    text += fmt::format(" RETURNS {}\n", FormatRoutineResult(catalog, access, routine));
   text += fmt::format(" LANGUAGE {}\n", routine.language);
-  if (const std::string attributes = FormatAttributes(routine); !attributes.empty()) text += attributes + "\n";
+  if (const std::string attributes = FormatAttributes(routine); !attributes.empty())
+    text += attributes + "\n";
   for (const StoredSetting& setting : routine.settings) {
     std::vector<std::string> items;
     items.reserve(setting.items.size());
@@ -103,7 +123,8 @@ std::string FormatRoutineDefinition(const Catalog& catalog, const AccessContext&
     text += fmt::format(" SET {} TO {}\n", QuoteIdentifier(setting.name), fmt::join(items, ", "));
   }
   std::string tag = fmt::format("${}", routine.GetKindName());
-  for (size_t count = 1; routine.body.find(tag) != std::string::npos; count *= 2) tag.append(count, 'x');
+  for (size_t count = 1; routine.body.find(tag) != std::string::npos; count *= 2)
+    tag.append(count, 'x');
   return text + fmt::format("AS {0}${1}{0}$\n", tag, routine.body);
 }
 

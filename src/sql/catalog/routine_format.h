@@ -7,9 +7,11 @@
 namespace snapshard::sql {
 
 // `type_id` is as in routine_definition.h. Returns nothing if there is no such type.
-std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access, ObjectId type_id);
+std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access,
+                                        ObjectId type_id);
 
-using RoutineFormatter = std::string(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine);
+using RoutineFormatter = std::string(const Catalog& catalog, const AccessContext& access,
+                                     const RoutineDefinition& routine);
 
 RoutineFormatter FormatRoutineName;
 RoutineFormatter FormatInputTypes;          // "integer,text".

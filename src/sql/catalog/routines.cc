@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/registry.h"
@@ -25,18 +24,23 @@ std::vector<DataType> ListColumnTypes(const Relation& relation) {
   return fields;
 }
 
-Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessContext& access, const ast::NameList& names) {
+Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessContext& access,
+                                       const ast::NameList& names) {
   if (names.size() < 2 || names.size() > 3)
-    return MakeError(sql_state::kSyntaxError, "improper %TYPE reference: {}", fmt::join(names, "."));
-  ASSIGN_OR_RETURN(const Relation relation,
-                   ResolveRelation(catalog, access, {names.size() == 3 ? names[0] : "", names.end()[-2]}));
+    return MakeError(sql_state::kSyntaxError, "improper %TYPE reference: {}",
+                     fmt::join(names, "."));
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      ResolveRelation(catalog, access, {names.size() == 3 ? names[0] : "", names.end()[-2]}));
   if (relation.virtual_table != nullptr)
-    return MakeError(sql_state::kFeatureNotSupported, "%TYPE of a system relation is not supported");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "%TYPE of a system relation is not supported");
   for (const DataType& column : ListColumnTypes(relation)) {
     if (column.name == names.back())
       return ResolvedType{column.domain_id != 0 ? column.domain_id : column.type.GetOid(), column};
   }
-  return MakeError(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", names.back(), relation.GetName());
+  return MakeError(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                   names.back(), relation.GetName());
 }
 
 }  // namespace
@@ -56,8 +60,9 @@ DataType DataType::FromRow(Type type, const Value& row) {
   if (row.GetKind() != ValueKind::kRecord) return result;
   const Record& record = row.AsRecord();
   for (size_t index = 0; index < record.types.size(); ++index) {
-    result.fields.push_back({.type = record.types[index],
-                             .name = record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index]});
+    result.fields.push_back(
+        {.type = record.types[index],
+         .name = record.names.empty() ? fmt::format("f{}", index + 1) : record.names[index]});
   }
   return result;
 }
@@ -66,16 +71,20 @@ DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
   if (type_id >= kFirstUserObjectId && catalog.FindRelation(type_id).Exists())
     return {.type = TypeId::kRecord, .fields = ListColumnTypes(catalog.FindRelation(type_id))};
   const auto* user_type = catalog.Find<UserTypeDefinition>(type_id);
-  return {*ResolveTypeOid(catalog, type_id), user_type != nullptr && user_type->is_domain ? type_id : 0};
+  return {*ResolveTypeOid(catalog, type_id),
+          user_type != nullptr && user_type->is_domain ? type_id : 0};
 }
 
 DataType GetResultType(const Catalog& catalog, const RoutineDefinition& routine) {
   DataType result = GetDataType(catalog, routine.result_type_id);
-  if (!routine.is_procedure && std::ranges::count_if(routine.parameters, &RoutineParameter::IsOutput) < 2) return result;
+  if (!routine.is_procedure &&
+      std::ranges::count_if(routine.parameters, &RoutineParameter::IsOutput) < 2)
+    return result;
   for (const RoutineParameter& parameter : routine.parameters) {
     if (!parameter.IsOutput()) continue;
     result.fields.push_back(GetDataType(catalog, parameter.type_id));
-    result.fields.back().name = parameter.name.empty() ? fmt::format("column{}", result.fields.size()) : parameter.name;
+    result.fields.back().name =
+        parameter.name.empty() ? fmt::format("column{}", result.fields.size()) : parameter.name;
   }
   return result;
 }
@@ -96,12 +105,15 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
     return ResolvedType{relation.GetId(), GetDataType(catalog, relation.GetId())};
   }
   const TypeCategory category = type->GetElementType().GetCategory();
-  if ((category == TypeCategory::kPseudo || category == TypeCategory::kUnknown) && !type->Is(TypeId::kRecord) && !type->Is(TypeId::kVoid))
-    return MakeError(sql_state::kFeatureNotSupported, "type {} is not supported in a function", type->ToString());
+  if ((category == TypeCategory::kPseudo || category == TypeCategory::kUnknown) &&
+      !type->Is(TypeId::kRecord) && !type->Is(TypeId::kVoid))
+    return MakeError(sql_state::kFeatureNotSupported, "type {} is not supported in a function",
+                     type->ToString());
   return ResolvedType{type->GetOid(), {*type}};
 }
 
-Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& catalog, const AccessContext& access,
+Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& catalog,
+                                                             const AccessContext& access,
                                                              const ast::QualifiedName& name) {
   const std::vector<const RoutineDefinition*> all_routines = catalog.ListRoutines(name.name);
   std::vector<const RoutineDefinition*> routines;
@@ -115,7 +127,8 @@ Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& cata
   }
   for (const SchemaDefinition* schema : schemas) {
     for (const RoutineDefinition* routine : all_routines) {
-      if (routine->schema_id == schema->id && std::ranges::count(routines, routine) == 0) routines.push_back(routine);
+      if (routine->schema_id == schema->id && std::ranges::count(routines, routine) == 0)
+        routines.push_back(routine);
     }
   }
   return routines;
@@ -124,7 +137,8 @@ Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& cata
 Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const AccessContext& access,
                                                 const ast::RoutineName& name) {
   if (!name.name.schema.empty() && catalog.FindSchema(name.name.schema) == nullptr)
-    return MakeError(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)", name.name.schema);
+    return MakeError(sql_state::kInvalidSchemaName, R"(schema "{}" does not exist)",
+                     name.name.schema);
   ASSIGN_OR_RETURN(auto routines, LookUpRoutines(catalog, access, name.name));
   RoutineDefinition written;
   for (size_t index = 0; name.parameters && index < name.parameters->size(); ++index) {
@@ -144,17 +158,22 @@ Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const Ac
              std::ranges::equal(routine->parameters, type_ids, {}, &RoutineParameter::type_id));
   });
   if (routines.empty()) {
-    return MakeError(sql_state::kUndefinedFunction, "{} {}({}) does not exist", name.kind, name.name.ToString(),
-                     FormatInputTypes(catalog, access, written));
+    return MakeError(sql_state::kUndefinedFunction, "{} {}({}) does not exist", name.kind,
+                     name.name.ToString(), FormatInputTypes(catalog, access, written));
   }
-  const auto is_hidden = [&](const auto* other) { return other->ListInputTypeIds() == routines[0]->ListInputTypeIds(); };
+  const auto is_hidden = [&](const auto* other) {
+    return other->ListInputTypeIds() == routines[0]->ListInputTypeIds();
+  };
   if (!std::ranges::all_of(routines, is_hidden))
-    return MakeError(sql_state::kAmbiguousFunction, R"({} name "{}" is not unique)", name.kind, name.name.ToString());
+    return MakeError(sql_state::kAmbiguousFunction, R"({} name "{}" is not unique)", name.kind,
+                     name.name.ToString());
   if (has_kind(routines[0])) return routines[0];
-  return MakeError(sql_state::kWrongObjectType, "{} is not a {}", FormatRoutineSignature(catalog, access, *routines[0]), name.kind);
+  return MakeError(sql_state::kWrongObjectType, "{} is not a {}",
+                   FormatRoutineSignature(catalog, access, *routines[0]), name.kind);
 }
 
-bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access,
+                      const RoutineDefinition& routine) {
   const std::vector<ObjectId> type_ids = routine.ListInputTypeIds();
   for (const FunctionDefinition* built_in : FindOverloads(routine.name)) {
     if (std::ranges::equal(built_in->argument_types, type_ids, {}, &Type::GetOid)) return false;
@@ -164,19 +183,21 @@ bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access, const
   return first != routines.end() && (*first)->id == routine.id;
 }
 
-std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog, const RoutineDefinition& routine) {
+std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog,
+                                              const RoutineDefinition& routine) {
   std::set<ObjectId> ids;
   const auto add_type = [&](ObjectId type_id) {
     if (type_id < kFirstUserObjectId) return;
     const DataType type = GetDataType(catalog, type_id);
-    ids.insert(type.type.is_array && type.domain_id == 0 ? type.type.GetElementType().GetOid() : type_id);
+    ids.insert(type.type.is_array && type.domain_id == 0 ? type.type.GetElementType().GetOid()
+                                                         : type_id);
   };
   add_type(routine.result_type_id);
   for (const RoutineParameter& parameter : routine.parameters) {
     add_type(parameter.type_id);
     TableDefinition value_table;
-value_table.columns = {{.default_value = parameter.default_value}};
-for (const ObjectId id : ListUsedTypeIds(value_table)) ids.insert(id);
+    value_table.columns = {{.default_value = parameter.default_value}};
+    for (const ObjectId id : ListUsedTypeIds(value_table)) ids.insert(id);
   }
   return {ids.begin(), ids.end()};
 }

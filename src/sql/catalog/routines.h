@@ -31,15 +31,18 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
                                          const ast::DeclaredType& declared);
 
 // Returns the routines of that name, in the order of the search path.
-Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& catalog, const AccessContext& access,
+Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& catalog,
+                                                             const AccessContext& access,
                                                              const ast::QualifiedName& name);
 // Fails with 42883 if there is none, and with 42725 if there are several.
 Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const AccessContext& access,
                                                 const ast::RoutineName& name);
 // Whether its unqualified name and its input types denote it.
-bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine);
+bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access,
+                      const RoutineDefinition& routine);
 
 // The types and relations of its parameters and its result. The body adds none.
-std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog, const RoutineDefinition& routine);
+std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog,
+                                              const RoutineDefinition& routine);
 
 }  // namespace snapshard::sql

@@ -197,7 +197,8 @@ class DdlEditor {
   void RemoveDependent(ObjectId id);
   void RemoveTable(ObjectId id);
   void RemoveSequence(ObjectId id);
-void RemoveDefaultsThatUse(ObjectId id, std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&));
+  void RemoveDefaultsThatUse(ObjectId id,
+                             std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&));
   void RemoveIndex(ObjectId id);
   void RemoveColumn(ObjectId table_id, ColumnPosition position);
   void RemoveForeignKeysIf(ObjectId referenced_table_id,
@@ -267,20 +268,20 @@ void RemoveDefaultsThatUse(ObjectId id, std::vector<ObjectId> (*list_used_ids)(c
   Status Apply(const ast::AlterSetting& statement);
 
   // routines.cc
-Status Apply(const ast::CreateRoutine& statement);
-Status Apply(const ast::AlterRoutine& statement);
-Status Apply(const ast::GrantExecution& statement);
-Status Apply(const ast::DropRoutines& statement);
-Status AddParameter(const ast::RoutineParameter& node, RoutineDefinition& routine) const;
-Status SetResultType(const ast::CreateRoutine& statement, RoutineDefinition& routine) const;
-Status ApplyRoutineOptions(const ast::RoutineOptions& options, RoutineDefinition& routine) const;
-// Returns another routine with the schema, the name and the input types of `routine`, or null.
-const RoutineDefinition* FindSameSignature(const RoutineDefinition& routine) const;
-Status StoreRoutine(const RoutineDefinition& routine);
-void RemoveRoutine(ObjectId id);
-void RemoveDependentRoutines(ObjectId id);
+  Status Apply(const ast::CreateRoutine& statement);
+  Status Apply(const ast::AlterRoutine& statement);
+  Status Apply(const ast::GrantExecution& statement);
+  Status Apply(const ast::DropRoutines& statement);
+  Status AddParameter(const ast::RoutineParameter& node, RoutineDefinition& routine) const;
+  Status SetResultType(const ast::CreateRoutine& statement, RoutineDefinition& routine) const;
+  Status ApplyRoutineOptions(const ast::RoutineOptions& options, RoutineDefinition& routine) const;
+  // Returns another routine with the schema, the name and the input types of `routine`, or null.
+  const RoutineDefinition* FindSameSignature(const RoutineDefinition& routine) const;
+  Status StoreRoutine(const RoutineDefinition& routine);
+  void RemoveRoutine(ObjectId id);
+  void RemoveDependentRoutines(ObjectId id);
 
-// roles.cc
+  // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
   Status Apply(const ast::GrantPrivileges& statement);

@@ -160,7 +160,8 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                          .virtual_tables = context.virtual_tables,
                                          .context = context.evaluation,
                                          .memory_budget_bytes = ChooseMemoryBudget(),
-                                         .is_row_work = !work.is_user_query, .is_part_of_ddl = true});
+                                         .is_row_work = !work.is_user_query,
+                                         .is_part_of_ddl = true});
   RowBatch batch;
   while (!execution->IsFinished()) {
     CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));

@@ -1,10 +1,10 @@
 #include <algorithm>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/planner/analysis.h"
-#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -97,9 +97,12 @@ Status DdlEditor::SetDomainDefault(UserTypeDefinition& domain, const ast::Expres
   domain.default_value = nullptr;
   if (value == nullptr) return {};
   ASSIGN_OR_RETURN(domain.default_value, BindDefault(domain.MakeValueTable(), 0, *value));
-  if (ListNamedRelations(domain.default_value).empty() && ListCalledRoutines(domain.default_value).empty()) return {};
+  if (ListNamedRelations(domain.default_value).empty() &&
+      ListCalledRoutines(domain.default_value).empty())
+    return {};
   return MakeError(sql_state::kFeatureNotSupported,
-                   "a sequence, a relation or a user-defined function in the default of a domain is not supported");
+                   "a sequence, a relation or a user-defined function in the default of a domain "
+                   "is not supported");
 }
 
 Status DdlEditor::AddDomainCheck(UserTypeDefinition& domain, const ast::Constraint& constraint) {

@@ -125,7 +125,7 @@ void DdlEditor::RemoveObject(ObjectId id) {
     add_contents(catalog_->List<ViewDefinition>());
     add_contents(catalog_->List<SequenceDefinition>());
     add_contents(catalog_->List<UserTypeDefinition>());
-add_contents(catalog_->List<RoutineDefinition>());
+    add_contents(catalog_->List<RoutineDefinition>());
     for (const ObjectId content_id : contents) RemoveDependent(content_id);
     if (id == kPublicSchemaId) return Store(id, std::monostate());
     return ApplyChange({.definitions = {{id, std::nullopt}}});
@@ -137,11 +137,11 @@ add_contents(catalog_->List<RoutineDefinition>());
   if (relation.sequence != nullptr) RemoveSequence(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
-RemoveDependentRoutines(id);
+  RemoveDependentRoutines(id);
 }
 
 void DdlEditor::RemoveDependent(ObjectId id) {
-if (catalog_->Find<RoutineDefinition>(id) != nullptr) return RemoveRoutine(id);
+  if (catalog_->Find<RoutineDefinition>(id) != nullptr) return RemoveRoutine(id);
   if (const auto* type = catalog_->Find<UserTypeDefinition>(id)) {
     if (!drop_targets_.contains(id))
       dependents_.push_back("type " + FormatUserTypeName(*catalog_, options_.access, *type));
@@ -180,7 +180,8 @@ void DdlEditor::RemoveSequence(ObjectId id) {
   RemoveDefaultsThatUse(id, ListNamedRelations);
 }
 
-void DdlEditor::RemoveDefaultsThatUse(ObjectId id, std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&)) {
+void DdlEditor::RemoveDefaultsThatUse(
+    ObjectId id, std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&)) {
   for (const TableDefinition* listed : catalog_->ListDependents<TableDefinition>(id)) {
     if (drop_targets_.contains(listed->id)) continue;
     TableDefinition table = CopyTable(listed->id);

@@ -48,7 +48,7 @@ std::vector<const OwnedObject*> ListOwnedObjects(const Catalog& catalog) {
   std::ranges::copy(catalog.List<ViewDefinition>(), std::back_inserter(objects));
   std::ranges::copy(catalog.List<SequenceDefinition>(), std::back_inserter(objects));
   std::ranges::copy(catalog.List<UserTypeDefinition>(), std::back_inserter(objects));
-std::ranges::copy(catalog.List<RoutineDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<RoutineDefinition>(), std::back_inserter(objects));
   return objects;
 }
 

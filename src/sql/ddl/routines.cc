@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/routine/validation.h"
-#include "sql/catalog/format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -20,35 +20,53 @@ Error MakeDefinitionError(std::string message) {
 
 Status CheckNextParameter(const RoutineDefinition& routine, const RoutineParameter& parameter) {
   const bool is_argument = parameter.IsInput() || routine.is_procedure;
-  if (parameter.default_value && !parameter.IsInput()) return MakeDefinitionError("only input parameters can have default values");
+  if (parameter.default_value && !parameter.IsInput())
+    return MakeDefinitionError("only input parameters can have default values");
   for (const RoutineParameter& earlier : routine.parameters) {
-    if (is_argument && earlier.mode == kVariadic) return MakeDefinitionError("VARIADIC parameter must be the last input parameter");
+    if (is_argument && earlier.mode == kVariadic)
+      return MakeDefinitionError("VARIADIC parameter must be the last input parameter");
     if (is_argument && earlier.default_value && !parameter.default_value)
-      return MakeDefinitionError("parameters after one with a default value must also have defaults");
+      return MakeDefinitionError(
+          "parameters after one with a default value must also have defaults");
     if (!parameter.name.empty() && earlier.name == parameter.name &&
-        ((earlier.IsInput() && parameter.IsInput()) || (earlier.IsOutput() && parameter.IsOutput()) || routine.language != "sql"))
-      return MakeDefinitionError(fmt::format(R"(parameter name "{}" used more than once)", parameter.name));
+        ((earlier.IsInput() && parameter.IsInput()) ||
+         (earlier.IsOutput() && parameter.IsOutput()) || routine.language != "sql"))
+      return MakeDefinitionError(
+          fmt::format(R"(parameter name "{}" used more than once)", parameter.name));
   }
-  if (routine.parameters.size() < kMaxColumnCount && (!is_argument || routine.ListInputTypeIds().size() < kMaxParameterCount)) return {};
-  return MakeError(sql_state::kTooManyArguments, "functions cannot have more than {} inputs and {} parameters", kMaxParameterCount, kMaxColumnCount);
+  if (routine.parameters.size() < kMaxColumnCount &&
+      (!is_argument || routine.ListInputTypeIds().size() < kMaxParameterCount))
+    return {};
+  return MakeError(sql_state::kTooManyArguments,
+                   "functions cannot have more than {} inputs and {} parameters",
+                   kMaxParameterCount, kMaxColumnCount);
 }
 
 // Views and stored defaults rely on the result and on the ways to call `routine`.
-Status CheckReplacement(const Catalog& catalog, const RoutineDefinition& routine, const RoutineDefinition& replacement) {
-  if (routine.is_procedure != replacement.is_procedure) return MakeError(sql_state::kWrongObjectType, "cannot change routine kind");
-  const auto describe = [](const DataType& field) { return std::tie(field.name, field.type, field.domain_id); };
-  if (routine.result_type_id != replacement.result_type_id || routine.returns_set != replacement.returns_set ||
-      !std::ranges::equal(GetResultType(catalog, routine).fields, GetResultType(catalog, replacement).fields, {}, describe, describe))
+Status CheckReplacement(const Catalog& catalog, const RoutineDefinition& routine,
+                        const RoutineDefinition& replacement) {
+  if (routine.is_procedure != replacement.is_procedure)
+    return MakeError(sql_state::kWrongObjectType, "cannot change routine kind");
+  const auto describe = [](const DataType& field) {
+    return std::tie(field.name, field.type, field.domain_id);
+  };
+  if (routine.result_type_id != replacement.result_type_id ||
+      routine.returns_set != replacement.returns_set ||
+      !std::ranges::equal(GetResultType(catalog, routine).fields,
+                          GetResultType(catalog, replacement).fields, {}, describe, describe))
     return MakeDefinitionError("cannot change return type of existing function");
   auto next = replacement.parameters.begin();
   for (const RoutineParameter& parameter : routine.parameters) {
     if (!parameter.IsInput()) continue;
     while (!next->IsInput()) ++next;
     if (!parameter.name.empty() && parameter.name != next->name)
-      return MakeDefinitionError(fmt::format(R"(cannot change name of input parameter "{}")", parameter.name));
-    if (parameter.default_value && !next->default_value) return MakeDefinitionError("cannot remove parameter defaults from existing function");
+      return MakeDefinitionError(
+          fmt::format(R"(cannot change name of input parameter "{}")", parameter.name));
+    if (parameter.default_value && !next->default_value)
+      return MakeDefinitionError("cannot remove parameter defaults from existing function");
     if ((parameter.mode == kVariadic) != (next++->mode == kVariadic))
-      return MakeError(sql_state::kFeatureNotSupported, "adding or removing VARIADIC is not supported");
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "adding or removing VARIADIC is not supported");
   }
   return {};
 }
@@ -56,7 +74,9 @@ Status CheckReplacement(const Catalog& catalog, const RoutineDefinition& routine
 Status ApplySetting(const ast::SetVariable& change, std::vector<StoredSetting>& settings) {
   using enum ast::SetVariable::Kind;
   const std::string name = absl::AsciiStrToLower(change.name);
-  std::erase_if(settings, [&](const StoredSetting& setting) { return change.kind == kResetAll || setting.name == name; });
+  std::erase_if(settings, [&](const StoredSetting& setting) {
+    return change.kind == kResetAll || setting.name == name;
+  });
   if (change.kind != kSet) return {};
   ASSIGN_OR_RETURN(std::string text, JoinVariableItems(name, change.values));
   settings.push_back({name, std::move(text), change.values});
@@ -75,11 +95,13 @@ Status DdlEditor::Apply(const ast::CreateRoutine& statement) {
   routine.returns_set = statement.returns_set;
   routine.language = statement.language;
   routine.body = statement.body;
-  for (const ast::RoutineParameter& node : statement.parameters) RETURN_IF_ERROR(AddParameter(node, routine));
+  for (const ast::RoutineParameter& node : statement.parameters)
+    RETURN_IF_ERROR(AddParameter(node, routine));
   RETURN_IF_ERROR(SetResultType(statement, routine));
   RETURN_IF_ERROR(ApplyRoutineOptions(statement.options, routine));
 
-  if (const RoutineDefinition* existing = FindSameSignature(routine); existing != nullptr && statement.has_or_replace) {
+  if (const RoutineDefinition* existing = FindSameSignature(routine);
+      existing != nullptr && statement.has_or_replace) {
     RETURN_IF_ERROR(CheckOwner(*existing, existing->GetKindName()));
     RETURN_IF_ERROR(CheckReplacement(*catalog_, *existing, routine));
     static_cast<OwnedObject&>(routine) = *existing;
@@ -88,14 +110,19 @@ Status DdlEditor::Apply(const ast::CreateRoutine& statement) {
   }
   routine.dependency_ids = ListRoutineDependencies(*catalog_, routine);
   RETURN_IF_ERROR(StoreRoutine(routine));
-  return options_.access.is_restoring ? Status() : program::ValidateBody(*catalog_, options_.access, routine);
+  return options_.access.is_restoring ? Status()
+                                      : program::ValidateBody(*catalog_, options_.access, routine);
 }
 
-Status DdlEditor::AddParameter(const ast::RoutineParameter& node, RoutineDefinition& routine) const {
-  ASSIGN_OR_RETURN(const ResolvedType resolved, ResolveDeclaredType(*catalog_, options_.access, node.type));
+Status DdlEditor::AddParameter(const ast::RoutineParameter& node,
+                               RoutineDefinition& routine) const {
+  ASSIGN_OR_RETURN(const ResolvedType resolved,
+                   ResolveDeclaredType(*catalog_, options_.access, node.type));
   const Type type = resolved.type.type.WithoutModifier();
-  if (node.mode == kVariadic && !type.is_array) return MakeDefinitionError("VARIADIC parameter must be an array");
-  if (type.Is(TypeId::kVoid)) return MakeError(sql_state::kFeatureNotSupported, "a parameter of type void is not supported");
+  if (node.mode == kVariadic && !type.is_array)
+    return MakeDefinitionError("VARIADIC parameter must be an array");
+  if (type.Is(TypeId::kVoid))
+    return MakeError(sql_state::kFeatureNotSupported, "a parameter of type void is not supported");
   RoutineParameter parameter{node.name, node.mode, resolved.id};
   if (node.default_value != nullptr) {
     TableDefinition value_table;
@@ -103,30 +130,39 @@ Status DdlEditor::AddParameter(const ast::RoutineParameter& node, RoutineDefinit
     ASSIGN_OR_RETURN(parameter.default_value, BindDefault(value_table, 0, *node.default_value));
     if (parameter.default_value == nullptr) parameter.default_value = MakeConstant({}, type);
     // These could close a cycle of dependencies, which no dump can restore.
-if (!ListCalledRoutines(parameter.default_value).empty() || !ListNamedRelations(parameter.default_value).empty())
-      return MakeError(sql_state::kFeatureNotSupported, "a relation or a user-defined function in the default of a parameter is not supported");
+    if (!ListCalledRoutines(parameter.default_value).empty() ||
+        !ListNamedRelations(parameter.default_value).empty())
+      return MakeError(
+          sql_state::kFeatureNotSupported,
+          "a relation or a user-defined function in the default of a parameter is not supported");
   }
   RETURN_IF_ERROR(CheckNextParameter(routine, parameter));
   routine.parameters.push_back(std::move(parameter));
   return {};
 }
 
-Status DdlEditor::SetResultType(const ast::CreateRoutine& statement, RoutineDefinition& routine) const {
+Status DdlEditor::SetResultType(const ast::CreateRoutine& statement,
+                                RoutineDefinition& routine) const {
   ObjectId& id = routine.result_type_id;
   for (const RoutineParameter& parameter : routine.parameters) {
-    if (parameter.IsOutput()) id = id != 0 || routine.is_procedure ? Type(TypeId::kRecord).GetOid() : parameter.type_id;
+    if (parameter.IsOutput())
+      id = id != 0 || routine.is_procedure ? Type(TypeId::kRecord).GetOid() : parameter.type_id;
   }
   if (statement.result_type) {
-    ASSIGN_OR_RETURN(const ResolvedType written, ResolveDeclaredType(*catalog_, options_.access, *statement.result_type));
-    if (id != 0 && id != written.id) return MakeDefinitionError("function result type must match the OUT parameters");
+    ASSIGN_OR_RETURN(const ResolvedType written,
+                     ResolveDeclaredType(*catalog_, options_.access, *statement.result_type));
+    if (id != 0 && id != written.id)
+      return MakeDefinitionError("function result type must match the OUT parameters");
     id = written.id;
   }
   if (id == 0 && routine.is_procedure) id = Type(TypeId::kVoid).GetOid();
   return id != 0 ? Status() : MakeDefinitionError("function result type must be specified");
 }
 
-Status DdlEditor::ApplyRoutineOptions(const ast::RoutineOptions& options, RoutineDefinition& routine) const {
-  if (routine.is_procedure && (options.volatility || options.parallel_mode || options.is_strict || options.is_leakproof || options.cost || options.row_count))
+Status DdlEditor::ApplyRoutineOptions(const ast::RoutineOptions& options,
+                                      RoutineDefinition& routine) const {
+  if (routine.is_procedure && (options.volatility || options.parallel_mode || options.is_strict ||
+                               options.is_leakproof || options.cost || options.row_count))
     return MakeDefinitionError("invalid attribute in procedure definition");
   if (options.is_leakproof == true) RETURN_IF_ERROR(CheckSuperuser("define a leakproof function"));
   for (const auto& estimate : {options.cost, options.row_count}) {
@@ -134,46 +170,56 @@ Status DdlEditor::ApplyRoutineOptions(const ast::RoutineOptions& options, Routin
       return MakeError(sql_state::kInvalidParameterValue, "COST and ROWS must be positive");
   }
   if (options.row_count && !routine.returns_set)
-    return MakeError(sql_state::kInvalidParameterValue, "ROWS is not applicable when function does not return a set");
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "ROWS is not applicable when function does not return a set");
   if (const auto& mode = options.parallel_mode) {
     if (mode != "safe" && mode != "restricted" && mode != "unsafe")
-      return MakeError(sql_state::kSyntaxError, R"(parameter "parallel" must be SAFE, RESTRICTED, or UNSAFE)");
+      return MakeError(sql_state::kSyntaxError,
+                       R"(parameter "parallel" must be SAFE, RESTRICTED, or UNSAFE)");
     routine.parallel_mode = mode == "unsafe" ? "" : *mode;
   }
   if (options.volatility)
-    routine.volatility = static_cast<Volatility>(std::ranges::find(kVolatilityNames, *options.volatility) - kVolatilityNames.begin());
+    routine.volatility = static_cast<Volatility>(
+        std::ranges::find(kVolatilityNames, *options.volatility) - kVolatilityNames.begin());
   routine.is_strict = options.is_strict.value_or(routine.is_strict);
   routine.is_security_definer = options.is_security_definer.value_or(routine.is_security_definer);
   routine.is_leakproof = options.is_leakproof.value_or(routine.is_leakproof);
   routine.cost = options.cost.value_or(routine.cost);
   routine.row_count = options.row_count.value_or(routine.row_count);
-  for (const ast::SetVariable& change : options.settings) RETURN_IF_ERROR(ApplySetting(change, routine.settings));
+  for (const ast::SetVariable& change : options.settings)
+    RETURN_IF_ERROR(ApplySetting(change, routine.settings));
   return {};
 }
 
 const RoutineDefinition* DdlEditor::FindSameSignature(const RoutineDefinition& routine) const {
   for (const RoutineDefinition* other : catalog_->ListRoutines(routine.name)) {
-    if (other->id != routine.id && other->schema_id == routine.schema_id && other->ListInputTypeIds() == routine.ListInputTypeIds()) return other;
+    if (other->id != routine.id && other->schema_id == routine.schema_id &&
+        other->ListInputTypeIds() == routine.ListInputTypeIds())
+      return other;
   }
   return nullptr;
 }
 
 Status DdlEditor::StoreRoutine(const RoutineDefinition& routine) {
   if (FindSameSignature(routine) != nullptr)
-    return MakeError(sql_state::kDuplicateFunction, R"(function "{}" already exists with same argument types)", routine.name);
+    return MakeError(sql_state::kDuplicateFunction,
+                     R"(function "{}" already exists with same argument types)", routine.name);
   Store(routine.id, routine);
   return {};
 }
 
 Status DdlEditor::Apply(const ast::AlterRoutine& statement) {
-  ASSIGN_OR_RETURN(const RoutineDefinition* existing, ResolveRoutine(*catalog_, options_.access, statement.routine));
+  ASSIGN_OR_RETURN(const RoutineDefinition* existing,
+                   ResolveRoutine(*catalog_, options_.access, statement.routine));
   RETURN_IF_ERROR(CheckOwner(*existing, existing->GetKindName()));
   RoutineDefinition routine = *existing;
   RETURN_IF_ERROR(ApplyRoutineOptions(statement.options, routine));
   if (statement.new_name || statement.new_schema) {
     routine.name = statement.new_name.value_or(routine.name);
     const std::string& schema_name = catalog_->Find<SchemaDefinition>(routine.schema_id)->name;
-    ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema({statement.new_schema.value_or(schema_name), routine.name}));
+    ASSIGN_OR_RETURN(
+        const SchemaDefinition* schema,
+        ResolveCreationSchema({statement.new_schema.value_or(schema_name), routine.name}));
     routine.schema_id = schema->id;
   }
   if (statement.new_owner) RETURN_IF_ERROR(ChangeOwner(routine, *statement.new_owner));
@@ -190,7 +236,9 @@ Status DdlEditor::Apply(const ast::GrantExecution& statement) {
     }
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(name.name.name));
     for (const RoutineDefinition* routine : catalog_->List<RoutineDefinition>()) {
-      if (routine->schema_id == schema->id && (name.kind == "routine" || name.kind == routine->GetKindName())) routines.push_back(routine);
+      if (routine->schema_id == schema->id &&
+          (name.kind == "routine" || name.kind == routine->GetKindName()))
+        routines.push_back(routine);
     }
   }
   for (const std::string& name : statement.grantees) {
@@ -210,7 +258,8 @@ Status DdlEditor::Apply(const ast::DropRoutines& statement) {
   for (const ast::RoutineName& name : statement.routines) {
     const auto routine = ResolveRoutine(*catalog_, options_.access, name);
     if (const Status& status = routine.GetStatus(); !status.IsOk()) {
-      const bool is_missing = status.HasCode(sql_state::kUndefinedFunction) || status.HasCode(sql_state::kUndefinedObject) ||
+      const bool is_missing = status.HasCode(sql_state::kUndefinedFunction) ||
+                              status.HasCode(sql_state::kUndefinedObject) ||
                               status.HasCode(sql_state::kInvalidSchemaName);
       RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists && is_missing, status.GetError()));
       continue;
@@ -220,20 +269,24 @@ Status DdlEditor::Apply(const ast::DropRoutines& statement) {
   }
   for (const ObjectId id : std::set(drop_targets_)) RemoveRoutine(id);
   const ast::RoutineName& first = statement.routines[0];
-  return CheckDependents(statement.routines.size() == 1 ? first.kind + " " + first.name.ToString() : "desired object(s)", statement.is_cascade);
+  return CheckDependents(statement.routines.size() == 1 ? first.kind + " " + first.name.ToString()
+                                                        : "desired object(s)",
+                         statement.is_cascade);
 }
 
 void DdlEditor::RemoveRoutine(ObjectId id) {
   const auto* routine = catalog_->Find<RoutineDefinition>(id);
   if (routine == nullptr) return;  // It was a dependent of an earlier object.
-  if (!drop_targets_.contains(id)) dependents_.push_back("function " + FormatRoutineName(*catalog_, options_.access, *routine));
+  if (!drop_targets_.contains(id))
+    dependents_.push_back("function " + FormatRoutineName(*catalog_, options_.access, *routine));
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   RemoveDefaultsThatUse(id, ListCalledRoutines);
 }
 
 void DdlEditor::RemoveDependentRoutines(ObjectId id) {
-  for (const RoutineDefinition* routine : catalog_->ListDependents<RoutineDefinition>(id)) RemoveRoutine(routine->id);
+  for (const RoutineDefinition* routine : catalog_->ListDependents<RoutineDefinition>(id))
+    RemoveRoutine(routine->id);
 }
 
 }  // namespace snapshard::sql

@@ -207,7 +207,7 @@ void DdlEditor::RemoveType(ObjectId id) {
   for (const auto* view : catalog_->ListDependents<ViewDefinition>(id)) RemoveDependent(view->id);
   for (const auto* table : catalog_->ListDependents<TableDefinition>(id))
     RemoveTypeUses(table->id, id);
-RemoveDependentRoutines(id);
+  RemoveDependentRoutines(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
 }
 

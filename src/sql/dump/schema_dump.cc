@@ -6,12 +6,12 @@
 #include "runtime/concurrent_tasks.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
 #include "sql/dump/type_dump.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/routine_format.h"
 
 namespace snapshard::sql {
 namespace {
@@ -87,7 +87,8 @@ class SchemaDumper {
       AddAttributes("TABLE", FormatName(*table), *table);
     }
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
-for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>()) AddRoutine(*routine);
+    for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>())
+      AddRoutine(*routine);
     std::ranges::move(expressions, std::back_inserter(before_));
   }
 
@@ -142,20 +143,20 @@ for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>()) AddR
   }
 
   // Views and routines can depend on later ones of either kind.
-void AddDependency(ObjectId id) {
-if (const auto* view = catalog_.Find<ViewDefinition>(id)) AddView(*view);
-if (const auto* routine = catalog_.Find<RoutineDefinition>(id)) AddRoutine(*routine);
-}
+  void AddDependency(ObjectId id) {
+    if (const auto* view = catalog_.Find<ViewDefinition>(id)) AddView(*view);
+    if (const auto* routine = catalog_.Find<RoutineDefinition>(id)) AddRoutine(*routine);
+  }
 
-void AddRoutine(const RoutineDefinition& routine) {
-if (!dumped_ids_.insert(routine.id).second) return;
-for (const ObjectId id : routine.dependency_ids) AddDependency(id);
-const AccessContext access{.search_path = {}};
-before_.push_back(FormatRoutineDefinition(catalog_, access, routine));
-const std::string name = FormatRoutineSignature(catalog_, access, routine);
-after_.push_back(fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", name));
-AddAttributes("ROUTINE", name, routine);
-}
+  void AddRoutine(const RoutineDefinition& routine) {
+    if (!dumped_ids_.insert(routine.id).second) return;
+    for (const ObjectId id : routine.dependency_ids) AddDependency(id);
+    const AccessContext access{.search_path = {}};
+    before_.push_back(FormatRoutineDefinition(catalog_, access, routine));
+    const std::string name = FormatRoutineSignature(catalog_, access, routine);
+    after_.push_back(fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", name));
+    AddAttributes("ROUTINE", name, routine);
+  }
 
   void AddView(const ViewDefinition& view) {
     if (!dumped_ids_.insert(view.id).second) return;

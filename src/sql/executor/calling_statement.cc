@@ -9,19 +9,21 @@ namespace {
 
 size_t CountCalls(const PhysicalNode& node) {
   size_t count = 0;
-  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) { count += ListCalledRoutines(expression).size(); });
+  VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+    count += ListCalledRoutines(expression).size();
+  });
   for (const PhysicalNode& child : node.children) count += CountCalls(child);
   return count;
 }
 
 // Whether `node` evaluates each of its calls for one row, and makes no other use of the session.
 bool CallsOnlyOnce(const PhysicalNode& node) {
-  bool is_eligible = std::visit(
-      Overloaded{[](const physical::Values& values) { return values.rows.size() == 1; },
-                 [](const physical::Project&) { return true; },
-                 [](const physical::FunctionScan&) { return true; },
-                 [](const auto&) { return false; }},
-      node.operation);
+  bool is_eligible =
+      std::visit(Overloaded{[](const physical::Values& values) { return values.rows.size() == 1; },
+                            [](const physical::Project&) { return true; },
+                            [](const physical::FunctionScan&) { return true; },
+                            [](const auto&) { return false; }},
+                 node.operation);
   bool has_call = false;
   VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
     is_eligible &= expression == nullptr || UsesSessionOnlyForRoutines(*expression);
@@ -41,7 +43,8 @@ RoutineUse GetRoutineUse(const ExecutablePlan& plan) {
   for (const InitialStep& step : plan.initial_steps) count += CountCalls(step.node);
   for (const InsertionStep& step : plan.insertion_steps) count += CountCalls(step.node);
   for (const DeferredStep& step : plan.deferred_steps) count += CountCalls(step.node);
-  for (const BufferPlan& buffer : plan.buffers) count += buffer.producer ? CountCalls(*buffer.producer) : 0;
+  for (const BufferPlan& buffer : plan.buffers)
+    count += buffer.producer ? CountCalls(*buffer.producer) : 0;
   if (count == 0) return RoutineUse::kNone;
   const bool is_sole_call = count == 1 && plan.initial_steps.empty() && plan.buffers.empty() &&
                             plan.table_accesses.GetAccesses().empty() && CallsOnlyOnce(plan.root);

@@ -18,7 +18,7 @@ bool IsEvaluationError(const Error& error) {
   return std::ranges::count(kClasses, error.code.GetText().substr(0, 2)) > 0;
 }
 
-class StatementExecution final : public Execution {
+class StatementExecution final : public Execution, private CallingStatement {
  public:
   StatementExecution(std::shared_ptr<const ExecutablePlan> plan,
                      const ExecutionArguments& arguments)
@@ -33,6 +33,7 @@ class StatementExecution final : public Execution {
                      .uses_latest_snapshot = arguments.is_row_work,
                      .retained_snapshot = arguments.retained_snapshot},
         is_row_work_(arguments.is_row_work),
+        is_part_of_ddl_(arguments.is_part_of_ddl),
         has_current_snapshot_(arguments.has_current_snapshot) {
     if (arguments.pending_checks != nullptr) {
       const auto is_deferrable = [](const DeferredStep& step) {
@@ -55,6 +56,9 @@ class StatementExecution final : public Execution {
     state_.context = arguments.context;
     state_.context.parameters = state_.parameters;
     state_.context.command_id = coordinator_.command_id;
+    state_.context.statement = this;
+    if (arguments.retained_snapshot != nullptr)
+      catalog_version_ = arguments.transaction.GetCatalog()->version;
     state_.context.is_statement_reading_tables =
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
@@ -106,6 +110,14 @@ class StatementExecution final : public Execution {
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 
  private:
+  const ExecutablePlan& GetPlan() const override { return *plan_; }
+  ReadView GetReadView() const override {
+    return {state_.context.command_id, coordinator_.retained_snapshot, catalog_version_};
+  }
+  bool IsLastStatement() const override { return coordinator_.is_last_statement; }
+  bool IsPartOfDdl() const override { return is_part_of_ddl_; }
+  Task<Status> AwaitWrites() override { return AwaitPendingWrites(state_, 0); }
+
   // A commit can be acknowledged before a data node has its decision. NOWAIT and SKIP LOCKED must
   // not take its rows for locked.
   bool NeedsFinishedHolders() const { return plan_->acquires_locks && HasNonWaitingLock(*plan_); }
@@ -296,7 +308,9 @@ class StatementExecution final : public Execution {
   OperatorPtr root_;
   PendingChecks* pending_checks_ = nullptr;
   uint32_t remaining_ordered_lock_count_ = 0;
+  SnapshotVersion catalog_version_ = 0;  // Of the retained snapshot.
   bool is_row_work_;
+  bool is_part_of_ddl_;
   bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;

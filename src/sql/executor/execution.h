@@ -11,6 +11,7 @@
 
 #include "common/status.h"
 #include "common/task.h"
+#include "sql/executor/calling_statement.h"
 #include "sql/executor/row_batch.h"
 #include "sql/functions/evaluation_context.h"
 #include "sql/types/value.h"
@@ -63,6 +64,7 @@ struct ExecutionArguments {
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
+  bool is_part_of_ddl = false;  // Row work, or the query of CREATE TABLE AS.
   // The snapshot was taken just before the first read, so it shows which lock holders have
   // finished.
   bool has_current_snapshot = false;
@@ -99,7 +101,8 @@ class Execution {
   virtual Task<Status> ReadRows(RowBatch& batch, uint64_t needed_row_count) = 0;
   Task<Status> ReadBatch(RowBatch& batch) { return ReadRows(batch, UINT64_MAX); }
   // `handler` is called within ReadBatch() once the execution only awaits requests that acquire
-  // locks and that it has sent. It must not run an execution. Requires: this is a result of Start().
+  // locks and that it has sent. It must not run an execution. Requires: this is a result of
+  // Start().
   virtual void SetLastRequestHandler(Function<void()> /*handler*/) {
     Panic("the execution cannot report its last request");
   }

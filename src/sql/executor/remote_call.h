@@ -40,7 +40,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
 inline void FinishRequests(const physical::RemoteCall& call, CoordinatorState& coordinator) {
   // A deferred step or an insertion step can run several times.
   const ExecutablePlan& plan = *coordinator.plan;
-  if (call.is_last && call.acquires_locks && plan.deferred_steps.empty() && plan.insertion_steps.empty())
+  if (call.is_last && call.acquires_locks && plan.deferred_steps.empty() &&
+      plan.insertion_steps.empty())
     coordinator.ReportLastRequest();
 }
 

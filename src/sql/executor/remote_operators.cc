@@ -59,7 +59,8 @@ class RemoteOperator : public NodeOperator<physical::Remote> {
 
   Task<Status> ReceiveAll() {
     FinishRequests(operation_.call, *state_.coordinator);
-    return GroupStream::ReceiveAll(streams_, file_, state_); }
+    return GroupStream::ReceiveAll(streams_, file_, state_);
+  }
 
   std::vector<GroupStream> streams_;
 

@@ -268,9 +268,9 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
 }
 
 bool IsRoutineCall(const Expression& node) {
-if (node.kind != kCall) return false;
-const std::string& name = node.function.definition->name;
-return name == kVolatileRoutineFunctionName || name == kStableRoutineFunctionName;
+  if (node.kind != kCall) return false;
+  const std::string& name = node.function.definition->name;
+  return name == kVolatileRoutineFunctionName || name == kStableRoutineFunctionName;
 }
 
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit) {

@@ -42,8 +42,9 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
     return fmt::format("({})::{}", arguments[0],
                        FormatValue(TypeId::kRegtype, call.arguments[1]->value));
   if (IsRoutineCall(call))
-return FormatList(call.arguments[0]->value.AsString(), {arguments.begin() + 2, arguments.end()});
-// PostgreSQL has these only as keywords.
+    return FormatList(call.arguments[0]->value.AsString(),
+                      {arguments.begin() + 2, arguments.end()});
+  // PostgreSQL has these only as keywords.
   if (name == "greatest") return FormatList("GREATEST", arguments);
   if (name == "least") return FormatList("LEAST", arguments);
   // A keyword such as extract or current_user has a syntax of its own unless it is quoted.

@@ -212,8 +212,9 @@ Result<BoundFunction> SelectFunction(std::string_view name, Types argument_types
   return SelectOverload(name, std::move(overloads), argument_types);
 }
 
-Result<BoundFunction> SelectOverload(std::string_view name, Candidates overloads, Types argument_types) {
-const Candidates candidates =
+Result<BoundFunction> SelectOverload(std::string_view name, Candidates overloads,
+                                     Types argument_types) {
+  const Candidates candidates =
       SelectCandidates(std::move(overloads), argument_types, /*is_operator=*/false);
   if (candidates.size() == 1) return BindTypes(*candidates[0], argument_types);
   const std::string signature =

@@ -14,7 +14,9 @@ namespace snapshard::sql {
 // is 0, only that overload is a candidate.
 Result<BoundFunction> SelectFunction(std::string_view name, std::span<const Type> argument_types,
                                      uint32_t function_id = 0);
-Result<BoundFunction> SelectOverload(std::string_view name, std::vector<const FunctionDefinition*> overloads, std::span<const Type> argument_types);
+Result<BoundFunction> SelectOverload(std::string_view name,
+                                     std::vector<const FunctionDefinition*> overloads,
+                                     std::span<const Type> argument_types);
 Result<BoundFunction> SelectOperator(std::string_view name, std::span<const Type> operand_types);
 
 }  // namespace snapshard::sql

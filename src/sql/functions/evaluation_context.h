@@ -23,7 +23,7 @@ struct EvaluationContext {
   FunctionHost* host = nullptr;              // Null on a data node.
   bool is_statement_reading_tables = false;  // Set only on a coordinator.
   uint32_t command_id = 0;  // Of the start of the execution on a coordinator, and otherwise 0.
-CallingStatement* statement = nullptr;  // That execution, or null.
+  CallingStatement* statement = nullptr;  // That execution, or null.
 };
 
 }  // namespace snapshard::sql

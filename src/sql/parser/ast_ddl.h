@@ -323,7 +323,8 @@ struct Ddl {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
-               AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines, GrantExecution, DoBlock, AlterSetting>
+               AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
+               GrantExecution, DoBlock, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

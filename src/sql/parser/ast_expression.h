@@ -217,11 +217,11 @@ struct FunctionCall {
   ExpressionPointer filter;
   std::unique_ptr<WindowDefinition> window;
   uint32_t function_id = 0;  // In a resolved tree: the overload.
-uint32_t routine_id = 0;  // Or else the function in the catalog.
+  uint32_t routine_id = 0;   // Or else the function in the catalog.
 
   SNAPSHARD_FIELDS(function_id, name, arguments, argument_names, is_star, is_distinct,
                    is_within_group, order_by, filter, window)
-SNAPSHARD_ADDED_FIELDS(routine_id)
+  SNAPSHARD_ADDED_FIELDS(routine_id)
 };
 
 // A function without parentheses, in lower case: current_timestamp, current_user.

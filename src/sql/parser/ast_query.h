@@ -227,10 +227,10 @@ struct LockingClause {
 };
 
 struct Query {
-// CALL and DO are a SELECT of the call, or of the body as a literal.
-enum class Invocation : uint8_t { kNone, kCall, kDo };
+  // CALL and DO are a SELECT of the call, or of the body as a literal.
+  enum class Invocation : uint8_t { kNone, kCall, kDo };
 
-std::vector<CommonTableExpression> with;
+  std::vector<CommonTableExpression> with;
   bool is_recursive = false;
   std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
   std::vector<SortItem> order_by;

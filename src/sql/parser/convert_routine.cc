@@ -62,7 +62,8 @@ std::optional<ast::Ddl> TreeConverter::ConvertRoutineDdl(const Node* node) {
       const auto& raw = CastNode<DropStmt>(node);
       const std::string kind = GetRoutineKind(raw.removeType);
       if (kind.empty()) return std::nullopt;
-      ast::DropRoutines drop{.has_if_exists = raw.missing_ok, .is_cascade = raw.behavior == DROP_CASCADE};
+      ast::DropRoutines drop{.has_if_exists = raw.missing_ok,
+                             .is_cascade = raw.behavior == DROP_CASCADE};
       for (const Node* object : GetElements(raw.objects))
         drop.routines.push_back(ConvertRoutineName(kind, object));
       return ast::Ddl{std::move(drop), "DROP " + absl::AsciiStrToUpper(kind)};
@@ -83,13 +84,15 @@ std::optional<ast::Ddl> TreeConverter::ConvertGrantExecution(const GrantStmt& no
                             .is_all_in_schemas = node.targtype == ACL_TARGET_ALL_IN_SCHEMA,
                             .grantees = ConvertRoles(node.grantees)};
   for (const Node* object : GetElements(node.objects)) {
-    grant.routines.push_back(grant.is_all_in_schemas ? ast::RoutineName{kind, {.name = ConvertScalar(object)}}
-                                                     : ConvertRoutineName(kind, object));
+    grant.routines.push_back(grant.is_all_in_schemas
+                                 ? ast::RoutineName{kind, {.name = ConvertScalar(object)}}
+                                 : ConvertRoutineName(kind, object));
   }
   for (const AccessPriv* privilege : GetElements<AccessPriv>(node.privileges)) {
     const std::string name = absl::AsciiStrToUpper(ToText(privilege->priv_name));
     if (name != "EXECUTE" || privilege->cols != nullptr)
-      Fail(sql_state::kInvalidGrantOperation, fmt::format("invalid privilege type {} for {}", name, kind));
+      Fail(sql_state::kInvalidGrantOperation,
+           fmt::format("invalid privilege type {} for {}", name, kind));
   }
   return ast::Ddl{std::move(grant), node.is_grant ? "GRANT" : "REVOKE"};
 }
@@ -112,7 +115,8 @@ ast::Ddl TreeConverter::ConvertCreateRoutine(const CreateFunctionStmt& node) {
     if (name == "language") routine.language = ConvertScalar(option->arg);
     if (name == "as") bodies = ConvertNames(&CastNode<List>(option->arg));
   }
-  if (routine.language.empty()) Fail(sql_state::kInvalidFunctionDefinition, "no language specified");
+  if (routine.language.empty())
+    Fail(sql_state::kInvalidFunctionDefinition, "no language specified");
   RefuseIf(routine.language != "sql" && routine.language != "plpgsql",
            fmt::format("language \"{}\"", routine.language));
   if (bodies.size() == 1) {
@@ -155,8 +159,10 @@ ast::RoutineOptions TreeConverter::ConvertRoutineOptions(const List* nodes) {
 std::vector<ast::RoutineParameter> TreeConverter::ConvertRoutineParameters(const List* nodes) {
   std::vector<ast::RoutineParameter> parameters;
   for (const FunctionParameter* node : GetElements<FunctionParameter>(nodes)) {
-    const auto mode = static_cast<ast::ParameterMode>(node->mode == FUNC_PARAM_DEFAULT ? FUNC_PARAM_IN : node->mode);
-    parameters.push_back({ToText(node->name), mode, ConvertDeclaredType(*node->argType), ConvertExpression(node->defexpr)});
+    const auto mode = static_cast<ast::ParameterMode>(
+        node->mode == FUNC_PARAM_DEFAULT ? FUNC_PARAM_IN : node->mode);
+    parameters.push_back({ToText(node->name), mode, ConvertDeclaredType(*node->argType),
+                          ConvertExpression(node->defexpr)});
   }
   return parameters;
 }

@@ -145,10 +145,10 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       return set;
     }
     case T_CallStmt:
-return ConvertCall(CastNode<CallStmt>(node));
-case T_DoStmt:
-return ConvertDo(CastNode<DoStmt>(node));
-case T_UnlistenStmt:
+      return ConvertCall(CastNode<CallStmt>(node));
+    case T_DoStmt:
+      return ConvertDo(CastNode<DoStmt>(node));
+    case T_UnlistenStmt:
       return ast::Unlisten{};
     default:
       return ConvertDdl(node);

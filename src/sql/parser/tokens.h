@@ -2,6 +2,9 @@
 
 // Work on the token stream, for what PostgreSQL's raw tree does not provide.
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,8 +13,6 @@
 
 #include "common/status.h"
 #include "sql/parser/ast_ddl.h"
-#include <absl/strings/ascii.h>
-#include <algorithm>
 
 namespace snapshard::sql {
 

@@ -140,17 +140,17 @@ class TreeConverter {
   std::optional<ast::Distribution> TakeDistribution();
 
   // convert_routine.cc. An empty result means that the statement concerns no routine.
-std::optional<ast::Ddl> ConvertRoutineDdl(const Node* node);
-std::optional<ast::Ddl> ConvertGrantExecution(const GrantStmt& node);
-ast::Ddl ConvertCreateRoutine(const CreateFunctionStmt& node);
-ast::RoutineOptions ConvertRoutineOptions(const List* nodes);
-std::vector<ast::RoutineParameter> ConvertRoutineParameters(const List* nodes);
-ast::DeclaredType ConvertDeclaredType(const TypeName& node);
-ast::RoutineName ConvertRoutineName(const std::string& kind, const void* node);
-ast::Query ConvertCall(const CallStmt& node);
-StatementNode ConvertDo(const DoStmt& node);
+  std::optional<ast::Ddl> ConvertRoutineDdl(const Node* node);
+  std::optional<ast::Ddl> ConvertGrantExecution(const GrantStmt& node);
+  ast::Ddl ConvertCreateRoutine(const CreateFunctionStmt& node);
+  ast::RoutineOptions ConvertRoutineOptions(const List* nodes);
+  std::vector<ast::RoutineParameter> ConvertRoutineParameters(const List* nodes);
+  ast::DeclaredType ConvertDeclaredType(const TypeName& node);
+  ast::RoutineName ConvertRoutineName(const std::string& kind, const void* node);
+  ast::Query ConvertCall(const CallStmt& node);
+  StatementNode ConvertDo(const DoStmt& node);
 
-// convert_ddl.cc
+  // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   static std::optional<ast::Ddl> ConvertConditionalDdl(const std::string& body);
   ast::Ddl ConvertCreateView(const ViewStmt& node);

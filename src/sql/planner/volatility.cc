@@ -3,8 +3,8 @@
 #include <set>
 
 #include "sql/catalog/catalog_functions.h"
-#include "sql/planner/analysis.h"
 #include "sql/functions/registry.h"
+#include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
 namespace {
@@ -136,7 +136,8 @@ bool HasDependentCalls(const BoundStatement& statement) {
   const bool reads_sequence = names.contains("currval") || names.contains("lastval");
   const bool reads_setting = names.contains("current_setting") ||
                              names.contains("current_schema") || names.contains("current_schemas");
-  return names.contains(kVolatileRoutineFunctionName) || (names.contains("nextval") && reads_sequence) ||
+  return names.contains(kVolatileRoutineFunctionName) ||
+         (names.contains("nextval") && reads_sequence) ||
          (names.contains("setval") && (reads_sequence || names.contains("nextval"))) ||
          (names.contains("set_config") && reads_setting);
 }

@@ -110,7 +110,8 @@ constexpr std::string_view kConditions =
 
 Result<SqlState> ParseCondition(std::string_view text) {
   constexpr size_t kCodeSize = 5;
-  if (text.size() == kCodeSize && text.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string_view::npos)
+  if (text.size() == kCodeSize &&
+      text.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string_view::npos)
     return SqlState(text);
   const std::string key = fmt::format(" {}=", text);
   const size_t offset = kConditions.find(key);

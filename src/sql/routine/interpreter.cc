@@ -14,13 +14,16 @@ constexpr size_t kMaxMessageSize = size_t{16} << 20;
 
 // OTHERS omits 0A000, so that no result silently differs from PostgreSQL's.
 bool MatchesCondition(SqlState code, SqlState condition) {
-  if (condition == sql_state::kSuccessfulCompletion) return code != sql_state::kAssertFailure && code != sql_state::kFeatureNotSupported;
-  return code == condition || (condition.GetText().ends_with("000") && code.GetText().starts_with(condition.GetText().substr(0, 2)));
+  if (condition == sql_state::kSuccessfulCompletion)
+    return code != sql_state::kAssertFailure && code != sql_state::kFeatureNotSupported;
+  return code == condition || (condition.GetText().ends_with("000") &&
+                               code.GetText().starts_with(condition.GetText().substr(0, 2)));
 }
 
 const Handler* FindHandler(const Block& block, SqlState code) {
   for (const Handler& handler : block.handlers) {
-    if (std::ranges::any_of(handler.conditions, std::bind_front(MatchesCondition, code))) return &handler;
+    if (std::ranges::any_of(handler.conditions, std::bind_front(MatchesCondition, code)))
+      return &handler;
   }
   return nullptr;
 }
@@ -38,7 +41,8 @@ std::string Error::* GetErrorField(std::string_view name) {
 TypedValue MakeText(std::string_view text) { return {Value::FromString(text), TypeId::kText}; }
 
 Error MakeNoHandlerError(std::string_view statement) {
-  return MakeError(sql_state::kNoActiveHandler, "{} cannot be used outside an exception handler", statement);
+  return MakeError(sql_state::kNoActiveHandler, "{} cannot be used outside an exception handler",
+                   statement);
 }
 
 // A row of NULLs stands in for a missing one.
@@ -64,7 +68,8 @@ Result<Value> ReplaceElement(const Value& source, int64_t subscript, Value eleme
   const int64_t first = std::min(old_first, subscript);
   const int64_t end = std::max(old_first + std::ssize(elements), subscript + 1);
   if (std::cmp_greater(end - first, kMaxArraySize))
-    return MakeError(sql_state::kProgramLimitExceeded, "array size exceeds the maximum allowed ({})", kMaxArraySize);
+    return MakeError(sql_state::kProgramLimitExceeded,
+                     "array size exceeds the maximum allowed ({})", kMaxArraySize);
   AddWork((end - first) * sizeof(Value));
   elements.insert(elements.begin(), old_first - first, Value());
   elements.resize(end - first);
@@ -74,8 +79,13 @@ Result<Value> ReplaceElement(const Value& source, int64_t subscript, Value eleme
 
 class Interpreter {
  public:
-  Interpreter(const Program& program, const RoutineDefinition& routine, const DataType& result_type, ProgramHost& host)
-      : program_(program), routine_(routine), result_type_(result_type), host_(host), variables_(program) {}
+  Interpreter(const Program& program, const RoutineDefinition& routine, const DataType& result_type,
+              ProgramHost& host)
+      : program_(program),
+        routine_(routine),
+        result_type_(result_type),
+        host_(host),
+        variables_(program) {}
 
   Task<Result<Value>> RunCall(RowView inputs) {
     for (size_t index = 0, input_index = 0; index < routine_.parameters.size(); ++index) {
@@ -91,12 +101,15 @@ class Interpreter {
       if (result_type_.type.Is(TypeId::kVoid)) co_return Value::FromString("");
       CO_RETURN_IF_ERROR(AddOutputs());
     }
-    co_return results_.empty() ? (routine_.is_procedure ? result_type_.MakeNullRow() : Value()) : results_[0];
+    co_return results_.empty() ? (routine_.is_procedure ? result_type_.MakeNullRow() : Value())
+                               : results_[0];
   }
 
   Error AddLocation(const Status& error) const {
-    return AddErrorContext(error, program_.is_sql ? fmt::format(R"(SQL function "{}")", routine_.name)
-                                                  : fmt::format("PL/pgSQL function {} line {}", routine_.name, line_number_));
+    return AddErrorContext(
+        error, program_.is_sql
+                   ? fmt::format(R"(SQL function "{}")", routine_.name)
+                   : fmt::format("PL/pgSQL function {} line {}", routine_.name, line_number_));
   }
 
  private:
@@ -115,25 +128,32 @@ class Interpreter {
     for (; !statements.empty() && flow_ == Flow::kNext; statements = statements.subspan(1)) {
       AddWork(kStatementCost);
       line_number_ = statements[0].line_number;
-      CO_RETURN_IF_ERROR(co_await std::visit([&](const auto& node) { return Run(node, {statements, ends_call}); }, statements[0].node));
+      CO_RETURN_IF_ERROR(
+          co_await std::visit([&](const auto& node) { return Run(node, {statements, ends_call}); },
+                              statements[0].node));
     }
     co_return Status();
   }
 
   Task<Status> Run(const Block& block, Position position) {
     for (const VariableIndex index : block.variables) CO_RETURN_IF_ERROR(co_await Declare(index));
-    CO_RETURN_IF_ERROR(co_await (block.handlers.empty() ? RunStatements(block.body, position.IsLast()) : RunWithHandlers(block)));
+    CO_RETURN_IF_ERROR(co_await (block.handlers.empty()
+                                     ? RunStatements(block.body, position.IsLast())
+                                     : RunWithHandlers(block)));
     if (flow_ == Flow::kExit && jump_depth_ == block.depth) flow_ = Flow::kNext;
     co_return Status();
   }
 
   Task<Status> RunWithHandlers(const Block& block) {
     const auto has_handler = [&](SqlState code) { return FindHandler(block, code) != nullptr; };
-    CO_ASSIGN_OR_RETURN(const auto caught, co_await host_.RunProtected(RunStatements(block.body, /*ends_call=*/false), has_handler));
+    CO_ASSIGN_OR_RETURN(
+        const auto caught,
+        co_await host_.RunProtected(RunStatements(block.body, /*ends_call=*/false), has_handler));
     if (!caught) co_return Status();
     const Error error = AddLocation(*caught);
-    for (const auto& [index, text] : {std::pair(block.state_variable, error.code.GetText()),
-                                      std::pair(block.message_variable, std::string_view(error.message))}) {
+    for (const auto& [index, text] :
+         {std::pair(block.state_variable, error.code.GetText()),
+          std::pair(block.message_variable, std::string_view(error.message))}) {
       variables_.Declare(index, {TypeId::kText});
       CO_RETURN_IF_ERROR(Assign({index}, MakeText(text)));
     }
@@ -149,10 +169,14 @@ class Interpreter {
       CO_ASSIGN_OR_RETURN(value, co_await Evaluate(*variable.initial_value));
     }
     if (variable.type_source == kName) {
-      CO_ASSIGN_OR_RETURN(ResolvedType resolved, ResolveDeclaredType(host_.GetCatalog(), host_.GetAccessContext(), variable.type));
+      CO_ASSIGN_OR_RETURN(
+          ResolvedType resolved,
+          ResolveDeclaredType(host_.GetCatalog(), host_.GetAccessContext(), variable.type));
       variables_.Declare(index, std::move(resolved.type));
     } else {
-      variables_.Declare(index, variable.type_source == kValue ? DataType{value.type} : variables_.GetType(variable.type_variable));
+      variables_.Declare(index, variable.type_source == kValue
+                                    ? DataType{value.type}
+                                    : variables_.GetType(variable.type_variable));
     }
     co_return Assign({index}, value);
   }
@@ -163,8 +187,11 @@ class Interpreter {
     if (!target.subscript) co_return Assign(target, value);
     TypedValue array = variables_.Read(target);
     if (!array.type.is_array)
-      co_return MakeError(sql_state::kFeatureNotSupported, "assignment to a subscript is supported only for an array");
-    CO_ASSIGN_OR_RETURN(const int64_t subscript, co_await EvaluateInteger(*target.subscript, "array subscript in assignment"));
+      co_return MakeError(sql_state::kFeatureNotSupported,
+                          "assignment to a subscript is supported only for an array");
+    CO_ASSIGN_OR_RETURN(
+        const int64_t subscript,
+        co_await EvaluateInteger(*target.subscript, "array subscript in assignment"));
     CO_ASSIGN_OR_RETURN(Value element, Convert(value, {array.type.GetElementType()}));
     CO_ASSIGN_OR_RETURN(array.value, ReplaceElement(array.value, subscript, std::move(element)));
     co_return Assign(target, array);
@@ -176,11 +203,15 @@ class Interpreter {
       CO_ASSIGN_OR_RETURN(const bool is_taken, co_await TestCondition(branch.condition));
       if (is_taken) co_return co_await RunStatements(branch.body, position.IsLast());
     }
-    co_return conditional.is_case ? MakeError(sql_state::kCaseNotFound, "case not found") : Status();
+    co_return conditional.is_case ? MakeError(sql_state::kCaseNotFound, "case not found")
+                                  : Status();
   }
 
   Task<Status> Run(const Loop& loop, Position /*position*/) {
-    CO_ASSIGN_OR_RETURN(const bool has_run, co_await std::visit([&](const auto& source) { return RunLoop(loop, source); }, loop.source));
+    CO_ASSIGN_OR_RETURN(
+        const bool has_run,
+        co_await std::visit([&](const auto& source) { return RunLoop(loop, source); },
+                            loop.source));
     if (!loop.targets.empty()) SetFound(has_run);
     if (flow_ == Flow::kExit && jump_depth_ == loop.depth) flow_ = Flow::kNext;
     co_return Status();
@@ -203,31 +234,40 @@ class Interpreter {
   }
 
   Task<Result<bool>> RunLoop(const Loop& loop, const Loop::Range& range) {
-    CO_ASSIGN_OR_RETURN(const int64_t first, co_await EvaluateInteger(range.first, "lower bound of FOR loop"));
-    CO_ASSIGN_OR_RETURN(const int64_t last, co_await EvaluateInteger(range.last, "upper bound of FOR loop"));
+    CO_ASSIGN_OR_RETURN(const int64_t first,
+                        co_await EvaluateInteger(range.first, "lower bound of FOR loop"));
+    CO_ASSIGN_OR_RETURN(const int64_t last,
+                        co_await EvaluateInteger(range.last, "upper bound of FOR loop"));
     int64_t step = 1;
     if (range.step) {
       CO_ASSIGN_OR_RETURN(step, co_await EvaluateInteger(*range.step, "BY value of FOR loop"));
     }
-    if (step <= 0) co_return MakeError(sql_state::kInvalidParameterValue, "BY value of FOR loop must be greater than zero");
+    if (step <= 0)
+      co_return MakeError(sql_state::kInvalidParameterValue,
+                          "BY value of FOR loop must be greater than zero");
     const int64_t sign = range.is_reverse ? -1 : 1;
-    for (int64_t value = first; sign * value <= sign * last && flow_ == Flow::kNext; value += sign * step) {
+    for (int64_t value = first; sign * value <= sign * last && flow_ == Flow::kNext;
+         value += sign * step) {
       variables_.Declare(loop.targets[0].variable, {TypeId::kInt4});
       CO_RETURN_IF_ERROR(Assign(loop.targets[0], {Value::FromInteger(value), TypeId::kInt4}));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
-    co_return sign * first <= sign * last;
+    co_return sign* first <= sign* last;
   }
 
   Task<Result<bool>> RunLoop(const Loop& loop, const Loop::Elements& source) {
     CO_ASSIGN_OR_RETURN(const TypedValue array, co_await Evaluate(source.array));
-    if (array.value.IsNull()) co_return MakeError(sql_state::kNullValueNotAllowed, "FOREACH expression must not be null");
+    if (array.value.IsNull())
+      co_return MakeError(sql_state::kNullValueNotAllowed, "FOREACH expression must not be null");
     if (!array.type.is_array)
-      co_return MakeError(sql_state::kDatatypeMismatch, "FOREACH expression must yield an array, not type {}", array.type.ToString());
+      co_return MakeError(sql_state::kDatatypeMismatch,
+                          "FOREACH expression must yield an array, not type {}",
+                          array.type.ToString());
     const Row& elements = array.value.AsArray().elements;
     for (size_t index = 0; index < elements.size() && flow_ == Flow::kNext; ++index) {
       const TypedValue element{elements[index], array.type.GetElementType()};
-      CO_RETURN_IF_ERROR(element.type.Is(TypeId::kRecord) ? AssignRow(loop.targets, element) : Assign(loop.targets[0], element));
+      CO_RETURN_IF_ERROR(element.type.Is(TypeId::kRecord) ? AssignRow(loop.targets, element)
+                                                          : Assign(loop.targets[0], element));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
     co_return !elements.empty();
@@ -235,7 +275,9 @@ class Interpreter {
 
   Task<Result<bool>> RunLoop(const Loop& loop, const Command& command) {
     CO_ASSIGN_OR_RETURN(QueryResult result, co_await RunCommand(command));
-    if (!result.returns_rows) co_return MakeError(sql_state::kInvalidCursorDefinition, "the query of a FOR loop must return rows");
+    if (!result.returns_rows)
+      co_return MakeError(sql_state::kInvalidCursorDefinition,
+                          "the query of a FOR loop must return rows");
     for (size_t index = 0; index < result.rows.GetRowCount() && flow_ == Flow::kNext; ++index) {
       CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, index));
       CO_RETURN_IF_ERROR(AssignRow(loop.targets, row));
@@ -275,12 +317,22 @@ class Interpreter {
         co_return AddResult(value);
       }
     }
-    CO_ASSIGN_OR_RETURN(QueryResult result, co_await RunCommand(command, routine_.returns_set ? QueryRequest::kAllRows : 1, position.IsLast()));
-    const bool is_row = program_.is_sql ? !IsWholeResult(result.types, result_type_) : result_type_.type.Is(TypeId::kRecord);
-    const auto expected = is_row ? std::span<const DataType>(result_type_.fields) : std::span(&result_type_, 1);
-    const auto is_matching = [&](Type type, const DataType& field) { return program_.is_sql || type.GetOid() == field.type.GetOid(); };
-    if (!result.returns_rows || (expected.empty() ? !result_type_.type.Is(TypeId::kRecord) : !std::ranges::equal(result.types, expected, is_matching)))
-      co_return MakeError(sql_state::kDatatypeMismatch, "structure of query does not match function result type");
+    CO_ASSIGN_OR_RETURN(
+        QueryResult result,
+        co_await RunCommand(command, routine_.returns_set ? QueryRequest::kAllRows : 1,
+                            position.IsLast()));
+    const bool is_row = program_.is_sql ? !IsWholeResult(result.types, result_type_)
+                                        : result_type_.type.Is(TypeId::kRecord);
+    const auto expected =
+        is_row ? std::span<const DataType>(result_type_.fields) : std::span(&result_type_, 1);
+    const auto is_matching = [&](Type type, const DataType& field) {
+      return program_.is_sql || type.GetOid() == field.type.GetOid();
+    };
+    if (!result.returns_rows ||
+        (expected.empty() ? !result_type_.type.Is(TypeId::kRecord)
+                          : !std::ranges::equal(result.types, expected, is_matching)))
+      co_return MakeError(sql_state::kDatatypeMismatch,
+                          "structure of query does not match function result type");
     for (size_t index = 0; index < result.rows.GetRowCount(); ++index) {
       CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, index));
       CO_RETURN_IF_ERROR(AddResult(is_row ? row : GetField(row, 0)));
@@ -291,27 +343,35 @@ class Interpreter {
   }
 
   Task<Status> Run(const Raise& raise, Position /*position*/) {
-    if (raise.is_rethrow) co_return handled_error_ != nullptr ? *handled_error_ : MakeNoHandlerError("RAISE without parameters");
+    if (raise.is_rethrow)
+      co_return handled_error_ != nullptr ? *handled_error_
+                                          : MakeNoHandlerError("RAISE without parameters");
     Error error{.code = raise.code.value_or(sql_state::kSuccessfulCompletion)};
     std::string condition = raise.condition;
     for (size_t index = 0; index < raise.message_parts.size(); ++index) {
       error.message += raise.message_parts[index];
       if (index == raise.arguments.size()) break;
-      CO_ASSIGN_OR_RETURN(const auto text, co_await EvaluateText(raise.arguments[index], error.message.size()));
+      CO_ASSIGN_OR_RETURN(const auto text,
+                          co_await EvaluateText(raise.arguments[index], error.message.size()));
       error.message += text.value_or("<NULL>");
     }
     for (const auto& [name, value] : raise.options) {
       CO_ASSIGN_OR_RETURN(const auto text, co_await EvaluateText(value));
-      if (!text) co_return MakeError(sql_state::kNullValueNotAllowed, "RAISE statement option cannot be null");
+      if (!text)
+        co_return MakeError(sql_state::kNullValueNotAllowed,
+                            "RAISE statement option cannot be null");
       if (name == "errcode") {
         CO_ASSIGN_OR_RETURN(error.code, ParseCondition(condition = *text));
       } else {
         error.*GetErrorField(name) = *text;
       }
     }
-    if (error.code == sql_state::kSuccessfulCompletion && raise.level == "exception") error.code = sql_state::kRaiseException;
-    if (error.code == sql_state::kSuccessfulCompletion && raise.level == "warning") error.code = sql_state::kWarning;
-    if (raise.message_parts.empty() && !raise.options.contains("message")) error.message = condition.empty() ? error.code.GetText() : condition;
+    if (error.code == sql_state::kSuccessfulCompletion && raise.level == "exception")
+      error.code = sql_state::kRaiseException;
+    if (error.code == sql_state::kSuccessfulCompletion && raise.level == "warning")
+      error.code = sql_state::kWarning;
+    if (raise.message_parts.empty() && !raise.options.contains("message"))
+      error.message = condition.empty() ? error.code.GetText() : condition;
     if (raise.level != "exception") co_return co_await host_.SendNotice(raise.level, error);
     host_.RecordRaise(error.code);
     co_return error;
@@ -333,9 +393,12 @@ class Interpreter {
     if (command.is_dynamic) {
       CO_ASSIGN_OR_RETURN(result, co_await RunCommand(command));
     } else {
-      std::vector<QueryRequest> requests = host_.HasStartedQuery() ? std::vector{MakeRequest(program_, variables_, execution)}
-                                           : ListCertainRequests(program_, variables_, position.statements, position.ends_call, host_);
-      const ExpressionPtr expression = execution.is_perform ? host_.FindExpression(command.query, requests[0].inputs) : nullptr;
+      std::vector<QueryRequest> requests =
+          !host_.NeedsLookahead() ? std::vector{MakeRequest(program_, variables_, execution)}
+                                  : ListCertainRequests(program_, variables_, position.statements,
+                                                        position.ends_call, host_);
+      const ExpressionPtr expression =
+          execution.is_perform ? host_.FindExpression(command.query, requests[0].inputs) : nullptr;
       if (expression != nullptr) {
         CO_RETURN_IF_ERROR((co_await Evaluate(*expression, requests[0].inputs)).GetStatus());
       } else {
@@ -347,31 +410,42 @@ class Interpreter {
     if (is_query && !command.is_dynamic) SetFound(row_count_ > 0);
     if (!execution.targets.empty()) co_return AssignInto(execution, result);
     if (!result.returns_rows || execution.is_perform || command.is_dynamic) co_return Status();
-    if (result.command == CommandKind::kCall) co_return AssignCallOutputs(program_.queries[command.query], result);
+    if (result.command == CommandKind::kCall)
+      co_return AssignCallOutputs(program_.queries[command.query], result);
     co_return Error{.code = sql_state::kSyntaxError,
                     .message = "query has no destination for result data",
                     .hint = "Use PERFORM to discard the results of a SELECT."};
   }
 
   Status AssignInto(const Execution& execution, QueryResult& result) {
-    if (!result.returns_rows) return MakeError(sql_state::kSyntaxError, "INTO used with a command that cannot return data");
+    if (!result.returns_rows)
+      return MakeError(sql_state::kSyntaxError, "INTO used with a command that cannot return data");
     const bool is_write = !execution.command.is_dynamic && result.command > CommandKind::kSelect;
-    if (execution.is_strict && result.row_count == 0) return MakeError(sql_state::kNoDataFound, "query returned no rows");
-    if ((execution.is_strict || is_write) && result.row_count > 1) return MakeError(sql_state::kTooManyRows, "query returned more than one row");
+    if (execution.is_strict && result.row_count == 0)
+      return MakeError(sql_state::kNoDataFound, "query returned no rows");
+    if ((execution.is_strict || is_write) && result.row_count > 1)
+      return MakeError(sql_state::kTooManyRows, "query returned more than one row");
     ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
     return AssignRow(execution.targets, row);
   }
 
   Status AssignCallOutputs(const Query& query, QueryResult& result) {
     const auto& select = std::get<ast::Select>(query.node->GetIf<ast::Query>()->body);
-    const ast::ExpressionList& arguments = select.items[0].expression->GetIf<ast::FunctionCall>()->arguments;
+    const ast::ExpressionList& arguments =
+        select.items[0].expression->GetIf<ast::FunctionCall>()->arguments;
     ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
     for (size_t index = 0; index < result.types.size(); ++index) {
       const size_t argument_index = result.output_argument_indexes[index];
-      const auto* name = argument_index < arguments.size() ? arguments[argument_index]->GetIf<ast::ColumnReference>() : nullptr;
-      const auto reference = std::ranges::find(query.references, name ? name->names : ast::NameList(), &Reference::names);
-      if (reference == query.references.end() || program_.variables[reference->target.variable].is_constant) {
-        return MakeError(sql_state::kSyntaxError, R"(the argument for the output parameter "{}" is not writable)", result.names[index]);
+      const auto* name = argument_index < arguments.size()
+                             ? arguments[argument_index]->GetIf<ast::ColumnReference>()
+                             : nullptr;
+      const auto reference = std::ranges::find(
+          query.references, name ? name->names : ast::NameList(), &Reference::names);
+      if (reference == query.references.end() ||
+          program_.variables[reference->target.variable].is_constant) {
+        return MakeError(sql_state::kSyntaxError,
+                         R"(the argument for the output parameter "{}" is not writable)",
+                         result.names[index]);
       }
       RETURN_IF_ERROR(Assign(reference->target, GetField(row, index)));
     }
@@ -379,20 +453,28 @@ class Interpreter {
   }
 
   Task<Status> Run(const Diagnostics& diagnostics, Position /*position*/) {
-    if (diagnostics.is_stacked && handled_error_ == nullptr) co_return MakeNoHandlerError("GET STACKED DIAGNOSTICS");
+    if (diagnostics.is_stacked && handled_error_ == nullptr)
+      co_return MakeNoHandlerError("GET STACKED DIAGNOSTICS");
     for (const auto& [target, name] : diagnostics.items) {
-      CO_RETURN_IF_ERROR(Assign(target, !diagnostics.is_stacked ? TypedValue{Value::FromInteger(row_count_), TypeId::kInt8}
-                                        : name == "returned_sqlstate" ? MakeText(handled_error_->code.GetText())
-                                                                      : MakeText(handled_error_->*GetErrorField(name))));
+      CO_RETURN_IF_ERROR(Assign(
+          target, !diagnostics.is_stacked
+                      ? TypedValue{Value::FromInteger(row_count_), TypeId::kInt8}
+                  : name == "returned_sqlstate" ? MakeText(handled_error_->code.GetText())
+                                                : MakeText(handled_error_->*GetErrorField(name))));
     }
     co_return Status();
   }
 
-  Task<Result<QueryResult>> RunCommand(const Command& command, uint64_t max_row_count = QueryRequest::kAllRows, bool is_last = false) {
-    QueryRequest request{.index = command.query, .max_row_count = max_row_count, .is_last = is_last};
+  Task<Result<QueryResult>> RunCommand(const Command& command,
+                                       uint64_t max_row_count = QueryRequest::kAllRows,
+                                       bool is_last = false) {
+    QueryRequest request{
+        .index = command.query, .max_row_count = max_row_count, .is_last = is_last};
     if (command.is_dynamic) {
       CO_ASSIGN_OR_RETURN(request.dynamic_text, co_await EvaluateText(command.query));
-      if (!request.dynamic_text) co_return MakeError(sql_state::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+      if (!request.dynamic_text)
+        co_return MakeError(sql_state::kNullValueNotAllowed,
+                            "query string argument of EXECUTE is null");
     } else {
       request.inputs = variables_.GetInputs(program_.queries[command.query]);
     }
@@ -412,11 +494,17 @@ class Interpreter {
   }
 
   Task<Result<TypedValue>> Evaluate(QueryIndex index) {
-    QueryRequest request{.index = index, .inputs = variables_.GetInputs(program_.queries[index]), .max_row_count = 2};
-    if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs)) co_return co_await Evaluate(*expression, request.inputs);
+    QueryRequest request{.index = index,
+                         .inputs = variables_.GetInputs(program_.queries[index]),
+                         .max_row_count = 2};
+    if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs))
+      co_return co_await Evaluate(*expression, request.inputs);
     CO_ASSIGN_OR_RETURN(QueryResult result, co_await host_.RunQuery({&request, 1}));
-    if (result.types.size() != 1) co_return MakeError(sql_state::kSyntaxError, "query returned {} columns", result.types.size());
-    if (result.row_count > 1) co_return MakeError(sql_state::kCardinalityViolation, "query returned more than one row");
+    if (result.types.size() != 1)
+      co_return MakeError(sql_state::kSyntaxError, "query returned {} columns",
+                          result.types.size());
+    if (result.row_count > 1)
+      co_return MakeError(sql_state::kCardinalityViolation, "query returned more than one row");
     CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
     co_return GetField(row, 0);
   }
@@ -431,7 +519,8 @@ class Interpreter {
 
   Task<Result<int64_t>> EvaluateInteger(QueryIndex index, std::string_view description) {
     CO_ASSIGN_OR_RETURN(const TypedValue value, co_await Evaluate(index));
-    if (value.value.IsNull()) co_return MakeError(sql_state::kNullValueNotAllowed, "{} cannot be null", description);
+    if (value.value.IsNull())
+      co_return MakeError(sql_state::kNullValueNotAllowed, "{} cannot be null", description);
     CO_ASSIGN_OR_RETURN(const Value number, Convert(value, {TypeId::kInt4}));
     co_return number.AsInteger();
   }
@@ -443,7 +532,9 @@ class Interpreter {
     std::string text = FormatValue(value.type, value.value, host_.GetEvaluationContext().settings);
     AddWork(text.size());
     if (prefix_size + text.size() <= kMaxMessageSize) co_return text;
-    co_return MakeError(sql_state::kProgramLimitExceeded, "text of RAISE, ASSERT or EXECUTE exceeds the limit of {} bytes", kMaxMessageSize);
+    co_return MakeError(sql_state::kProgramLimitExceeded,
+                        "text of RAISE, ASSERT or EXECUTE exceeds the limit of {} bytes",
+                        kMaxMessageSize);
   }
 
   Result<Value> Convert(const TypedValue& value, const DataType& type) {
@@ -463,18 +554,25 @@ class Interpreter {
 
   static Status CheckFieldCount(const Value& value, const DataType& type) {
     if (type.fields.empty() || value.IsNull() ||
-        (value.GetKind() == ValueKind::kRecord && value.AsRecord().fields.size() == type.fields.size()))
+        (value.GetKind() == ValueKind::kRecord &&
+         value.AsRecord().fields.size() == type.fields.size()))
       return {};
-    return MakeError(sql_state::kDatatypeMismatch, "value does not match the expected row type, which has {} fields", type.fields.size());
+    return MakeError(sql_state::kDatatypeMismatch,
+                     "value does not match the expected row type, which has {} fields",
+                     type.fields.size());
   }
 
   Status AssignRow(std::span<const Target> targets, const TypedValue& row) {
-    if (targets.size() == 1 && variables_.Read(targets[0]).type.Is(TypeId::kRecord)) return Assign(targets[0], row);
-    for (size_t index = 0; index < targets.size(); ++index) RETURN_IF_ERROR(Assign(targets[index], GetField(row, index)));
+    if (targets.size() == 1 && variables_.Read(targets[0]).type.Is(TypeId::kRecord))
+      return Assign(targets[0], row);
+    for (size_t index = 0; index < targets.size(); ++index)
+      RETURN_IF_ERROR(Assign(targets[index], GetField(row, index)));
     return {};
   }
 
-  void SetFound(bool is_found) { CHECK_OK(Assign({program_.found_variable}, {Value::FromBool(is_found), TypeId::kBool})); }
+  void SetFound(bool is_found) {
+    CHECK_OK(Assign({program_.found_variable}, {Value::FromBool(is_found), TypeId::kBool}));
+  }
 
   Status AddResult(const TypedValue& value) {
     RETURN_IF_ERROR(CheckFieldCount(value.value, result_type_));
@@ -493,8 +591,11 @@ class Interpreter {
       outputs.fields.push_back(std::move(value));
       outputs.types.push_back(type);
     }
-    if (outputs.fields.empty()) return MakeError(sql_state::kNoReturnStatement, "control reached end of function without RETURN");
-    if (outputs.fields.size() == 1 && !routine_.is_procedure) return AddResult({outputs.fields[0], outputs.types[0]});
+    if (outputs.fields.empty())
+      return MakeError(sql_state::kNoReturnStatement,
+                       "control reached end of function without RETURN");
+    if (outputs.fields.size() == 1 && !routine_.is_procedure)
+      return AddResult({outputs.fields[0], outputs.types[0]});
     return AddResult({Value::FromRecord(std::move(outputs)), TypeId::kRecord});
   }
 
@@ -514,8 +615,8 @@ class Interpreter {
 
 }  // namespace
 
-Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine, RowView inputs,
-                               const DataType& result_type, ProgramHost& host) {
+Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine,
+                               RowView inputs, const DataType& result_type, ProgramHost& host) {
   Interpreter interpreter(program, routine, result_type, host);
   Result<Value> result = co_await interpreter.RunCall(inputs);
   if (result.IsOk()) co_return result;

@@ -6,7 +6,7 @@ namespace snapshard::sql::program {
 
 // Runs one call of `program`, the body of `routine`, within a computation. Returns a value of
 // `result_type`, or for a set an array of them. The arguments outlive the task.
-Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine, RowView inputs,
-                               const DataType& result_type, ProgramHost& host);
+Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine,
+                               RowView inputs, const DataType& result_type, ProgramHost& host);
 
 }  // namespace snapshard::sql::program

@@ -66,12 +66,15 @@ class Parser {
   }
 
   size_t GetLineNumber() {
-    for (; counted_size_ < GetToken().offset; ++counted_size_) line_number_ += text_[counted_size_] == '\n' ? 1 : 0;
+    for (; counted_size_ < GetToken().offset; ++counted_size_)
+      line_number_ += text_[counted_size_] == '\n' ? 1 : 0;
     return line_number_;
   }
 
  private:
-  const Token& GetToken(size_t distance = 0) const { return tokens_[std::min(index_ + distance, tokens_.size() - 1)]; }
+  const Token& GetToken(size_t distance = 0) const {
+    return tokens_[std::min(index_ + distance, tokens_.size() - 1)];
+  }
   bool IsAtEnd() const { return index_ + 1 == tokens_.size(); }
   bool IsAt(Words words) const {
     return std::ranges::any_of(words, [&](std::string_view word) { return GetToken().Is(word); });
@@ -124,7 +127,8 @@ class Parser {
   }
 
   Status ParseCompilerOption() {
-    if (!Accept("variable_conflict")) return MakeUnsupportedError(fmt::format("#{}", GetToken().text));
+    if (!Accept("variable_conflict"))
+      return MakeUnsupportedError(fmt::format("#{}", GetToken().text));
     NameConflictRule& rule = builder_.GetProgram().conflict_rule;
     rule = Accept("use_variable") ? NameConflictRule::kUseVariable
            : Accept("use_column") ? NameConflictRule::kUseColumn
@@ -167,7 +171,8 @@ class Parser {
     Handler handler;
     RETURN_IF_ERROR(Expect("when"));
     do {
-      ASSIGN_OR_RETURN(const std::string name, Accept("sqlstate") ? ReadString({"or", "then"}) : ReadName());
+      ASSIGN_OR_RETURN(const std::string name,
+                       Accept("sqlstate") ? ReadString({"or", "then"}) : ReadName());
       ASSIGN_OR_RETURN(handler.conditions.emplace_back(),
                        name == "others" ? sql_state::kSuccessfulCompletion : ParseCondition(name));
     } while (Accept("or"));
@@ -183,7 +188,8 @@ class Parser {
       RETURN_IF_ERROR(Expect("for"));
       const auto target = builder_.FindVariable(ReadDottedName(tokens_, index_));
       if (!target || !target->field.empty())
-        return MakeError(sql_state::kUndefinedObject, R"(alias "{}" names no variable)", variable.name);
+        return MakeError(sql_state::kUndefinedObject, R"(alias "{}" names no variable)",
+                         variable.name);
       RETURN_IF_ERROR(builder_.DeclareName(variable.name, target->variable));
       return Expect(";");
     }
@@ -196,7 +202,8 @@ class Parser {
     if (AcceptAssignmentSign() || Accept("default")) {
       ASSIGN_OR_RETURN(variable.initial_value, ParseExpression());
     } else if (variable.is_not_null) {
-      return MakeError(sql_state::kNullValueNotAllowed, R"(NOT NULL variable "{}" must have a default value)", variable.name);
+      return MakeError(sql_state::kNullValueNotAllowed,
+                       R"(NOT NULL variable "{}" must have a default value)", variable.name);
     }
     block.variables.push_back(builder_.AddVariable(variable));
     RETURN_IF_ERROR(builder_.DeclareName(variable.name, block.variables.back()));
@@ -209,7 +216,8 @@ class Parser {
     if (names.empty() || !Accept("%")) {
       index_ = start_index;
       ASSIGN_OR_RETURN(const auto text, ReadText({"collate", "not", ":=", "=", "default"}));
-      ASSIGN_OR_RETURN(const auto cast, ParseSoleExpression<ast::Cast>(fmt::format("CAST(NULL AS {})", text)));
+      ASSIGN_OR_RETURN(const auto cast,
+                       ParseSoleExpression<ast::Cast>(fmt::format("CAST(NULL AS {})", text)));
       variable.type.type = cast->type;
       return {};
     }
@@ -229,7 +237,9 @@ class Parser {
   Result<Statements> ParseStatementList() {
     const ScopedValue depth(depth_, depth_ + 1);
     if (depth_ > kMaxStatementDepth) {
-      return MakeError(sql_state::kStatementTooComplex, "PL/pgSQL statements are nested more than {} levels deep", kMaxStatementDepth);
+      return MakeError(sql_state::kStatementTooComplex,
+                       "PL/pgSQL statements are nested more than {} levels deep",
+                       kMaxStatementDepth);
     }
     Statements statements;
     while (!IsAt({"end", "else", "elsif", "elseif", "when", "exception"})) {
@@ -277,9 +287,13 @@ class Parser {
     const ast::NameList names = ReadDottedName(tokens_, index_);
     if (names.empty()) return MakeSyntaxError();
     std::optional<Target> target = builder_.FindVariable(names);
-    if (!target) return MakeError(sql_state::kSyntaxError, R"("{}" is not a known variable)", fmt::join(names, "."));
-    if (const Variable& variable = builder_.GetProgram().variables[target->variable]; variable.is_constant)
-      return MakeError(sql_state::kErrorInAssignment, R"(variable "{}" is declared CONSTANT)", variable.name);
+    if (!target)
+      return MakeError(sql_state::kSyntaxError, R"("{}" is not a known variable)",
+                       fmt::join(names, "."));
+    if (const Variable& variable = builder_.GetProgram().variables[target->variable];
+        variable.is_constant)
+      return MakeError(sql_state::kErrorInAssignment, R"(variable "{}" is declared CONSTANT)",
+                       variable.name);
     return *std::move(target);
   }
 
@@ -295,7 +309,8 @@ class Parser {
     ASSIGN_OR_RETURN(assignment.target, ParseTarget());
     if (Accept("[")) {
       ASSIGN_OR_RETURN(assignment.target.subscript, ParseExpression({"]", ":"}));
-      if (!Accept("]") || IsAt({"[", "."})) return MakeUnsupportedError("assignment to a slice or to a part of an element");
+      if (!Accept("]") || IsAt({"[", "."}))
+        return MakeUnsupportedError("assignment to a slice or to a part of an element");
     }
     if (!AcceptAssignmentSign()) return MakeSyntaxError();
     ASSIGN_OR_RETURN(assignment.value, ParseExpression());
@@ -337,9 +352,10 @@ class Parser {
     do {
       RETURN_IF_ERROR(Expect("when"));
       ASSIGN_OR_RETURN(const std::string_view text, ReadText({"then"}));
-      ASSIGN_OR_RETURN(const QueryIndex condition,
-                       builder_.AddQuery(conditional.operand ? fmt::format("SELECT \"{}\" IN ({})", name, text)
-                                                             : fmt::format("SELECT {}", text)));
+      ASSIGN_OR_RETURN(
+          const QueryIndex condition,
+          builder_.AddQuery(conditional.operand ? fmt::format("SELECT \"{}\" IN ({})", name, text)
+                                                : fmt::format("SELECT {}", text)));
       RETURN_IF_ERROR(ParseBranch(condition, conditional));
     } while (IsAt({"when"}));
     return FinishConditional(std::move(conditional));
@@ -413,7 +429,8 @@ class Parser {
   }
 
   Status ParseInto(Execution& execution) {
-    if (!execution.targets.empty()) return MakeError(sql_state::kSyntaxError, "INTO specified more than once");
+    if (!execution.targets.empty())
+      return MakeError(sql_state::kSyntaxError, "INTO specified more than once");
     execution.is_strict = Accept("strict");
     return ParseTargets(execution.targets);
   }
@@ -445,7 +462,8 @@ class Parser {
 
   Result<Node> ParseJump(bool is_continue) {
     Jump jump{.is_continue = is_continue};
-    ASSIGN_OR_RETURN(const std::string label, IsAt({";", "when"}) ? Result<std::string>("") : ReadName());
+    ASSIGN_OR_RETURN(const std::string label,
+                     IsAt({";", "when"}) ? Result<std::string>("") : ReadName());
     ASSIGN_OR_RETURN(jump.depth, builder_.ResolveJump(label, is_continue));
     if (Accept("when")) {
       ASSIGN_OR_RETURN(jump.condition, ParseExpression());
@@ -455,20 +473,24 @@ class Parser {
 
   Result<Node> ParseReturn() {
     // In a function that returns one value, these words can be variables.
-    const bool is_variable = !signature_.returns_set && builder_.FindVariable(ast::NameList{GetIdentifier(GetToken())});
+    const bool is_variable =
+        !signature_.returns_set && builder_.FindVariable(ast::NameList{GetIdentifier(GetToken())});
     const bool adds_rows = IsAt({"next", "query"}) && !is_variable;
     if (adds_rows && !signature_.returns_set)
-      return MakeError(sql_state::kDatatypeMismatch, "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function");
+      return MakeError(sql_state::kDatatypeMismatch,
+                       "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function");
     if (adds_rows && Accept("query")) {
       ASSIGN_OR_RETURN(Command command, ParseCommand(";"));
       return ReturnQuery{std::move(command)};
     }
     Return statement{.is_next = adds_rows && Accept("next")};
-    if (!signature_.has_outputs && !signature_.returns_void && signature_.returns_set == statement.is_next) {
+    if (!signature_.has_outputs && !signature_.returns_void &&
+        signature_.returns_set == statement.is_next) {
       ASSIGN_OR_RETURN(statement.value, ParseExpression());
     } else if (!IsAt({";"})) {
       return MakeError(sql_state::kDatatypeMismatch,
-                       "RETURN cannot have a parameter in a function that returns void or a set, or has OUT parameters");
+                       "RETURN cannot have a parameter in a function that returns void or a set, "
+                       "or has OUT parameters");
     }
     return statement;
   }
@@ -499,10 +521,13 @@ class Parser {
   }
 
   Status ParseRaiseOption(Raise& raise) {
-    if (IsAt({"datatype", "schema"})) return MakeUnsupportedError(fmt::format("RAISE option {}", GetToken().text));
-    if (!IsAt({"errcode", "message", "detail", "hint", "column", "constraint", "table"})) return MakeSyntaxError();
+    if (IsAt({"datatype", "schema"}))
+      return MakeUnsupportedError(fmt::format("RAISE option {}", GetToken().text));
+    if (!IsAt({"errcode", "message", "detail", "hint", "column", "constraint", "table"}))
+      return MakeSyntaxError();
     const std::string name = *ReadName();
-    if (raise.options.contains(name) || (name == "errcode" && raise.code) || (name == "message" && !raise.message_parts.empty()))
+    if (raise.options.contains(name) || (name == "errcode" && raise.code) ||
+        (name == "message" && !raise.message_parts.empty()))
       return MakeError(sql_state::kSyntaxError, "RAISE option already specified: {}", name);
     if (!AcceptAssignmentSign()) return MakeSyntaxError();
     ASSIGN_OR_RETURN(raise.options[name], ParseExpression({","}));
@@ -527,10 +552,13 @@ class Parser {
       ASSIGN_OR_RETURN(std::string item, ReadName());
       if (Contains({"pg_context", "pg_datatype_name", "schema_name"}, item))
         return MakeUnsupportedError("diagnostics item " + absl::AsciiStrToUpper(item));
-      const bool describes_error = Contains({"returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint",
-                                             "pg_exception_context", "column_name", "constraint_name", "table_name"}, item);
+      const bool describes_error =
+          Contains({"returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint",
+                    "pg_exception_context", "column_name", "constraint_name", "table_name"},
+                   item);
       if (diagnostics.is_stacked ? !describes_error : item != "row_count")
-        return MakeError(sql_state::kSyntaxError, R"(diagnostics item "{}" is not allowed here)", item);
+        return MakeError(sql_state::kSyntaxError, R"(diagnostics item "{}" is not allowed here)",
+                         item);
       diagnostics.items.emplace_back(std::move(target), std::move(item));
     } while (Accept(","));
     return diagnostics;
@@ -553,7 +581,8 @@ Status ParsePlpgsql(std::string_view body, const Signature& signature, ProgramBu
   const Status status = parser.ParseBody();
   if (status.IsOk()) return {};
   Error error = status.GetError();
-  error.context = fmt::format(R"(compilation of PL/pgSQL function "{}" near line {})", signature.name, parser.GetLineNumber());
+  error.context = fmt::format(R"(compilation of PL/pgSQL function "{}" near line {})",
+                              signature.name, parser.GetLineNumber());
   return error;
 }
 

@@ -135,8 +135,8 @@ struct Raise {
   std::string level = "exception";
   bool is_rethrow = false;
   std::optional<SqlState> code;
-  std::string condition;                      // As written.
-  std::vector<std::string> message_parts;     // The format, split at each placeholder.
+  std::string condition;                   // As written.
+  std::vector<std::string> message_parts;  // The format, split at each placeholder.
   std::vector<QueryIndex> arguments;
   std::map<std::string, QueryIndex> options;  // By lower-case name.
 };

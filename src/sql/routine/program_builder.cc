@@ -17,8 +17,9 @@ Status ParseSql(std::string_view body, const Signature& signature, ProgramBuilde
   Program& program = builder.GetProgram();
   program.conflict_rule = NameConflictRule::kUseColumn;
   for (const ast::StatementPointer& statement : statements) {
-    ASSIGN_OR_RETURN(const QueryIndex query,
-                     builder.AddQuery(std::string(body.substr(statement->text_offset, statement->text_size))));
+    ASSIGN_OR_RETURN(
+        const QueryIndex query,
+        builder.AddQuery(std::string(body.substr(statement->text_offset, statement->text_size))));
     if (statement == statements.back() && !signature.returns_void) {
       program.body.push_back({ReturnQuery{{query}}});
     } else {
@@ -32,7 +33,8 @@ Status ParseSql(std::string_view body, const Signature& signature, ProgramBuilde
 
 std::string GetIdentifier(const Token& token) {
   const std::string text(token.text);
-  if (text.size() > 1 && text[0] == '$' && absl::ascii_isdigit(text[1])) return std::string(token.text);
+  if (text.size() > 1 && text[0] == '$' && absl::ascii_isdigit(text[1]))
+    return std::string(token.text);
   std::string name;
   if (text.starts_with('"')) {
     name = absl::StrReplaceAll(text.substr(1, text.size() - 2), {{"\"\"", "\""}});
@@ -75,11 +77,14 @@ Result<ScopeDepth> ProgramBuilder::ResolveJump(const std::string& label, bool is
     const Scope& scope = scopes_[depth];
     if (label.empty() ? !scope.is_loop : scope.label != label) continue;
     if (scope.is_loop || !is_continue) return depth;
-    return MakeError(sql_state::kSyntaxError, R"(block label "{}" cannot be used in CONTINUE)", label);
+    return MakeError(sql_state::kSyntaxError, R"(block label "{}" cannot be used in CONTINUE)",
+                     label);
   }
   if (label.empty())
-    return MakeError(sql_state::kSyntaxError, "{} cannot be used outside a loop", is_continue ? "CONTINUE" : "EXIT");
-  return MakeError(sql_state::kSyntaxError, R"(no enclosing block or loop has the label "{}")", label);
+    return MakeError(sql_state::kSyntaxError, "{} cannot be used outside a loop",
+                     is_continue ? "CONTINUE" : "EXIT");
+  return MakeError(sql_state::kSyntaxError, R"(no enclosing block or loop has the label "{}")",
+                   label);
 }
 
 VariableIndex ProgramBuilder::AddVariable(Variable variable) {
@@ -92,7 +97,8 @@ Status ProgramBuilder::DeclareName(const std::string& name, VariableIndex variab
   return MakeError(sql_state::kSyntaxError, R"(duplicate declaration at or near "{}")", name);
 }
 
-VariableIndex ProgramBuilder::DeclareImplicitVariable(const std::string& name, std::string type_name) {
+VariableIndex ProgramBuilder::DeclareImplicitVariable(const std::string& name,
+                                                      std::string type_name) {
   Variable variable{name};
   variable.type.type.name = {"pg_catalog", std::move(type_name)};
   return scopes_.back().variables[name] = AddVariable(std::move(variable));
@@ -102,7 +108,8 @@ std::optional<Target> ProgramBuilder::FindVariable(std::span<const std::string> 
   for (auto scope = scopes_.rbegin(); scope != scopes_.rend() && !names.empty(); ++scope) {
     for (const size_t label_count : {1, 0}) {
       const auto rest = names.subspan(label_count);
-      if (rest.empty() || rest.size() > 2 || (label_count == 1 && names[0] != scope->label)) continue;
+      if (rest.empty() || rest.size() > 2 || (label_count == 1 && names[0] != scope->label))
+        continue;
       if (const auto entry = scope->variables.find(rest[0]); entry != scope->variables.end())
         return Target{entry->second, rest.size() == 2 ? rest[1] : ""};
     }
@@ -133,7 +140,8 @@ std::vector<Reference> ProgramBuilder::ListReferences(std::string_view text) con
   }
   std::vector<Reference> references;
   for (const auto& [names, is_star] : written_names) {
-    if (auto target = FindVariable(names)) references.push_back({names, *std::move(target), is_star});
+    if (auto target = FindVariable(names))
+      references.push_back({names, *std::move(target), is_star});
   }
   return references;
 }
@@ -142,14 +150,16 @@ Result<QueryIndex> ProgramBuilder::AddQuery(std::string text) {
   ASSIGN_OR_RETURN(const auto statements, ParseStatements(text));
   if (statements.size() != 1) return MakeError(sql_state::kSyntaxError, "missing SQL statement");
   std::vector<Reference> references = ListReferences(text);
-  program_.queries.push_back({std::make_shared<const std::string>(std::move(text)), statements[0], std::move(references)});
+  program_.queries.push_back(
+      {std::make_shared<const std::string>(std::move(text)), statements[0], std::move(references)});
   return program_.queries.size() - 1;
 }
 
 Result<Program> ParseProgram(std::string_view body, const Signature& signature) {
   if (body.size() > kMaxBodySize) {
-    return MakeError(sql_state::kProgramLimitExceeded, "function body of {} bytes exceeds the limit of {} bytes",
-                     body.size(), kMaxBodySize);
+    return MakeError(sql_state::kProgramLimitExceeded,
+                     "function body of {} bytes exceeds the limit of {} bytes", body.size(),
+                     kMaxBodySize);
   }
   RETURN_IF_ERROR(CheckLexerCost(body));
   ProgramBuilder builder(signature);

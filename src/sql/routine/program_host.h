@@ -45,17 +45,18 @@ class ProgramHost {
   // Runs the first of `requests`, and may start the others. Unless the call fails first, those
   // must be its next queries.
   virtual Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) = 0;
-  // Whether the next query has started in that way. RunQuery() then needs only its row limit.
-  virtual bool HasStartedQuery() const = 0;
+  // Whether RunQuery() could use further requests, or QueryRequest::is_last.
+  virtual bool NeedsLookahead() const = 0;
 
   // Runs `body` under a savepoint. If it fails with an error that may be caught and for which
   // `has_handler` holds, undoes its effects and returns that error as the value.
-  virtual Task<Result<std::optional<Error>>> RunProtected(Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) = 0;
+  virtual Task<Result<std::optional<Error>>> RunProtected(
+      Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) = 0;
 
   // The program fails with `code` by its own choice, so a handler may catch it whatever it is.
-virtual void RecordRaise(SqlState code) = 0;
+  virtual void RecordRaise(SqlState code) = 0;
 
-// `level` is as in Raise.
+  // `level` is as in Raise.
   virtual Task<Status> SendNotice(std::string_view level, const Error& notice) = 0;
 
  protected:

@@ -13,34 +13,42 @@ Status CheckResult(const BindResult& bound, const DataType& result) {
   for (const ResultColumn& column : bound.columns) types.push_back(column.type);
   const auto is_assignable = [](Type source, const DataType& target) {
     // An untyped literal has become text.
-    return source.Is(TypeId::kText) || ExpressionResolver::CanCoerce(source, target.type, CoercionContext::kAssignment);
+    return source.Is(TypeId::kText) ||
+           ExpressionResolver::CanCoerce(source, target.type, CoercionContext::kAssignment);
   };
   const bool is_matching = IsWholeResult(types, result) ? is_assignable(types[0], result)
-                           : result.fields.empty()      ? result.type.Is(TypeId::kRecord)
-                                                        : std::ranges::equal(types, result.fields, is_assignable);
+                           : result.fields.empty()
+                               ? result.type.Is(TypeId::kRecord)
+                               : std::ranges::equal(types, result.fields, is_assignable);
   if (bound.returns_rows && is_matching) return {};
-  return MakeError(sql_state::kInvalidFunctionDefinition, "return type mismatch in function declared to return {}", result.type.ToString());
+  return MakeError(sql_state::kInvalidFunctionDefinition,
+                   "return type mismatch in function declared to return {}",
+                   result.type.ToString());
 }
 
 }  // namespace
 
 Signature GetSignature(const RoutineDefinition& routine) {
-  Signature signature{.name = routine.name,
-                      .is_sql = routine.language == "sql",
-                      .has_outputs = std::ranges::any_of(routine.parameters, &RoutineParameter::IsOutput),
-                      .returns_void = routine.result_type_id == Type(TypeId::kVoid).GetOid(),
-                      .returns_set = routine.returns_set};
-  for (const RoutineParameter& parameter : routine.parameters) signature.parameters.push_back({parameter.name, parameter.IsInput()});
+  Signature signature{
+      .name = routine.name,
+      .is_sql = routine.language == "sql",
+      .has_outputs = std::ranges::any_of(routine.parameters, &RoutineParameter::IsOutput),
+      .returns_void = routine.result_type_id == Type(TypeId::kVoid).GetOid(),
+      .returns_set = routine.returns_set};
+  for (const RoutineParameter& parameter : routine.parameters)
+    signature.parameters.push_back({parameter.name, parameter.IsInput()});
   return signature;
 }
 
 bool IsWholeResult(std::span<const Type> column_types, const DataType& result) {
   if (column_types.size() != 1) return false;
   if (!result.type.Is(TypeId::kRecord)) return true;
-  return column_types[0].Is(TypeId::kRecord) && (result.fields.size() != 1 || !result.fields[0].type.Is(TypeId::kRecord));
+  return column_types[0].Is(TypeId::kRecord) &&
+         (result.fields.size() != 1 || !result.fields[0].type.Is(TypeId::kRecord));
 }
 
-Status ValidateBody(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine) {
+Status ValidateBody(const Catalog& catalog, const AccessContext& access,
+                    const RoutineDefinition& routine) {
   ASSIGN_OR_RETURN(const Program program, ParseProgram(routine.body, GetSignature(routine)));
   if (!program.is_sql) return {};
   AccessContext body_access = access;
@@ -56,11 +64,16 @@ Status ValidateBody(const Catalog& catalog, const AccessContext& access, const R
     if (node == nullptr) break;  // It may create what the later queries use.
     const QueryInputs inputs = variables.GetInputs(query);
     const VariableNames names = ListVariableNames(program, query, inputs);
-    const auto bound = BindQuery(*node, {.catalog = catalog, .access = body_access, .parameter_types = inputs.types, .variables = &names});
+    const auto bound = BindQuery(*node, {.catalog = catalog,
+                                         .access = body_access,
+                                         .parameter_types = inputs.types,
+                                         .variables = &names});
     // The privileges that count are those of each call.
     if (bound.GetStatus().HasCode(sql_state::kInsufficientPrivilege)) continue;
-    if (!bound.IsOk()) return AddErrorContext(bound.GetStatus(), fmt::format(R"(SQL function "{}")", routine.name));
-    if (std::holds_alternative<ReturnQuery>(program.body[index].node)) RETURN_IF_ERROR(CheckResult(*bound, GetResultType(catalog, routine)));
+    if (!bound.IsOk())
+      return AddErrorContext(bound.GetStatus(), fmt::format(R"(SQL function "{}")", routine.name));
+    if (std::holds_alternative<ReturnQuery>(program.body[index].node))
+      RETURN_IF_ERROR(CheckResult(*bound, GetResultType(catalog, routine)));
   }
   return {};
 }

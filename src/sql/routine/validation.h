@@ -13,6 +13,7 @@ bool IsWholeResult(std::span<const Type> column_types, const DataType& result);
 
 // Checks the syntax of the body. In a SQL routine, it also binds the queries that precede any other
 // statement, and checks the types of the result.
-Status ValidateBody(const Catalog& catalog, const AccessContext& access, const RoutineDefinition& routine);
+Status ValidateBody(const Catalog& catalog, const AccessContext& access,
+                    const RoutineDefinition& routine);
 
 }  // namespace snapshard::sql::program

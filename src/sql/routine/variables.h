@@ -12,7 +12,8 @@ struct TypedValue {
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
 // converted by position, and missing fields become NULL.
-Result<Value> ConvertValue(const TypedValue& source, const DataType& target, const Catalog& catalog, const EvaluationContext& context);
+Result<Value> ConvertValue(const TypedValue& source, const DataType& target, const Catalog& catalog,
+                           const EvaluationContext& context);
 
 // The parameters of one run of a Query: one for each reference, and then the expanded fields.
 struct QueryInputs {
@@ -21,12 +22,14 @@ struct QueryInputs {
   std::vector<ast::NameList> expanded_names;  // The fields for which each `name.*` stands.
 };
 
-VariableNames ListVariableNames(const Program& program, const Query& query, const QueryInputs& inputs);
+VariableNames ListVariableNames(const Program& program, const Query& query,
+                                const QueryInputs& inputs);
 
 // The variables of one call.
 class Variables {
  public:
-  explicit Variables(const Program& program) : program_(program), slots_(program.variables.size()) {}
+  explicit Variables(const Program& program)
+      : program_(program), slots_(program.variables.size()) {}
 
   // Sets the type, and makes the value NULL.
   void Declare(VariableIndex index, DataType type) { slots_[index] = {std::move(type)}; }
@@ -34,7 +37,8 @@ class Variables {
 
   // These two ignore `target.subscript`. A field that does not exist has a type of VariableNames.
   TypedValue Read(const Target& target) const;
-  Status Assign(const Target& target, const TypedValue& value, const Catalog& catalog, const EvaluationContext& context);
+  Status Assign(const Target& target, const TypedValue& value, const Catalog& catalog,
+                const EvaluationContext& context);
 
   QueryInputs GetInputs(const Query& query) const;
 

@@ -22,7 +22,8 @@ std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   static constexpr std::pair<Privilege, char> kLetters[] = {
       {kInsertPrivilege, 'a'},  {kSelectPrivilege, 'r'},   {kUpdatePrivilege, 'w'},
       {kDeletePrivilege, 'd'},  {kTruncatePrivilege, 'D'}, {kReferencesPrivilege, 'x'},
-      {kTriggerPrivilege, 't'}, {kUsagePrivilege, 'U'},    {kCreatePrivilege, 'C'}, {kExecutePrivilege, 'X'}};
+      {kTriggerPrivilege, 't'}, {kUsagePrivilege, 'U'},    {kCreatePrivilege, 'C'},
+      {kExecutePrivilege, 'X'}};
   std::string letters;
   for (const auto& [privilege, letter] : kLetters)
     letters.append((privileges & privilege) != 0, letter);

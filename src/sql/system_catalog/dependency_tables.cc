@@ -2,9 +2,9 @@
 // dependencies.
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
-#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -21,9 +21,9 @@ constexpr std::string_view kAutomatic = "a";
 constexpr std::string_view kInternal = "i";
 
 ObjectAddress GetAddress(const Catalog& catalog, ObjectId id) {
-if (catalog.FindRelation(id).Exists()) return {kClassTableId, id};
-if (catalog.Find<SchemaDefinition>(id) != nullptr) return {kNamespaceTableId, id};
-return {catalog.Find<RoutineDefinition>(id) != nullptr ? kRoutineTableId : kTypeTableId, id};
+  if (catalog.FindRelation(id).Exists()) return {kClassTableId, id};
+  if (catalog.Find<SchemaDefinition>(id) != nullptr) return {kNamespaceTableId, id};
+  return {catalog.Find<RoutineDefinition>(id) != nullptr ? kRoutineTableId : kTypeTableId, id};
 }
 
 void AddDependency(RowWriter& writer, ObjectAddress dependent, ObjectAddress referenced,
@@ -43,12 +43,11 @@ void AddSchemaAndTypes(RowWriter& writer, ObjectId class_id, const auto& object)
   }
 }
 
-void AddNamedObjects(RowWriter& writer, ObjectAddress dependent,
-                       const ExpressionPtr& expression) {
+void AddNamedObjects(RowWriter& writer, ObjectAddress dependent, const ExpressionPtr& expression) {
   for (const ObjectId id : ListNamedRelations(expression))
     AddDependency(writer, dependent, {kClassTableId, id});
-for (const ObjectId id : ListCalledRoutines(expression))
-AddDependency(writer, dependent, {kRoutineTableId, id});
+  for (const ObjectId id : ListCalledRoutines(expression))
+    AddDependency(writer, dependent, {kRoutineTableId, id});
 }
 
 void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
@@ -75,7 +74,7 @@ void AddViewReferences(RowWriter& writer, const ViewDefinition& view) {
   const ObjectAddress rule{kRuleTableId, view.id};
   AddDependency(writer, rule, {kClassTableId, view.id}, kInternal);
   for (const QueryDependency& dependency : view.query.dependencies)
-AddDependency(writer, rule, GetAddress(writer.GetCatalog(), dependency.object_id));
+    AddDependency(writer, rule, GetAddress(writer.GetCatalog(), dependency.object_id));
   for (const ObjectId id : view.query.grouped_table_ids) {
     const auto* table = writer.GetCatalog().Find<TableDefinition>(id);
     const IndexDefinition* key = table == nullptr ? nullptr : table->FindPrimaryKey();
@@ -118,11 +117,11 @@ void WriteDependencies(RowWriter& writer) {
     AddSchemaAndTypes(writer, kTypeTableId, *type);
     AddNamedObjects(writer, {kTypeTableId, type->id}, type->default_value);
   }
-for (const auto* routine : catalog.List<RoutineDefinition>()) {
-AddDependency(writer, {kRoutineTableId, routine->id}, {kNamespaceTableId, routine->schema_id});
-for (const ObjectId id : routine->dependency_ids)
-AddDependency(writer, {kRoutineTableId, routine->id}, GetAddress(catalog, id));
-}
+  for (const auto* routine : catalog.List<RoutineDefinition>()) {
+    AddDependency(writer, {kRoutineTableId, routine->id}, {kNamespaceTableId, routine->schema_id});
+    for (const ObjectId id : routine->dependency_ids)
+      AddDependency(writer, {kRoutineTableId, routine->id}, GetAddress(catalog, id));
+  }
 }
 
 // The rule of a view has the view's OID.

@@ -5,15 +5,15 @@
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/portable_definitions.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
+#include "sql/functions/missing_names.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
 #include "sql/system_catalog/system_tables.h"
-#include "sql/catalog/routine_format.h"
-#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -40,7 +40,7 @@ OptionalText FormatTypeName(const Value& oid, const Value& modifier, const Funct
   std::optional<Type> type = Type::FromOid(oid.AsInteger());
   if (!type) {
     return FormatTypeId(GetHost(call).GetCatalog(), GetHost(call).GetAccessContext(),
-                             oid.AsInteger())
+                        oid.AsInteger())
         .value_or(oid.AsInteger() == 0 ? "-" : "???");
   }
   if (modifier.IsNull()) return type->ToString();
@@ -131,7 +131,7 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
   const Catalog& catalog = GetHost(call).GetCatalog();
   if (const auto* schema = catalog.Find<SchemaDefinition>(id)) return OmitEmpty(schema->comment);
   if (const auto* type = catalog.Find<UserTypeDefinition>(id)) return OmitEmpty(type->comment);
-if (const auto* routine = catalog.Find<RoutineDefinition>(id)) return OmitEmpty(routine->comment);
+  if (const auto* routine = catalog.Find<RoutineDefinition>(id)) return OmitEmpty(routine->comment);
   if (const Relation relation = FindRelation(call, id); relation.Exists()) {
     return OmitEmpty(relation.index != nullptr ? relation.index->comment
                                                : relation.GetOwnedObject().comment);
@@ -186,7 +186,7 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const PrivilegeMask privileges,
                    ParsePrivileges(call.arguments.back().AsString()));
   const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
-if (kType == kRegprocedure) object = catalog.Find<RoutineDefinition>(id.AsInteger());
+  if (kType == kRegprocedure) object = catalog.Find<RoutineDefinition>(id.AsInteger());
   if (kType == kRegclass) {
     const Relation relation = FindRelation(call, id.AsInteger());
     object = relation.Exists() ? &relation.GetOwnedObject() : nullptr;
@@ -215,7 +215,7 @@ Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({
 // array_in is the only function that has an OID.
 Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
   if (const auto name = FormatRoutineReference(id, call)) return Value::FromNamedOid(id, *name);
-if (id != kArrayInputFunctionId)
+  if (id != kArrayInputFunctionId)
     return Value::FromNamedOid(id, id == 0 ? "-" : std::to_string(id));
   return Value::FromNamedOid(
       id, call.result_type.Is(kRegproc) ? "array_in" : "array_in(cstring,oid,integer)");
@@ -228,12 +228,13 @@ Result<Value> ConvertNameToFunction(std::string_view name, const FunctionCall& c
     if (name == text || name == "pg_catalog." + text) return function;
   }
   const Result<ObjectId> id = ParseRoutineReference(name, call);
-if (id.IsOk()) return ConvertOidToFunction(*id, call);
-// Built-in functions have no OID.
-const std::string_view qualified_name = name.substr(0, name.find('('));
-const std::string_view function_name = qualified_name.substr(qualified_name.rfind('.') + 1);
-if (FindOverloads(function_name).empty() && !IsMissingFunction(function_name, {})) return id.GetStatus();
-return MakeError(sql_state::kFeatureNotSupported, "{} value \"{}\" is not supported",
+  if (id.IsOk()) return ConvertOidToFunction(*id, call);
+  // Built-in functions have no OID.
+  const std::string_view qualified_name = name.substr(0, name.find('('));
+  const std::string_view function_name = qualified_name.substr(qualified_name.rfind('.') + 1);
+  if (FindOverloads(function_name).empty() && !IsMissingFunction(function_name, {}))
+    return id.GetStatus();
+  return MakeError(sql_state::kFeatureNotSupported, "{} value \"{}\" is not supported",
                    call.result_type.ToString(), name);
 }
 
@@ -289,7 +290,7 @@ std::optional<bool> IsCollationVisible(int64_t id) {
 }
 
 void AddCatalogReaders(FunctionSet& set) {
-AddRoutineReaders(set);
+  AddRoutineReaders(set);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid}, kText);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
@@ -308,7 +309,7 @@ AddRoutineReaders(set);
          {std::pair("has_table_privilege", &TestPrivilege<kRegclass>),
           std::pair("has_sequence_privilege", &TestPrivilege<kRegclass>),
           std::pair("has_function_privilege", &TestPrivilege<kRegprocedure>),
-std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
+          std::pair("has_schema_privilege", &TestPrivilege<kRegnamespace>)}) {
       set.AddDefinition(name, {object, kText}, kBool, function);
       set.AddDefinition(name, {kName, object, kText}, kBool, function);
     }
@@ -331,7 +332,7 @@ void AddFormatters(FunctionSet& set) {
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
 // one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
-  for (const char* name : {"pg_get_statisticsobjdef_columns",  "pg_get_partkeydef"}) {
+  for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_partkeydef"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
@@ -366,10 +367,12 @@ void RegisterDescriptionFunctions() {
   for (const TypeId type : {kRegproc, kRegprocedure}) {
     RegisterCast(CoercionContext::kExplicit, {.argument_types = {kText},
                                               .result_type = type,
-                                              .implementation = CallScalar<ConvertNameToFunction>, .volatility = Volatility::kStable});
+                                              .implementation = CallScalar<ConvertNameToFunction>,
+                                              .volatility = Volatility::kStable});
     RegisterCast(CoercionContext::kImplicit, {.argument_types = {kOid},
                                               .result_type = type,
-                                              .implementation = CallScalar<ConvertOidToFunction>, .volatility = Volatility::kStable});
+                                              .implementation = CallScalar<ConvertOidToFunction>,
+                                              .volatility = Volatility::kStable});
   }
 }
 

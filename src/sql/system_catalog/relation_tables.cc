@@ -340,8 +340,8 @@ void WriteDescriptions(RowWriter& writer) {
   };
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>())
     add_comment(kNamespaceTableId, schema->id, 0, schema->comment);
-for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
-add_comment(kRoutineTableId, routine->id, 0, routine->comment);
+  for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
+    add_comment(kRoutineTableId, routine->id, 0, routine->comment);
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
     add_comment(kTypeTableId, type->id, 0, type->comment);
     for (const CheckDefinition& check : type->checks)

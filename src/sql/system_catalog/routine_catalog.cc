@@ -14,7 +14,9 @@ using enum TypeId;
 constexpr ObjectId kSqlLanguageId = 14;
 constexpr ObjectId kPlpgsqlLanguageId = 13561;
 
-Value MakeArrayOrNull(Row elements, bool is_present) { return is_present ? Value::FromArray(std::move(elements)) : Value(); }
+Value MakeArrayOrNull(Row elements, bool is_present) {
+  return is_present ? Value::FromArray(std::move(elements)) : Value();
+}
 
 Value ParseEstimate(const std::string& text, float default_value) {
   return Value::FromFloat(text.empty() ? default_value : std::strtof(text.c_str(), nullptr));
@@ -46,35 +48,38 @@ void WriteRoutine(RowWriter& writer, const RoutineDefinition& routine) {
     has_names |= !parameter.name.empty();
     if (parameter.default_value != nullptr) ++default_count;
     if (parameter.mode == ast::ParameterMode::kVariadic)
-      variadic_type_id = GetDataType(writer.GetCatalog(), parameter.type_id).type.GetElementType().GetOid();
+      variadic_type_id =
+          GetDataType(writer.GetCatalog(), parameter.type_id).type.GetElementType().GetOid();
   }
-  for (const StoredSetting& setting : routine.settings) settings.push_back(Value::FromString(setting.name + "=" + setting.text));
-  writer.AddRow({{"oid", routine.id},
-                 {"proname", routine.name},
-                 {"pronamespace", routine.schema_id},
-                 {"proowner", GetRoleId(writer.GetCatalog(), routine.owner)},
-                 {"prolang", routine.language == "sql" ? kSqlLanguageId : kPlpgsqlLanguageId},
-                 {"procost", ParseEstimate(routine.cost, 100)},
-                 {"prorows", ParseEstimate(routine.row_count, routine.returns_set ? 1000 : 0)},
-                 {"provariadic", variadic_type_id},
-                 {"prosupport", Value::FromNamedOid(0, "-")},
-                 {"prokind", routine.is_procedure ? "p" : "f"},
-                 {"prosecdef", routine.is_security_definer},
-                 {"proleakproof", routine.is_leakproof},
-                 {"proisstrict", routine.is_strict},
-                 {"proretset", routine.returns_set},
-                 {"provolatile", kVolatilityNames[static_cast<size_t>(routine.volatility)].substr(0, 1)},
-                 {"proparallel", routine.parallel_mode.empty() ? "u" : routine.parallel_mode.substr(0, 1)},
-                 {"pronargs", input_types.size()},
-                 {"pronargdefaults", default_count},
-                 {"prorettype", routine.result_type_id},
-                 {"proargtypes", Value::FromArray(input_types, /*lower_bound=*/0)},
-                 {"proallargtypes", MakeArrayOrNull(types, has_modes)},
-                 {"proargmodes", MakeArrayOrNull(modes, has_modes)},
-                 {"proargnames", MakeArrayOrNull(names, has_names)},
-                 {"prosrc", routine.body},
-                 {"proconfig", MakeArrayOrNull(settings, !settings.empty())},
-                 {"proacl", FormatRoutineAccessList(writer.GetHost(), routine)}});
+  for (const StoredSetting& setting : routine.settings)
+    settings.push_back(Value::FromString(setting.name + "=" + setting.text));
+  writer.AddRow(
+      {{"oid", routine.id},
+       {"proname", routine.name},
+       {"pronamespace", routine.schema_id},
+       {"proowner", GetRoleId(writer.GetCatalog(), routine.owner)},
+       {"prolang", routine.language == "sql" ? kSqlLanguageId : kPlpgsqlLanguageId},
+       {"procost", ParseEstimate(routine.cost, 100)},
+       {"prorows", ParseEstimate(routine.row_count, routine.returns_set ? 1000 : 0)},
+       {"provariadic", variadic_type_id},
+       {"prosupport", Value::FromNamedOid(0, "-")},
+       {"prokind", routine.is_procedure ? "p" : "f"},
+       {"prosecdef", routine.is_security_definer},
+       {"proleakproof", routine.is_leakproof},
+       {"proisstrict", routine.is_strict},
+       {"proretset", routine.returns_set},
+       {"provolatile", kVolatilityNames[static_cast<size_t>(routine.volatility)].substr(0, 1)},
+       {"proparallel", routine.parallel_mode.empty() ? "u" : routine.parallel_mode.substr(0, 1)},
+       {"pronargs", input_types.size()},
+       {"pronargdefaults", default_count},
+       {"prorettype", routine.result_type_id},
+       {"proargtypes", Value::FromArray(input_types, /*lower_bound=*/0)},
+       {"proallargtypes", MakeArrayOrNull(types, has_modes)},
+       {"proargmodes", MakeArrayOrNull(modes, has_modes)},
+       {"proargnames", MakeArrayOrNull(names, has_names)},
+       {"prosrc", routine.body},
+       {"proconfig", MakeArrayOrNull(settings, !settings.empty())},
+       {"proacl", FormatRoutineAccessList(writer.GetHost(), routine)}});
 }
 
 const RoutineDefinition* FindRoutine(const FunctionCall& call, int64_t id) {
@@ -85,7 +90,8 @@ template <RoutineFormatter kFormat>
 std::optional<std::string> DescribeRoutine(int64_t id, const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
   const RoutineDefinition* routine = FindRoutine(call, id);
-  if (routine == nullptr || (routine->is_procedure && kFormat == FormatRoutineResult)) return std::nullopt;
+  if (routine == nullptr || (routine->is_procedure && kFormat == FormatRoutineResult))
+    return std::nullopt;
   return kFormat(host.GetCatalog(), host.GetAccessContext(), *routine);
 }
 
@@ -99,35 +105,48 @@ std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
 }  // namespace
 
 void WriteRoutines(RowWriter& writer) {
-  for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>()) WriteRoutine(writer, *routine);
+  for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
+    WriteRoutine(writer, *routine);
 }
 
 void WriteLanguages(RowWriter& writer) {
-  for (const auto& [id, name] : {std::pair(kSqlLanguageId, "sql"), std::pair(kPlpgsqlLanguageId, "plpgsql")}) {
-    writer.AddRow({{"oid", id}, {"lanname", name}, {"lanowner", kAdministratorId}, {"lanispl", id != kSqlLanguageId}, {"lanpltrusted", true}});
+  for (const auto& [id, name] :
+       {std::pair(kSqlLanguageId, "sql"), std::pair(kPlpgsqlLanguageId, "plpgsql")}) {
+    writer.AddRow({{"oid", id},
+                   {"lanname", name},
+                   {"lanowner", kAdministratorId},
+                   {"lanispl", id != kSqlLanguageId},
+                   {"lanpltrusted", true}});
   }
 }
 
 std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call) {
   if (id < kFirstUserObjectId) return std::nullopt;
-  return call.result_type.Is(kRegproc) ? DescribeRoutine<FormatRoutineName>(id, call) : DescribeRoutine<FormatRoutineSignature>(id, call);
+  return call.result_type.Is(kRegproc) ? DescribeRoutine<FormatRoutineName>(id, call)
+                                       : DescribeRoutine<FormatRoutineSignature>(id, call);
 }
 
 Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall& call) {
   const auto statements = ParseStatements(fmt::format("COMMENT ON ROUTINE {} IS NULL", text));
-  const auto* statement = statements.IsOk() && statements->size() == 1 ? statements->front()->GetIf<ast::Ddl>() : nullptr;
-  const ast::RoutineName* name = statement == nullptr ? nullptr : &std::get<ast::AlterRoutine>(statement->node).routine;
+  const auto* statement = statements.IsOk() && statements->size() == 1
+                              ? statements->front()->GetIf<ast::Ddl>()
+                              : nullptr;
+  const ast::RoutineName* name =
+      statement == nullptr ? nullptr : &std::get<ast::AlterRoutine>(statement->node).routine;
   if (name == nullptr || name->parameters.has_value() == call.result_type.Is(kRegproc))
-    return MakeError(sql_state::kInvalidTextRepresentation, R"(invalid {} value "{}")", call.result_type.ToString(), text);
+    return MakeError(sql_state::kInvalidTextRepresentation, R"(invalid {} value "{}")",
+                     call.result_type.ToString(), text);
   auto& host = call.GetHost<SystemCatalogHost>();
-  ASSIGN_OR_RETURN(const RoutineDefinition* routine, ResolveRoutine(host.GetCatalog(), host.GetAccessContext(), *name));
+  ASSIGN_OR_RETURN(const RoutineDefinition* routine,
+                   ResolveRoutine(host.GetCatalog(), host.GetAccessContext(), *name));
   return routine->id;
 }
 
 void AddRoutineReaders(FunctionSet& set) {
   set.Add<DescribeRoutine<FormatRoutineDefinition>>("pg_get_functiondef", {kOid}, kText);
   set.Add<DescribeRoutine<FormatRoutineParameters>>("pg_get_function_arguments", {kOid}, kText);
-  set.Add<DescribeRoutine<FormatIdentityParameters>>("pg_get_function_identity_arguments", {kOid}, kText);
+  set.Add<DescribeRoutine<FormatIdentityParameters>>("pg_get_function_identity_arguments", {kOid},
+                                                     kText);
   set.Add<DescribeRoutine<FormatRoutineResult>>("pg_get_function_result", {kOid}, kText);
   set.Add<TestVisibility>("pg_function_is_visible", {kOid}, kBool);
 }

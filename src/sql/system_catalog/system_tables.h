@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "common/query_memory.h"
-#include "sql/system_catalog/system_catalog.h"
 #include "sql/functions/function_set.h"
+#include "sql/system_catalog/system_catalog.h"
 
 namespace snapshard::sql {
 

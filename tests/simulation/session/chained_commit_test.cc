@@ -84,15 +84,18 @@ TEST_F(ChainedCommitTest, ResultsAndErrorsFollowTheOutcomeOfThePredecessor) {
 }
 
 TEST_F(ChainedCommitTest, ExceptionHandlerRunsOnlyAfterTheCommitOfThePredecessor) {
-RunSuccessfully(*client_, "CREATE FUNCTION withdraw() RETURNS text LANGUAGE plpgsql AS $$ BEGIN "
-"UPDATE accounts SET balance = balance - 60 WHERE id = 1; RETURN 'paid'; "
-"EXCEPTION WHEN check_violation THEN UPDATE accounts SET balance = 0 WHERE id = 2; RETURN 'refused'; END $$");
-for (const bool is_committed : {true, false}) {
-RunSuccessfully(*client_, "UPDATE accounts SET balance = 100");
-StartChain(FormatAddition(1, -60), "SELECT withdraw()");
-RunSuccessfully(*cluster_.LogIn(), "SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT");
-EXPECT_EQ(is_committed ? CommitHead() : AbortHead(), is_committed ? "refused;SELECT 1;Z;" : "paid;SELECT 1;Z;");
-}
+  RunSuccessfully(*client_,
+                  "CREATE FUNCTION withdraw() RETURNS text LANGUAGE plpgsql AS $$ BEGIN "
+                  "UPDATE accounts SET balance = balance - 60 WHERE id = 1; RETURN 'paid'; "
+                  "EXCEPTION WHEN check_violation THEN UPDATE accounts SET balance = 0 WHERE id = "
+                  "2; RETURN 'refused'; END $$");
+  for (const bool is_committed : {true, false}) {
+    RunSuccessfully(*client_, "UPDATE accounts SET balance = 100");
+    StartChain(FormatAddition(1, -60), "SELECT withdraw()");
+    RunSuccessfully(*cluster_.LogIn(), "SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT");
+    EXPECT_EQ(is_committed ? CommitHead() : AbortHead(),
+              is_committed ? "refused;SELECT 1;Z;" : "paid;SELECT 1;Z;");
+  }
 }
 
 TEST_F(ChainedCommitTest, ReadSeesTheEntryOfAPredecessorThatOnlyLockedTheRow) {

@@ -117,7 +117,8 @@ TEST_P(EarlyStatementTest, SequenceValuesIncreaseInTheOrderOfARowLock) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(BothLevels, EarlyStatementTest, testing::Values("repeatable read", "read committed"));
+INSTANTIATE_TEST_SUITE_P(BothLevels, EarlyStatementTest,
+                         testing::Values("repeatable read", "read committed"));
 
 }  // namespace
 }  // namespace snapshard::simulation

@@ -53,12 +53,18 @@ struct Shape {
 const Shape kShapes[] = {
     {"Wallet",
      {kDebit, kCredit, "INSERT INTO entries VALUES ($1, $3, -5)",
-      "INSERT INTO entries VALUES ($2, $3, 5)"}, 2, 5, 2},
+      "INSERT INTO entries VALUES ($2, $3, 5)"},
+     2,
+     5,
+     2},
     {"MultiRowInsertFirst", {kEntries, kDebit, kCredit}, 2, 5, 2},
     {"IndependentWithQueries",
      {"WITH debit AS (UPDATE accounts SET balance = balance - 5 WHERE id = $1 RETURNING id), "
       "credit AS (UPDATE accounts SET balance = balance + 5 WHERE id = $2 RETURNING id) "
-      "INSERT INTO entries SELECT id, $3, -5 FROM debit UNION ALL SELECT id, $3, 5 FROM credit"}, 4, 5, 4},
+      "INSERT INTO entries SELECT id, $3, -5 FROM debit UNION ALL SELECT id, $3, 5 FROM credit"},
+     4,
+     5,
+     4},
     {"DependentWithQueries",
      {"WITH payment AS (INSERT INTO payments VALUES ($3, 'key' || $3) "
       "ON CONFLICT (idempotency_key) DO NOTHING RETURNING id), "
@@ -66,38 +72,68 @@ const Shape kShapes[] = {
       "RETURNING accounts.id), "
       "credit AS (UPDATE accounts SET balance = balance + 5 FROM payment WHERE accounts.id = $2 "
       "RETURNING accounts.id) "
-      "INSERT INTO entries SELECT id, $3, -5 FROM debit UNION ALL SELECT id, $3, 5 FROM credit"}, 5, 6, 5},
+      "INSERT INTO entries SELECT id, $3, -5 FROM debit UNION ALL SELECT id, $3, 5 FROM credit"},
+     5,
+     6,
+     5},
     {"GlobalUniqueKey",
-     {"INSERT INTO payments VALUES ($3, 'key' || $3)", kDebit, kCredit, kEntries}, 2, 6, 2},
+     {"INSERT INTO payments VALUES ($3, 'key' || $3)", kDebit, kCredit, kEntries},
+     2,
+     6,
+     2},
     {"IdempotencyKey",
      {"INSERT INTO payments VALUES ($3, 'key' || $3) ON CONFLICT (idempotency_key) DO NOTHING",
-      kDebit, kCredit, kEntries}, 3, 7, 3},
+      kDebit, kCredit, kEntries},
+     3,
+     7,
+     3},
     {"ForeignKeys", {kTransfer, kDebit, kCredit, kEntries}, 2, 6, 2},
     {"SequencesFirst",
      {"INSERT INTO orders (amount) VALUES (5)",
       "INSERT INTO postings (account_id, order_id) VALUES ($1, currval('orders_id_seq')), "
       "($2, currval('orders_id_seq'))",
-      kDebit, kCredit}, 7, 9, 10},
+      kDebit, kCredit},
+     7,
+     9,
+     10},
     {"SequencesLast",
      {kDebit, kCredit, "INSERT INTO postings (account_id) VALUES ($1)",
-      "INSERT INTO postings (account_id) VALUES ($2)"}, 7, 7, 9},
+      "INSERT INTO postings (account_id) VALUES ($2)"},
+     7,
+     7,
+     9},
     {"FeeSubquery",
      {"UPDATE accounts SET balance = balance - 5 - (SELECT fee FROM currencies WHERE code = 'EUR') "
       "WHERE id = $1",
-      kCredit, kEntries, kTransfer}, 4, 7, 7},
+      kCredit, kEntries, kTransfer},
+     4,
+     7,
+     7},
     {"FeeInInsert",
      {kDebit, kCredit,
-      "INSERT INTO entries VALUES ($1, $3, (SELECT fee FROM currencies WHERE code = 'EUR'))"}, 5, 5, 6},
+      "INSERT INTO entries VALUES ($1, $3, (SELECT fee FROM currencies WHERE code = 'EUR'))"},
+     5,
+     5,
+     6},
     {"FeeJoin",
      {"UPDATE accounts SET balance = balance - 5 - fee FROM currencies "
       "WHERE id = $1 AND code = 'EUR'",
-      kCredit, kEntries, kTransfer}, 3, 6, 6},
+      kCredit, kEntries, kTransfer},
+     3,
+     6,
+     6},
     {"UpdatesByGlobalKey",
      {"UPDATE accounts SET balance = balance - 5 WHERE handle = 'handle' || $1",
-      "UPDATE accounts SET balance = balance + 5 WHERE handle = 'handle' || $2", kEntries}, 6, 7, 8},
+      "UPDATE accounts SET balance = balance + 5 WHERE handle = 'handle' || $2", kEntries},
+     6,
+     7,
+     8},
     {"ReadByGlobalKey", {"SELECT balance FROM accounts WHERE handle = 'handle' || $1"}, 3, 3, 3},
     {"Reads",
-     {"SELECT balance FROM accounts WHERE id = $1", "SELECT balance FROM accounts WHERE id = $2"}, 3, 3, 4},
+     {"SELECT balance FROM accounts WHERE id = $1", "SELECT balance FROM accounts WHERE id = $2"},
+     3,
+     3,
+     4},
 };
 
 enum class Mode : uint8_t { kPipeline, kQueryString, kUnprepared, kInteractive, kReadCommitted };
@@ -160,7 +196,9 @@ class RoundTripTest : public testing::TestWithParam<Shape> {
     simulation_.RunFor(4 * kRoundTrip);
     ++payment_id_;
     std::vector<std::string_view> statements = GetParam().statements;
-    statements.insert(statements.begin(), mode == Mode::kReadCommitted ? "BEGIN ISOLATION LEVEL READ COMMITTED" : "BEGIN");
+    statements.insert(statements.begin(), mode == Mode::kReadCommitted
+                                              ? "BEGIN ISOLATION LEVEL READ COMMITTED"
+                                              : "BEGIN");
     statements.emplace_back("COMMIT");
     const Duration start_time = simulation_.GetTime();
     if (mode == Mode::kQueryString) {
@@ -216,14 +254,16 @@ class RoundTripTest : public testing::TestWithParam<Shape> {
 TEST_P(RoundTripTest, TakesTheExpectedRoundTripCount) {
   const Shape& shape = GetParam();
   std::string summary = fmt::format("| {} |", shape.name);
-  for (const Mode mode :
-       {Mode::kPipeline, Mode::kQueryString, Mode::kUnprepared, Mode::kInteractive, Mode::kReadCommitted}) {
+  for (const Mode mode : {Mode::kPipeline, Mode::kQueryString, Mode::kUnprepared,
+                          Mode::kInteractive, Mode::kReadCommitted}) {
     SCOPED_TRACE(fmt::format("mode {}", fmt::underlying(mode)));
     const Cost cost = Measure(mode);
     summary += fmt::format(" {} / {:.1f} / {:.1f} |", cost.round_trip_count, cost.message_count,
                            cost.packet_count);
     EXPECT_EQ(cost.round_trip_count, mode == Mode::kInteractive ? shape.interactive_round_trip_count
-       : mode == Mode::kReadCommitted ? shape.read_committed_round_trip_count : shape.whole_round_trip_count);
+                                     : mode == Mode::kReadCommitted
+                                         ? shape.read_committed_round_trip_count
+                                         : shape.whole_round_trip_count);
   }
   fmt::print("{}\n", summary);
 }

@@ -14,9 +14,12 @@ class RoutineTest : public ContentionFixture {
                    "WHERE id = account RETURNING balance INTO result; RETURN result;");
   }
 
-  void DefineFunction(std::string_view signature, std::string_view statements, std::string_view volatility = "VOLATILE") {
-    RunSuccessfully(*client_, fmt::format("CREATE OR REPLACE FUNCTION {} RETURNS bigint LANGUAGE plpgsql {} AS "
-                                          "$$ DECLARE result bigint; BEGIN {} END $$", signature, volatility, statements));
+  void DefineFunction(std::string_view signature, std::string_view statements,
+                      std::string_view volatility = "VOLATILE") {
+    RunSuccessfully(
+        *client_, fmt::format("CREATE OR REPLACE FUNCTION {} RETURNS bigint LANGUAGE plpgsql {} AS "
+                              "$$ DECLARE result bigint; BEGIN {} END $$",
+                              signature, volatility, statements));
   }
 
   // Runs `query` while another transaction adds 1 to account 1, and then runs `ending`.
@@ -27,23 +30,31 @@ class RoutineTest : public ContentionFixture {
     return client_->AwaitReplies();
   }
 
-  std::string ReadBalances() { return other_client_->RunQuery("SELECT balance FROM accounts ORDER BY id"); }
+  std::string ReadBalances() {
+    return other_client_->RunQuery("SELECT balance FROM accounts ORDER BY id");
+  }
 };
 
 TEST_F(RoutineTest, CallerCarriesNoPrepareBeforeANestedWrite) {
-  RunSuccessfully(*client_, "CREATE TABLE entries (id bigint PRIMARY KEY); INSERT INTO entries VALUES (1)");
-  EXPECT_EQ(client_->RunQuery("DELETE FROM entries WHERE id = 1 RETURNING add(id, 5)"), "105;DELETE 1;Z;");
-  EXPECT_EQ(client_->RunQuery("SELECT add(1, n) FROM generate_series(1, 2) n"), "106;108;SELECT 2;Z;");
+  RunSuccessfully(*client_,
+                  "CREATE TABLE entries (id bigint PRIMARY KEY); INSERT INTO entries VALUES (1)");
+  EXPECT_EQ(client_->RunQuery("DELETE FROM entries WHERE id = 1 RETURNING add(id, 5)"),
+            "105;DELETE 1;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT add(1, n) FROM generate_series(1, 2) n"),
+            "106;108;SELECT 2;Z;");
   EXPECT_EQ(client_->RunQuery("SELECT add(1, add(1, -100))"), "16;SELECT 1;Z;");
-  DefineFunction("repeat()", "FOR i IN 1..2 LOOP UPDATE accounts SET balance = balance + 1 WHERE id = 1; END LOOP; "
-                             "UPDATE accounts SET balance = balance + 1 WHERE id = 1; RETURN add(1, 1);");
+  DefineFunction(
+      "repeat()",
+      "FOR i IN 1..2 LOOP UPDATE accounts SET balance = balance + 1 WHERE id = 1; END LOOP; "
+      "UPDATE accounts SET balance = balance + 1 WHERE id = 1; RETURN add(1, 1);");
   EXPECT_EQ(client_->RunQuery("SELECT repeat()"), "20;SELECT 1;Z;");
   EXPECT_EQ(ReadBalances(), "20;100;SELECT 2;Z;");
 }
 
 TEST_F(RoutineTest, IndependentStatementsOverlap) {
   DefineFunction("transfer(source bigint)",
-                 "UPDATE accounts SET balance = balance - 5 WHERE id = source; IF NOT FOUND THEN RAISE no_data_found; END IF; "
+                 "UPDATE accounts SET balance = balance - 5 WHERE id = source; IF NOT FOUND THEN "
+                 "RAISE no_data_found; END IF; "
                  "UPDATE accounts SET balance = balance + 5 WHERE id = 2; RETURN 0;");
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
   response_count_ = 0;
@@ -56,7 +67,9 @@ TEST_F(RoutineTest, IndependentStatementsOverlap) {
 }
 
 TEST_F(RoutineTest, RetryRepeatsNoNoticeAndNoEffect) {
-  DefineFunction("add_total()", "SELECT sum(balance) INTO result FROM accounts; PERFORM add(2, 1); RETURN add(1, result);");
+  DefineFunction(
+      "add_total()",
+      "SELECT sum(balance) INTO result FROM accounts; PERFORM add(2, 1); RETURN add(1, result);");
   EXPECT_EQ(RunBehindHolder("SELECT add_total()"), "302;SELECT 1;Z;");
   EXPECT_EQ(client_->GetNoticeCount(), 2);
   EXPECT_EQ(ReadBalances(), "302;101;SELECT 2;Z;");
@@ -64,9 +77,12 @@ TEST_F(RoutineTest, RetryRepeatsNoNoticeAndNoEffect) {
 
 TEST_F(RoutineTest, RepetitionRepeatsNoNoticeAndNoEffect) {
   RunSuccessfully(*client_, "CREATE TABLE entries (id bigint)");
-  DefineFunction("add_total()", "SELECT sum(balance) INTO result FROM accounts; PERFORM add(2, 1); RETURN add(1, result);");
+  DefineFunction(
+      "add_total()",
+      "SELECT sum(balance) INTO result FROM accounts; PERFORM add(2, 1); RETURN add(1, result);");
   RunSuccessfully(*client_, "BEGIN ISOLATION LEVEL READ COMMITTED");
-  EXPECT_EQ(RunBehindHolder("INSERT INTO entries VALUES (add_total()) RETURNING id"), "302;INSERT 0 1;Z;");
+  EXPECT_EQ(RunBehindHolder("INSERT INTO entries VALUES (add_total()) RETURNING id"),
+            "302;INSERT 0 1;Z;");
   EXPECT_EQ(client_->GetNoticeCount(), 2);
   EXPECT_EQ(client_->RunQuery("COMMIT; TABLE entries"), "COMMIT;302;SELECT 1;Z;");
   EXPECT_EQ(ReadBalances(), "302;101;SELECT 2;Z;");
@@ -76,12 +92,15 @@ TEST_F(RoutineTest, OnlyAVolatileFunctionTakesNewSnapshotsAtReadCommitted) {
   DefineFunction("read_stable()", "RETURN sum(balance) FROM accounts;", "STABLE");
   DefineFunction("read_volatile()", "RETURN sum(balance) FROM accounts;");
   RunSuccessfully(*client_, "BEGIN ISOLATION LEVEL READ COMMITTED");
-  EXPECT_EQ(RunBehindHolder("SELECT concat_ws(' ', add(1, 10), read_stable(), read_volatile(), read_stable())"),
+  EXPECT_EQ(RunBehindHolder(
+                "SELECT concat_ws(' ', add(1, 10), read_stable(), read_volatile(), read_stable())"),
             "111 200 211 200;SELECT 1;Z;");
 }
 
 TEST_F(RoutineTest, HandlerCatchesNeitherAConflictNorATimeout) {
-  DefineFunction("try_add()", "RETURN add(1, 10); EXCEPTION WHEN serialization_failure OR query_canceled OR OTHERS THEN RETURN -1;");
+  DefineFunction("try_add()",
+                 "RETURN add(1, 10); EXCEPTION WHEN serialization_failure OR query_canceled OR "
+                 "OTHERS THEN RETURN -1;");
   RunSuccessfully(*client_, "BEGIN; TABLE accounts");
   EXPECT_EQ(RunBehindHolder("SELECT try_add()"), "error 40001;Z;");
   RunSuccessfully(*client_, "ROLLBACK; SET statement_timeout = 10");
@@ -90,8 +109,9 @@ TEST_F(RoutineTest, HandlerCatchesNeitherAConflictNorATimeout) {
 }
 
 TEST_F(RoutineTest, HandlerRunsUnderASnapshotThatExplainsItsError) {
-  DefineFunction("try_add()", "IF add(1, 0) > 100 THEN RAISE 'changed'; END IF; RETURN 0; "
-                              "EXCEPTION WHEN OTHERS THEN RETURN sum(balance) FROM accounts;");
+  DefineFunction("try_add()",
+                 "IF add(1, 0) > 100 THEN RAISE 'changed'; END IF; RETURN 0; "
+                 "EXCEPTION WHEN OTHERS THEN RETURN sum(balance) FROM accounts;");
   EXPECT_EQ(RunBehindHolder("SELECT try_add()"), "201;SELECT 1;Z;");
 }
 
@@ -99,8 +119,11 @@ TEST_F(RoutineTest, CallUsesADefinitionThatItsCoordinatorHasNotReceived) {
   for (const char* statements : {"RETURN 1;", "RETURN add(1, 1);"}) {
     DefineFunction("get_version()", statements);
     for (uint16_t index = 0; index < kMemberCount; ++index)
-      simulation_.Block(cluster_.GetNode(GetManagerId(index)), cluster_.GetNode(GetCoordinatorId(0)));
-    RunSuccessfully(*other_client_, "CREATE OR REPLACE FUNCTION get_version() RETURNS bigint LANGUAGE sql AS 'SELECT 2'");
+      simulation_.Block(cluster_.GetNode(GetManagerId(index)),
+                        cluster_.GetNode(GetCoordinatorId(0)));
+    RunSuccessfully(
+        *other_client_,
+        "CREATE OR REPLACE FUNCTION get_version() RETURNS bigint LANGUAGE sql AS 'SELECT 2'");
     StartQuery(*client_, "SELECT get_version()");
     simulation_.HealNetwork();
     EXPECT_EQ(client_->AwaitReplies(), "2;SELECT 1;Z;");

@@ -11,24 +11,32 @@ constexpr size_t kEntryOverhead = 256;  // In bytes of a body.
 
 }  // namespace
 
-Result<std::shared_ptr<CompiledRoutine>> CompiledRoutine::Create(std::shared_ptr<const sql::RoutineDefinition> definition) {
+Result<std::shared_ptr<CompiledRoutine>> CompiledRoutine::Create(
+    std::shared_ptr<const sql::RoutineDefinition> definition) {
   auto routine = std::make_shared<CompiledRoutine>();
-  if (definition->body.size() > RoutineCache::kMaxBodySize || definition->id == sql::kInlineRoutineId) {
-    routine->memory_charge_.SetSize(kMemorySizePerBodyByte * static_cast<int64_t>(std::min(definition->body.size(), sql::program::kMaxBodySize)));
+  if (definition->body.size() > RoutineCache::kMaxBodySize ||
+      definition->id == sql::kInlineRoutineId) {
+    routine->memory_charge_.SetSize(
+        kMemorySizePerBodyByte *
+        static_cast<int64_t>(std::min(definition->body.size(), sql::program::kMaxBodySize)));
   }
-  ASSIGN_OR_RETURN(routine->program_, sql::program::ParseProgram(definition->body, sql::program::GetSignature(*definition)));
+  ASSIGN_OR_RETURN(
+      routine->program_,
+      sql::program::ParseProgram(definition->body, sql::program::GetSignature(*definition)));
   routine->queries_.resize(routine->program_.queries.size());
   routine->definition_ = std::move(definition);
   return routine;
 }
 
-CompiledRoutine::CachedQuery& CompiledRoutine::GetCachedQuery(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
+CompiledRoutine::CachedQuery& CompiledRoutine::GetCachedQuery(
+    sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
   CachedQuery& cached = queries_[index];
   if (cached.expanded_names != inputs.expanded_names) cached = {inputs.expanded_names};
   return cached;
 }
 
-std::shared_ptr<ParsedStatement> CompiledRoutine::GetStatement(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
+std::shared_ptr<ParsedStatement> CompiledRoutine::GetStatement(
+    sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
   CachedQuery& cached = GetCachedQuery(index, inputs);
   if (cached.statement == nullptr) {
     const sql::program::Query& query = program_.queries[index];
@@ -38,11 +46,13 @@ std::shared_ptr<ParsedStatement> CompiledRoutine::GetStatement(sql::program::Que
   return cached.statement;
 }
 
-sql::ExpressionPtr CompiledRoutine::FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs,
-                                                   const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access) {
+sql::ExpressionPtr CompiledRoutine::FindExpression(
+    sql::program::QueryIndex index, const sql::program::QueryInputs& inputs,
+    const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access) {
   constexpr size_t kMaxExpressionCount = 8;
   for (const BoundExpression& bound : GetCachedQuery(index, inputs).expressions) {
-    if (!bound.catalog.owner_before(catalog) && !catalog.owner_before(bound.catalog) && bound.types == inputs.types && bound.access == access)
+    if (!bound.catalog.owner_before(catalog) && !catalog.owner_before(bound.catalog) &&
+        bound.types == inputs.types && bound.access == access)
       return bound.expression;
   }
   const sql::program::Query& query = program_.queries[index];
@@ -50,17 +60,25 @@ sql::ExpressionPtr CompiledRoutine::FindExpression(sql::program::QueryIndex inde
   if (node == nullptr) return nullptr;
   const sql::VariableNames names = ListVariableNames(program_, query, inputs);
   // After an error, the query's run reports it. Other sessions can run during the binding.
-  const auto result = sql::BindSimpleQuery(*node, {.catalog = *catalog, .access = access, .parameter_types = inputs.types, .variables = &names});
-  sql::ExpressionPtr expression = result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result) ? sql::FoldConstants(*result) : nullptr;
+  const auto result = sql::BindSimpleQuery(*node, {.catalog = *catalog,
+                                                   .access = access,
+                                                   .parameter_types = inputs.types,
+                                                   .variables = &names});
+  sql::ExpressionPtr expression =
+      result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result)
+          ? sql::FoldConstants(*result)
+          : nullptr;
   std::vector<BoundExpression>& expressions = GetCachedQuery(index, inputs).expressions;
   if (expressions.size() == kMaxExpressionCount) expressions.pop_back();
   expressions.insert(expressions.begin(), {catalog, access, inputs.types, expression});
   return expression;
 }
 
-Result<std::shared_ptr<CompiledRoutine>> RoutineCache::Compile(const sql::Catalog& catalog, const sql::RoutineDefinition& definition) {
+Result<std::shared_ptr<CompiledRoutine>> RoutineCache::Compile(
+    const sql::Catalog& catalog, const sql::RoutineDefinition& definition) {
   if (const auto entry = entries_.find(&definition); entry != entries_.end()) return entry->second;
-  ASSIGN_OR_RETURN(auto routine, CompiledRoutine::Create({catalog.Retain(definition.id), &definition}));
+  ASSIGN_OR_RETURN(auto routine,
+                   CompiledRoutine::Create({catalog.Retain(definition.id), &definition}));
   if (definition.body.size() > kMaxBodySize) return routine;
   if (total_size_ > kMaxTotalBodySize) *this = {};
   total_size_ += definition.body.size() + kEntryOverhead;

@@ -9,16 +9,20 @@ namespace snapshard {
 class CompiledRoutine {
  public:
   // May suspend a computation, as AddWork() does.
-  static Result<std::shared_ptr<CompiledRoutine>> Create(std::shared_ptr<const sql::RoutineDefinition> definition);
+  static Result<std::shared_ptr<CompiledRoutine>> Create(
+      std::shared_ptr<const sql::RoutineDefinition> definition);
 
   const sql::RoutineDefinition& GetDefinition() const { return *definition_; }
   const sql::program::Program& GetProgram() const { return program_; }
 
-  std::shared_ptr<ParsedStatement> GetStatement(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs);
+  std::shared_ptr<ParsedStatement> GetStatement(sql::program::QueryIndex index,
+                                                const sql::program::QueryInputs& inputs);
 
   // As ProgramHost::FindExpression(). The result uses the session only to call routines.
-  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs,
-                                    const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access);
+  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
+                                    const sql::program::QueryInputs& inputs,
+                                    const std::shared_ptr<const sql::Catalog>& catalog,
+                                    const sql::AccessContext& access);
 
  private:
   struct BoundExpression {
@@ -34,7 +38,8 @@ class CompiledRoutine {
     std::vector<BoundExpression> expressions;
   };
 
-  CachedQuery& GetCachedQuery(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs);
+  CachedQuery& GetCachedQuery(sql::program::QueryIndex index,
+                              const sql::program::QueryInputs& inputs);
 
   std::shared_ptr<const sql::RoutineDefinition> definition_;
   sql::program::Program program_;
@@ -50,7 +55,8 @@ class RoutineCache {
   static constexpr size_t kMaxBodySize = size_t{64} << 10;
 
   // `definition` is in `catalog`.
-  Result<std::shared_ptr<CompiledRoutine>> Compile(const sql::Catalog& catalog, const sql::RoutineDefinition& definition);
+  Result<std::shared_ptr<CompiledRoutine>> Compile(const sql::Catalog& catalog,
+                                                   const sql::RoutineDefinition& definition);
 
  private:
   // An entry retains its definition, so no other one can have that address.

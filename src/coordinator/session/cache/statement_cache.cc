@@ -157,7 +157,8 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
                                  .access = inputs.access,
                                  .parameter_types = inputs.declared_types,
                                  .allows_parameters = inputs.allows_parameters,
-                                 .time_zone = inputs.time_zone, .variables = variable_names_.get()};
+                                 .time_zone = inputs.time_zone,
+                                 .variables = variable_names_.get()};
   const auto* copy = node_->GetIf<sql::ast::Copy>();
   ASSIGN_OR_RETURN(sql::BindResult bound,
                    copy ? sql::BindCopy(*copy, context) : sql::BindQuery(*FindQuery(), context));
@@ -176,15 +177,18 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
                                                      planned->row_counts, group_count));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);
   planned->output_argument_indexes = std::move(bound.output_argument_indexes);
-planned->routine_use = sql::GetRoutineUse(*planned->plan);
-// Each query of the routine confirms the snapshot if it needs to.
-planned->locks_all_reads = sql::LocksAllReads(*planned->plan) || planned->routine_use == sql::RoutineUse::kSoleCall;
+  planned->routine_use = sql::GetRoutineUse(*planned->plan);
+  // Each query of the routine confirms the snapshot if it needs to.
+  planned->locks_all_reads =
+      sql::LocksAllReads(*planned->plan) || planned->routine_use == sql::RoutineUse::kSoleCall;
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   const sql::ast::Query* ordered_query = FindQuery();
   planned->has_ordered_locks = ordered_query != nullptr && !ordered_query->order_by.empty() &&
                                !planned->has_non_waiting_lock &&
                                sql::HasOnDemandVariant(*planned->plan);
-  planned->request_pattern = sql::GetRequestPattern(*planned->plan);
+  // No other message is handled while a routine runs.
+  if (planned->routine_use == sql::RoutineUse::kNone)
+    planned->request_pattern = sql::GetRequestPattern(*planned->plan);
   // A session acts on these properties before StartQuery(), so no other plan may take over there.
   if (planned->locks_all_reads || planned->request_pattern != sql::RequestPattern::kOther)
     planned->row_counts.clear();

@@ -84,6 +84,8 @@ struct PlannedStatement {
   sql::RequestPattern request_pattern;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
+  sql::RoutineUse routine_use = sql::RoutineUse::kNone;
+  std::vector<size_t> output_argument_indexes;  // As in sql::BindResult.
   std::vector<ObjectId> view_ids;
   sql::RowCounts row_counts;  // It is replaced when one of them changes, but stays valid.
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
@@ -107,6 +109,11 @@ class ParsedStatement {
     return std::make_shared<ParsedStatement>(text_, std::move(node), memory_charge_);
   }
 
+  // For a statement of a routine. Requires: it has no plan yet.
+  void SetVariableNames(sql::VariableNames names) {
+    variable_names_ = std::make_unique<sql::VariableNames>(std::move(names));
+  }
+
   // The estimated size of the tree and of one plan.
   int64_t GetMemorySize();
   // Charges GetMemorySize() once for all prepared statements that hold the result.
@@ -125,6 +132,7 @@ class ParsedStatement {
  private:
   std::shared_ptr<const std::string> text_;
   sql::ast::StatementPointer node_;
+  std::unique_ptr<const sql::VariableNames> variable_names_;
   std::shared_ptr<const MemoryCharge> memory_charge_;  // For all statements of a large text.
   std::weak_ptr<const MemoryCharge> prepared_charge_;  // Only without `memory_charge_`.
   int64_t memory_size_ = 0;                            // Until it is estimated.

@@ -7,6 +7,7 @@
 
 #include "coordinator/session/cache/catalog_cache.h"
 #include "coordinator/session/cache/literal_extractor.h"
+#include "coordinator/session/cache/routine_cache.h"
 #include "coordinator/session/cache/row_count_cache.h"
 #include "coordinator/session/cache/statement_cache.h"
 #include "coordinator/session/host/admission_control.h"
@@ -16,7 +17,6 @@
 #include "coordinator/session/host/session_directory.h"
 #include "coordinator/session/variables/variables.h"
 #include "txn/transaction.h"
-#include "coordinator/session/cache/routine_cache.h"
 
 namespace snapshard {
 
@@ -32,7 +32,7 @@ class SessionHost {
   const SessionServerOptions& GetOptions() const { return options_; }
   StatementCache& GetStatementCache() { return statement_cache_; }
   RoutineCache& GetRoutineCache() { return routine_cache_; }
-LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
+  LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
   BackgroundThread& GetFormattingThread() { return formatting_thread_; }
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
@@ -58,7 +58,7 @@ LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   TransactionService& transaction_service_;
   const SessionServerOptions options_;
   StatementCache statement_cache_;
-RoutineCache routine_cache_;
+  RoutineCache routine_cache_;
   LiteralExtractor literal_extractor_;
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};

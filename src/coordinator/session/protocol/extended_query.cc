@@ -348,7 +348,8 @@ Portal* Session::CreateNextPortal(size_t& index,
   if (ClientMessage* parse = match_message(frontend::kParse)) {
     // The snapshot has been taken, so preparing a statement does not wait.
     if (!parse->parse.statement_name.empty() || !ParseAhead(state_, *parse).IsOk() ||
-        parse->parsed_text == nullptr || (parse->prepared == nullptr && !RunSynchronously(PrepareParsedText(*parse)).IsOk())) {
+        parse->parsed_text == nullptr ||
+        (parse->prepared == nullptr && !RunSynchronously(PrepareParsedText(*parse)).IsOk())) {
       return nullptr;
     }
     unnamed_statement = parse->prepared;

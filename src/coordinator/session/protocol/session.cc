@@ -4,9 +4,9 @@
 
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/routine/routine_call.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
-#include "coordinator/session/routine/routine_call.h"
 
 namespace snapshard {
 namespace {
@@ -49,7 +49,8 @@ uint64_t HashParameters(const pgwire::BindMessage& bind) {
 
 Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
                  Function<void()> on_close)
-    : state_(host, process_id, std::move(stream), ReadSystemView, CallRoutine, std::move(on_close)) {
+    : state_(host, process_id, std::move(stream), ReadSystemView, CallRoutine,
+             std::move(on_close)) {
   state_.block.SetWholeTransactionTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;
@@ -276,9 +277,11 @@ Task<bool> Session::RecoverFromError(Status error) {
   if (Status pending_error = state_.block.TakePendingError(); !pending_error.IsOk())
     error = std::move(pending_error);
   // The error and the results before it count only under a current snapshot.
-  if (state_.block.HasSnapshot() && !state_.block.IsCommitRequested() && !state_.block.GetTransaction().CanRetry(error)) {
-if (Status status = co_await state_.block.ConfirmError(error); !status.IsOk()) error = std::move(status);
-}
+  if (state_.block.HasSnapshot() && !state_.block.IsCommitRequested() &&
+      !state_.block.GetTransaction().CanRetry(error)) {
+    if (Status status = co_await state_.block.ConfirmError(error); !status.IsOk())
+      error = std::move(status);
+  }
   if (ShouldRetry(error)) {
     if (state_.interrupter.GetReason().IsOk()) {
       state_.block.Rewind();

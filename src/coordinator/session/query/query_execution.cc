@@ -19,7 +19,8 @@ namespace ast = sql::ast;
 constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseconds.
 
 std::string_view GetCommandName(sql::CommandKind command) {
-  constexpr std::array<std::string_view, 6> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE", "CALL", "DO"};
+  constexpr std::array<std::string_view, 6> kNames = {"SELECT", "INSERT", "UPDATE",
+                                                      "DELETE", "CALL",   "DO"};
   return kNames[static_cast<size_t>(command)];
 }
 
@@ -202,9 +203,10 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
   // Such a statement may be undone, so it cannot prepare, and its cursor may outlast it.
   const bool uses_statement_snapshot = session.block.UsesStatementSnapshots();
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
-if (uses_statement_snapshot && !plan.acquires_locks)
-retained_snapshot = options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
-return sql::Execution::Start(
+  if (uses_statement_snapshot && !plan.acquires_locks)
+    retained_snapshot =
+        options.read_view != nullptr ? options.read_view->snapshot : transaction.RetainSnapshot();
+  return sql::Execution::Start(
       plan.plan,
       {.transaction = transaction,
        .virtual_tables = options.virtual_tables != nullptr ? *options.virtual_tables : session,
@@ -217,8 +219,7 @@ return sql::Execution::Start(
        .has_current_snapshot = has_current_snapshot,
        .pending_checks = &session.block.GetPendingChecks(),
        .read_command_id = options.read_command_id,
-       .retained_snapshot =
-           std::move(retained_snapshot),
+       .retained_snapshot = std::move(retained_snapshot),
        .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan)});
 }
 
@@ -436,16 +437,21 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                             ? session.PinSystemCatalogs()
                             : nullptr;
   options.virtual_tables = virtual_tables.get();
-  options.read_command_id = options.read_view != nullptr ? options.read_view->command_id : FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
+  options.read_command_id =
+      options.read_view != nullptr
+          ? options.read_view->command_id
+          : FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
   // A routine can send requests after the statement's own last one.
-options.is_last_statement &= !options.read_command_id && prepared.plan->routine_use != sql::RoutineUse::kOther;
+  options.is_last_statement &=
+      !options.read_command_id && prepared.plan->routine_use != sql::RoutineUse::kOther;
   CO_ASSIGN_OR_RETURN(auto execution, co_await StartExecution(session, prepared, options));
   portal.rows = std::make_shared<PortalRows>(std::move(execution), prepared.plan->acquires_locks,
                                              std::move(virtual_tables));
   const sql::CommandKind command = prepared.plan->command;
   portal.command_tag = command == sql::CommandKind::kInsert ? "INSERT 0" : GetCommandName(command);
   portal.tag_count = command == sql::CommandKind::kSelect ? Portal::TagCount::kSentRows
-                                                          : command < sql::CommandKind::kCall ? Portal::TagCount::kAffectedRows : Portal::TagCount::kNone;
+                     : command < sql::CommandKind::kCall  ? Portal::TagCount::kAffectedRows
+                                                          : Portal::TagCount::kNone;
   co_return Status();
 }
 

@@ -52,9 +52,9 @@ struct ExecutionOptions {
   bool collects_statistics = false;
   sql::RowSource* row_source = nullptr;
   std::optional<GroupId> only_group;
-  sql::VirtualTableSource* virtual_tables = nullptr;  // Null for the session itself.
-  std::optional<CommandId> read_command_id;           // As in sql::ExecutionArguments.
-const sql::CallingStatement::ReadView* read_view = nullptr;  // For a query of a stable routine.
+  sql::VirtualTableSource* virtual_tables = nullptr;           // Null for the session itself.
+  std::optional<CommandId> read_command_id;                    // As in sql::ExecutionArguments.
+  const sql::CallingStatement::ReadView* read_view = nullptr;  // For a query of a stable routine.
 };
 
 // Passes the session's lock timeout and session-level locks to its transaction.

@@ -19,7 +19,7 @@ class RepeatableExecution final : public sql::Execution {
   Task<Status> ReadRows(sql::RowBatch& batch, uint64_t /*needed_row_count*/) override {
     if (statement_ == nullptr) return run_->ReadBatch(batch);
     output_size_ = session_.connection.GetOutput().size();
-return session_.block.RunRepeatably(
+    return session_.block.RunRepeatably(
         std::move(statement_), [this, &batch] { return ReadFirstBatch(batch); },
         [this] { return StartNextRun(); });
   }
@@ -40,7 +40,7 @@ return session_.block.RunRepeatably(
   Task<Status> StartNextRun() {
     run_.reset();
     session_.connection.GetOutput().resize(output_size_);  // Discards the notices of the run.
-session_.GetSequenceState().RestoreCurrentValues(sequence_values_);
+    session_.GetSequenceState().RestoreCurrentValues(sequence_values_);
     CO_RETURN_IF_ERROR(co_await refresh_plan_());
     run_ = start_run_();
     co_return Status();
@@ -53,7 +53,7 @@ session_.GetSequenceState().RestoreCurrentValues(sequence_values_);
   std::unique_ptr<RepeatableStatement> statement_;  // Null from the first read on.
   std::unique_ptr<sql::Execution> run_;
   std::optional<uint64_t> failed_row_index_;
-size_t output_size_ = 0;
+  size_t output_size_ = 0;
 };
 
 }  // namespace

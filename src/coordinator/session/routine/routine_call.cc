@@ -6,7 +6,8 @@
 namespace snapshard {
 namespace {
 
-Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(SessionState& session, const sql::FunctionCall& call) {
+Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(SessionState& session,
+                                                        const sql::FunctionCall& call) {
   const auto id = static_cast<ObjectId>(call[0].AsInteger());
   if (id == sql::kInlineRoutineId) {
     auto block = std::make_shared<sql::RoutineDefinition>();
@@ -17,14 +18,17 @@ Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(SessionState& session, c
   }
   // A cursor or an enclosing statement can be older than the catalog.
   const auto* routine = session.GetCatalog().Find<sql::RoutineDefinition>(id);
-  if (routine == nullptr) return MakeError(sql_state::kUndefinedFunction, "function {} does not exist", call[0].AsString());
+  if (routine == nullptr)
+    return MakeError(sql_state::kUndefinedFunction, "function {} does not exist",
+                     call[0].AsString());
   return session.host.GetRoutineCache().Compile(session.GetCatalog(), *routine);
 }
 
 // The caller needs the privilege even within a view, and in the latest catalog too.
 Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefinition& routine) {
   const auto check = [&](const sql::Catalog& catalog) {
-    return sql::CheckPrivilege(catalog, session.GetAccessContext(), *catalog.Find<sql::RoutineDefinition>(routine.id),
+    return sql::CheckPrivilege(catalog, session.GetAccessContext(),
+                               *catalog.Find<sql::RoutineDefinition>(routine.id),
                                sql::kExecutePrivilege, routine.GetKindName());
   };
   CO_RETURN_IF_ERROR(check(session.GetCatalog()));
@@ -39,11 +43,14 @@ Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefi
 }
 
 // After an error, the rollback restores the variables.
-Task<Result<sql::Value>> RunWithSettings(SessionState& session, const sql::RoutineDefinition& routine, Task<Result<sql::Value>> body) {
+Task<Result<sql::Value>> RunWithSettings(SessionState& session,
+                                         const sql::RoutineDefinition& routine,
+                                         Task<Result<sql::Value>> body) {
   SessionVariables& variables = session.variables;
   const SessionVariables::State outer_state = variables.GetState();
   for (const sql::StoredSetting& setting : routine.settings)
-    CO_RETURN_IF_ERROR(co_await SetVariable(session, setting.name, setting.text, /*is_local=*/true));
+    CO_RETURN_IF_ERROR(
+        co_await SetVariable(session, setting.name, setting.text, /*is_local=*/true));
   const auto initial_values = variables.GetState().current;
   CO_ASSIGN_OR_RETURN(sql::Value result, co_await std::move(body));
   if (variables.GetState().current == initial_values) {
@@ -57,7 +64,9 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session, const sql::Routi
     };
     // A SET without LOCAL outlasts the call.
     const std::string lasting_text = get_text(*variables.GetState().after_commit);
-    const std::string text = lasting_text == get_text(*outer_state.after_commit) ? get_text(*outer_state.current) : lasting_text;
+    const std::string text = lasting_text == get_text(*outer_state.after_commit)
+                                 ? get_text(*outer_state.current)
+                                 : lasting_text;
     CO_RETURN_IF_ERROR(variables.Set(setting.name, text, /*is_local=*/true));
   }
   co_return result;
@@ -70,13 +79,17 @@ Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionC
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
   if (routine.id != sql::kInlineRoutineId && !session.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
-  const ScopedValue definer(session.definer_role, routine.is_security_definer ? &routine.owner : session.definer_role);
+  const ScopedValue definer(session.definer_role,
+                            routine.is_security_definer ? &routine.owner : session.definer_role);
   // The caller's plan can be older than the columns of a row type, so its fields count.
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
-  if (call[1].IsNull()) result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
+  if (call[1].IsNull())
+    result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
   RoutineFrame frame(session, *compiled, call.context.statement);
   Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), result_type);
-  co_return co_await (routine.settings.empty() ? std::move(body) : RunWithSettings(session, routine, std::move(body)));
+  co_return co_await (routine.settings.empty()
+                          ? std::move(body)
+                          : RunWithSettings(session, routine, std::move(body)));
 }
 
 }  // namespace snapshard

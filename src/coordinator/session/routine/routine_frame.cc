@@ -24,54 +24,70 @@ bool IsStatementError(SqlState code) {
 bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request) {
   const PlannedStatement* plan = portal.prepared->plan.get();
   return request.max_row_count != sql::program::QueryRequest::kAllRows && plan != nullptr &&
-         plan->command == sql::CommandKind::kSelect && (!plan->acquires_locks || sql::HasOnDemandVariant(*plan->plan));
+         plan->command == sql::CommandKind::kSelect &&
+         (!plan->acquires_locks || sql::HasOnDemandVariant(*plan->plan));
 }
 
 }  // namespace
 
-RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine, sql::CallingStatement* caller)
-    : session_(session), block_(session.block), routine_(routine), caller_(caller), parent_(std::exchange(session.routine_frame, this)) {
+RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
+                           sql::CallingStatement* caller)
+    : session_(session),
+      block_(session.block),
+      routine_(routine),
+      caller_(caller),
+      parent_(std::exchange(session.routine_frame, this)) {
   if (parent_ != nullptr) {
     outermost_ = parent_->outermost_;
-depth_ = parent_->depth_ + 1;
+    depth_ = parent_->depth_ + 1;
     enclosing_accesses_ = parent_->enclosing_accesses_;
     is_within_ddl_ = parent_->is_within_ddl_;
     is_within_run_ = parent_->is_within_run_;
   }
   if (caller != nullptr) {
-    for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses()) enclosing_accesses_.Add(access);
+    for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses())
+      enclosing_accesses_.Add(access);
     is_within_ddl_ |= caller->IsPartOfDdl();
-    is_within_run_ |= block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
+    is_within_run_ |=
+        block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
     own_read_view_ = caller->GetReadView();
   }
-block_.SetSnapshotShared(is_within_run_);
+  block_.SetSnapshotShared(is_within_run_);
   if (routine.GetDefinition().volatility == sql::Volatility::kVolatile) return;
-  const bool shares_view = caller == nullptr && parent_ != nullptr && parent_->read_view_ != nullptr;
+  const bool shares_view =
+      caller == nullptr && parent_ != nullptr && parent_->read_view_ != nullptr;
   read_view_ = shares_view ? parent_->read_view_ : &own_read_view_;
 }
 
 RoutineFrame::~RoutineFrame() {
-  // The innermost call ends first, since destroying all of them recursively could overflow the stack.
-  for (RoutineFrame* frame = session_.routine_frame; frame != parent_; frame = frame->parent_) frame->task_ = {};
+  // The innermost call ends first, since destroying all of them recursively could overflow the
+  // stack.
+  for (RoutineFrame* frame = session_.routine_frame; frame != parent_; frame = frame->parent_)
+    frame->task_ = {};
   portals_.clear();
   session_.routine_frame = parent_;
-block_.SetSnapshotShared(parent_ != nullptr && parent_->is_within_run_);
+  block_.SetSnapshotShared(parent_ != nullptr && parent_->is_within_run_);
 }
 
 Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataType& result_type) {
   if (depth_ > kMaxDepth)
-    co_return MakeError(sql_state::kStatementTooComplex, "stack depth limit exceeded: more than {} nested function calls", kMaxDepth);
-  task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs, result_type, *this);
+    co_return MakeError(sql_state::kStatementTooComplex,
+                        "stack depth limit exceeded: more than {} nested function calls",
+                        kMaxDepth);
+  task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs,
+                                   result_type, *this);
   co_return co_await task_;
 }
 
-sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
+sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
+                                                const sql::program::QueryInputs& inputs) {
   return routine_.FindExpression(index, inputs, block_.GetCatalog(), session_.GetAccessContext());
 }
 
 Task<Status> RoutineFrame::SuspendEnclosingStatements() {
   if (block_.GetTransaction().StartCommand() > kMaxCommandId)
-    co_return MakeError(sql_state::kConfigurationLimitExceeded, "a transaction can have at most {} commands", kMaxCommandId);
+    co_return MakeError(sql_state::kConfigurationLimitExceeded,
+                        "a transaction can have at most {} commands", kMaxCommandId);
   if (enclosing_accesses_.GetAccesses().empty()) co_return Status();
   for (const RoutineFrame* frame = this; frame != nullptr; frame = frame->parent_) {
     if (frame->caller_ != nullptr) CO_RETURN_IF_ERROR(co_await frame->caller_->AwaitWrites());
@@ -82,10 +98,11 @@ Task<Status> RoutineFrame::SuspendEnclosingStatements() {
 
 Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRequest> requests) {
   QueryRequest& request = requests[0];
-  if (!HasStartedQuery()) CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
+  if (portals_.empty()) CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   Result<QueryResult> result = QueryResult();
   if (request.dynamic_text) {
-    CO_ASSIGN_OR_RETURN(const auto parsed, session_.host.GetStatementCache().Parse(*request.dynamic_text));
+    CO_ASSIGN_OR_RETURN(const auto parsed,
+                        session_.host.GetStatementCache().Parse(*request.dynamic_text));
     request.is_last &= parsed->statements.size() == 1;
     for (size_t index = 0; index < parsed->statements.size() && result.IsOk(); ++index)
       result = co_await RunStatement(parsed->statements[index], requests);
@@ -96,28 +113,36 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRe
   co_return result;
 }
 
-Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests) {
+Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
+    std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests) {
   constexpr size_t kStatementCost = 2000;
   AddWork(kStatementCost);
-  if (!HasStartedQuery()) {
+  if (portals_.empty()) {
     const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
     if (needs_own_snapshot && !is_within_run_) block_.ExpireStatementSnapshot();
     if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
     CO_RETURN_IF_ERROR(co_await AddPortal(std::move(statement), requests[0]));
     CO_RETURN_IF_ERROR(co_await StartFirstPortal(requests));
   }
+  while (!session_.sending_statement.expired() &&
+         co_await WaitForLastRequest(session_, portals_.front()))
+    StartEarlyQueries(requests);
   CO_ASSIGN_OR_RETURN(QueryResult result, co_await ReadResult(portals_.front(), requests[0]));
   portals_.pop_front();
   co_return result;
 }
 
-Task<Status> RoutineFrame::AddPortal(std::shared_ptr<ParsedStatement> statement, const QueryRequest& request) {
+Task<Status> RoutineFrame::AddPortal(std::shared_ptr<ParsedStatement> statement,
+                                     const QueryRequest& request) {
   Portal& portal = portals_.emplace_back(Portal{.parameters = request.inputs.values});
   const bool is_query = statement->GetNode().GetIf<ast::Query>() != nullptr;
-  CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(session_, std::move(statement), request.inputs.types, /*allows_parameters=*/true));
+  CO_ASSIGN_OR_RETURN(portal.prepared,
+                      co_await PrepareStatement(session_, std::move(statement),
+                                                request.inputs.types, /*allows_parameters=*/true));
   const PreparedStatement& prepared = *portal.prepared;
   if (prepared.parameter_types.size() > portal.parameters.size())
-    co_return MakeError(sql_state::kUndefinedParameter, "there is no parameter ${}", prepared.parameter_types.size());
+    co_return MakeError(sql_state::kUndefinedParameter, "there is no parameter ${}",
+                        prepared.parameter_types.size());
   if (!is_query) CO_RETURN_IF_ERROR(CheckUtilityStatement(*prepared.statement));
   portal.result = DescribeResult(session_, prepared);
   co_return prepared.plan != nullptr ? CheckPlan(*prepared.plan) : Status();
@@ -125,10 +150,12 @@ Task<Status> RoutineFrame::AddPortal(std::shared_ptr<ParsedStatement> statement,
 
 Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) const {
   const ast::Statement& node = statement.GetNode();
-  const bool needs_idle_tables = node.GetIf<ast::Ddl>() || node.GetIf<ast::SetConstraints>() || node.GetIf<ast::LockTables>();
+  const bool needs_idle_tables =
+      node.GetIf<ast::Ddl>() || node.GetIf<ast::SetConstraints>() || node.GetIf<ast::LockTables>();
   const auto* maintenance = node.GetIf<ast::Maintenance>();
   std::string_view context;
-  if (!needs_idle_tables && !node.GetIf<ast::SetVariable>() && !node.GetIf<ast::ShowVariable>() && !node.GetIf<ast::Explain>() &&
+  if (!needs_idle_tables && !node.GetIf<ast::SetVariable>() && !node.GetIf<ast::ShowVariable>() &&
+      !node.GetIf<ast::Explain>() &&
       (maintenance == nullptr || maintenance->command_tag == "VACUUM")) {
     context = "a function";
   } else if (read_view_ != nullptr) {
@@ -137,19 +164,29 @@ Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) con
     context = "a function whose calling statement uses a table";
   }
   if (context.empty()) return {};
-  return MakeError(sql_state::kFeatureNotSupported, "{} is not supported in {}",
-                   sql::GetStatementName(std::string_view(*statement.GetText()).substr(node.text_offset, node.text_size)), context);
+  return MakeError(
+      sql_state::kFeatureNotSupported, "{} is not supported in {}",
+      sql::GetStatementName(
+          std::string_view(*statement.GetText()).substr(node.text_offset, node.text_size)),
+      context);
 }
 
 Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
   if (read_view_ != nullptr && (plan.acquires_locks || plan.command != sql::CommandKind::kSelect))
-    return MakeError(sql_state::kFeatureNotSupported, "only SELECT without a locking clause is allowed in a non-volatile function");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "only SELECT without a locking clause is allowed in a non-volatile function");
   for (const TableAccess& access : sql::GetTableAccesses(*plan.plan).GetAccesses()) {
-    if (is_within_ddl_) return MakeError(sql_state::kFeatureNotSupported, "a function that uses a table is not supported within DDL");
+    if (is_within_ddl_)
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a function that uses a table is not supported within DDL");
     for (const TableAccess& enclosing : enclosing_accesses_.GetAccesses()) {
-      if (enclosing.table_id != access.table_id || (enclosing.kinds & access.kinds & TableAccess::kWrite) == 0) continue;
-      return MakeError(sql_state::kFeatureNotSupported, R"(a function cannot modify table "{}" while its calling statement modifies it)",
-                       session_.GetCatalog().FindRelation(access.table_id).GetName());
+      if (enclosing.table_id != access.table_id ||
+          (enclosing.kinds & access.kinds & TableAccess::kWrite) == 0)
+        continue;
+      return MakeError(
+          sql_state::kFeatureNotSupported,
+          R"(a function cannot modify table "{}" while its calling statement modifies it)",
+          session_.GetCatalog().FindRelation(access.table_id).GetName());
     }
   }
   return {};
@@ -159,16 +196,21 @@ Task<Status> RoutineFrame::StartFirstPortal(std::span<QueryRequest> requests) {
   Portal& portal = portals_.front();
   if (read_view_ != nullptr) co_return co_await StartStableQuery(portal);
   const bool has_row_limit = HasRowLimit(portal, requests[0]);
-  CO_RETURN_IF_ERROR(co_await StartPortal(
-      session_, portal, {.is_last = !has_row_limit && IsLastOfTransaction(requests[0]), .has_other_statements = true, .has_row_limit = has_row_limit}));
-  if (requests.size() > 1 && !has_row_limit && SendRequestsAtOnce(session_, portal)) StartEarlyQueries(requests.subspan(1));
+  CO_RETURN_IF_ERROR(
+      co_await StartPortal(session_, portal,
+                           {.is_last = !has_row_limit && IsLastOfTransaction(requests[0]),
+                            .has_other_statements = true,
+                            .has_row_limit = has_row_limit}));
+  if (requests.size() > 1 && !has_row_limit && StartRequests(session_, portal))
+    StartEarlyQueries(requests);
   co_return Status();
 }
 
 Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
   sql::CallingStatement::ReadView& view = *read_view_;
   Transaction& transaction = block_.GetTransaction();
-  if (block_.HasUnconfirmedSnapshot() && !is_within_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmSnapshot());
+  if (block_.HasUnconfirmedSnapshot() && !is_within_run_)
+    CO_RETURN_IF_ERROR(co_await block_.ConfirmSnapshot());
   if (view.command_id == 0) view.command_id = transaction.StartCommand();
   if (block_.IsReadCommitted() && !is_within_run_ && view.snapshot == nullptr) {
     CO_RETURN_IF_ERROR(co_await block_.EnsureStatementSnapshot());
@@ -178,38 +220,50 @@ Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
     CO_RETURN_IF_ERROR(co_await RefreshPlan(session_, *portal.prepared));
     const TableAccessSet& accesses = sql::GetTableAccesses(*portal.prepared->plan->plan);
     ConfigureLockWaits(session_);
-    if (!transaction.CanAccessTables(accesses)) CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
+    if (!transaction.CanAccessTables(accesses))
+      CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
     // The snapshot would not see the rows of a newer table or index.
     for (const TableAccess& access : accesses.GetAccesses()) {
-      if (transaction.GetCatalog()->GetDefinitionVersion(access.table_id) > view.catalog_version) co_return MakeConcurrentSchemaChangeError();
+      if (transaction.GetCatalog()->GetDefinitionVersion(access.table_id) > view.catalog_version)
+        co_return MakeConcurrentSchemaChangeError();
     }
   }
-  co_return co_await StartQuery(session_, portal, *portal.prepared, {.parameters = portal.parameters, .read_view = &view});
+  co_return co_await StartQuery(session_, portal, *portal.prepared,
+                                {.parameters = portal.parameters, .read_view = &view});
 }
 
 void RoutineFrame::StartEarlyQueries(std::span<QueryRequest> requests) {
   const ScopedValue is_starting_early(session_.is_starting_early, true);
-  for (const QueryRequest& request : requests) {
-    const bool may_continue = RunSynchronously(AddPortal(routine_.GetStatement(request.index, request.inputs), request)).IsOk() &&
-                              !HasRowLimit(portals_.back(), request) && StartEarly(session_, portals_.back(), IsLastOfTransaction(request));
+  while (portals_.size() < requests.size()) {
+    const QueryRequest& request = requests[portals_.size()];
+    const bool may_continue =
+        RunSynchronously(AddPortal(routine_.GetStatement(request.index, request.inputs), request))
+            .IsOk() &&
+        !HasRowLimit(portals_.back(), request) &&
+        StartEarly(session_, portals_.back(), IsLastOfTransaction(request));
     if (!portals_.back().IsStartedEarly()) portals_.pop_back();
     if (!may_continue) return;
   }
 }
 
 bool RoutineFrame::IsLastOfTransaction(const QueryRequest& request) const {
-  return request.is_last && caller_ != nullptr && caller_->IsLastStatement() && !block_.HasSavepoints();
+  return request.is_last && caller_ != nullptr && caller_->IsLastStatement() &&
+         !block_.HasSavepoints();
 }
 
-Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal, const QueryRequest& request) {
+Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
+                                                                 const QueryRequest& request) {
   QueryResult result{.returns_rows = portal.result != nullptr};
   const bool keeps_rows = result.returns_rows && request.keeps_rows;
   if (keeps_rows) {
     result.types = portal.result->types;
-    for (const pgwire::FieldDescription& field : portal.result->fields) result.names.push_back(field.name);
-    result.rows = sql::RowBuffer(result.types.size(), session_.variables.GetValues().work_memory_bytes);
+    for (const pgwire::FieldDescription& field : portal.result->fields)
+      result.names.push_back(field.name);
+    result.rows =
+        sql::RowBuffer(result.types.size(), session_.variables.GetValues().work_memory_bytes);
   }
-  const uint64_t max_row_count = HasRowLimit(portal, request) ? request.max_row_count : QueryRequest::kAllRows;
+  const uint64_t max_row_count =
+      HasRowLimit(portal, request) ? request.max_row_count : QueryRequest::kAllRows;
   for (PortalRows* rows = portal.rows.get(); rows != nullptr && result.row_count < max_row_count;) {
     if (rows->HasBufferedRow()) {
       const sql::RowView row = rows->TakeRow();
@@ -221,7 +275,8 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
       break;
     }
   }
-  if (portal.tag_count == Portal::TagCount::kAffectedRows) result.row_count = portal.rows->GetAffectedRowCount();
+  if (portal.tag_count == Portal::TagCount::kAffectedRows)
+    result.row_count = portal.rows->GetAffectedRowCount();
   if (portal.prepared->statement->GetNode().GetIf<ast::Query>() != nullptr) {
     result.command = portal.prepared->plan->command;
     result.output_argument_indexes = portal.prepared->plan->output_argument_indexes;
@@ -229,7 +284,8 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   co_return result;
 }
 
-Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) {
+Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
+    Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) {
   // The errors of their writes are not the block's, and its rollback must not undo them.
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   CO_RETURN_IF_ERROR(block_.AddSavepoint(""));
@@ -237,13 +293,15 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(Task<Status> body,
   const Status status = co_await std::exchange(body, {});
   if (status.IsOk()) co_return std::nullopt;
   const SqlState code = status.GetError().code;
-if (!has_handler(code)) co_return status;
-if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !IsStatementError(code)) co_return status;
+  if (!has_handler(code)) co_return status;
+  if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !IsStatementError(code))
+    co_return status;
   CO_RETURN_IF_ERROR(session_.interrupter.GetReason());
   // The existing object may be one whose build will fail.
-if ((code == sql_state::kDuplicateObject || code == sql_state::kDuplicateTable) && !GetCatalog().ListTablesWithBuilds().empty())
-co_return MakeConcurrentSchemaChangeError();
-// The validation of the enclosing run covers the error.
+  if ((code == sql_state::kDuplicateObject || code == sql_state::kDuplicateTable) &&
+      !GetCatalog().ListTablesWithBuilds().empty())
+    co_return MakeConcurrentSchemaChangeError();
+  // The validation of the enclosing run covers the error.
   if (!is_within_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
   co_return session_.RevealRowDetail(status.GetError());
@@ -251,7 +309,12 @@ co_return MakeConcurrentSchemaChangeError();
 
 Task<Status> RoutineFrame::SendNotice(std::string_view level, const Error& notice) {
   using enum pgwire::Severity;
-  session_.SendNotice(level == "debug" ? kDebug : level == "log" ? kLog : level == "info" ? kInfo : level == "notice" ? kNotice : kWarning, notice);
+  session_.SendNotice(level == "debug"    ? kDebug
+                      : level == "log"    ? kLog
+                      : level == "info"   ? kInfo
+                      : level == "notice" ? kNotice
+                                          : kWarning,
+                      notice);
   if (!session_.connection.IsOutputFull()) co_return Status();
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   CO_RETURN_IF_ERROR(co_await session_.PreventRetry());

@@ -27,21 +27,27 @@ class RoutineFrame final : private sql::program::ProgramHost {
   const sql::Catalog& GetCatalog() override { return session_.GetCatalog(); }
   const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
-  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) override;
+  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
+                                    const sql::program::QueryInputs& inputs) override;
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) override;
-  bool HasStartedQuery() const override { return !portals_.empty(); }
-  Task<Result<std::optional<Error>>> RunProtected(Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) override;
+  bool NeedsLookahead() const override {
+    return !block_.HasSavepoints() && (portals_.empty() || !session_.sending_statement.expired());
+  }
+  Task<Result<std::optional<Error>>> RunProtected(
+      Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) override;
   void RecordRaise(SqlState code) override { outermost_->raised_code_ = code; }
-Task<Status> SendNotice(std::string_view level, const Error& notice) override;
+  Task<Status> SendNotice(std::string_view level, const Error& notice) override;
 
   Task<Status> SuspendEnclosingStatements();
-  Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests);
+  Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> statement,
+                                         std::span<QueryRequest> requests);
   // Appends an unstarted portal to `portals_`, even if it fails.
   Task<Status> AddPortal(std::shared_ptr<ParsedStatement> statement, const QueryRequest& request);
   Status CheckUtilityStatement(const ParsedStatement& statement) const;
   Status CheckPlan(const PlannedStatement& plan) const;
   Task<Status> StartFirstPortal(std::span<QueryRequest> requests);
   Task<Status> StartStableQuery(Portal& portal);
+  // Skips the requests that have a portal.
   void StartEarlyQueries(std::span<QueryRequest> requests);
   bool IsLastOfTransaction(const QueryRequest& request) const;
   Task<Result<QueryResult>> ReadResult(Portal& portal, const QueryRequest& request);
@@ -52,8 +58,8 @@ Task<Status> SendNotice(std::string_view level, const Error& notice) override;
   sql::CallingStatement* caller_;
   RoutineFrame* parent_;
   RoutineFrame* outermost_ = this;
-size_t depth_ = 1;
-std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
+  size_t depth_ = 1;
+  std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
 
   // These describe the statements that wait for this call, directly or through other calls.
   TableAccessSet enclosing_accesses_;

@@ -27,7 +27,7 @@ sql::SequenceState::Update RunSequenceUpdate(Interrupter& interrupter,
 
 SessionState::SessionState(SessionHost& host, int32_t process_id,
                            std::unique_ptr<ByteStream> stream, ViewReader read_view,
-                           Function<void()> on_close)
+                           RoutineRunner run_routine, Function<void()> on_close)
     : host(host),
       identity{.process_id = process_id,
                .client_address = stream->GetPeerAddress(),
@@ -38,6 +38,7 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       variables(VariableValues::GetDefaults()),
       block(host, connection, variables, roles, portals, interrupter, admission),
       read_view_(read_view),
+      run_routine_(run_routine),
       on_close_(std::move(on_close)),
       sequences_(host.GetTransactionService(),
                  std::bind_front(RunSequenceUpdate, std::ref(interrupter))),
@@ -82,9 +83,13 @@ Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAcce
 }
 
 const sql::AccessContext& SessionState::GetAccessContext() {
-  if (access_source_ != variables.GetState().current) [[unlikely]] {
+  const bool has_other_role =
+      definer_role != nullptr ? *definer_role != access_.role : has_definer_access_;
+  if (access_source_ != variables.GetState().current || has_other_role) [[unlikely]] {
+    has_definer_access_ = definer_role != nullptr;
     access_source_ = variables.GetState().current;
-    const std::string_view role = *access_source_->GetText("role");
+    const std::string_view role =
+        has_definer_access_ ? *definer_role : *access_source_->GetText("role");
     access_.search_path = access_source_->search_path;
     access_.role = role == "none" ? identity.user : role;
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
@@ -180,7 +185,7 @@ void SessionState::Close() {
   on_close_();
 }
 
-void SessionState::SendError(Error error) {
+Error SessionState::RevealRowDetail(Error error) {
   if (!error.row_detail.empty() && block.HasSnapshot()) {
     const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
     if (table != nullptr &&
@@ -188,6 +193,11 @@ void SessionState::SendError(Error error) {
       error.detail = std::move(error.row_detail);
     }
   }
+  return error;
+}
+
+void SessionState::SendError(Error error) {
+  error = RevealRowDetail(std::move(error));
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kError, error,
                           statement_text_ ? std::string_view(*statement_text_) : "");
   if (error.code.GetText().starts_with("XX")) {
@@ -197,7 +207,8 @@ void SessionState::SendError(Error error) {
 }
 
 void SessionState::SendNotice(pgwire::Severity severity, const Error& notice) {
-  if (severity < variables.GetValues().min_notice_severity) return;
+  if (severity < variables.GetValues().min_notice_severity && severity != pgwire::Severity::kInfo)
+    return;
   pgwire::WriteDiagnostic(connection.GetOutput(), severity, notice);
   // A query can raise any number of them before its next row lets the output drain.
   connection.ChargeOutput();

@@ -11,9 +11,12 @@
 #include "coordinator/session/state/session_locks.h"
 #include "coordinator/session/state/transaction_block.h"
 #include "pgwire/message_reader.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/system_catalog/system_catalog.h"
 
 namespace snapshard {
+
+class RoutineFrame;
 
 struct SessionIdentity {
   int32_t process_id = 0;
@@ -28,14 +31,18 @@ struct SessionIdentity {
 // Everything that a statement can read or change in its session.
 class SessionState final : public sql::FunctionHost,
                            public sql::SystemCatalogHost,
+                           public sql::RoutineHost,
                            public sql::VirtualTableSource {
  public:
   using ViewReader = Task<Result<std::vector<sql::Row>>> (*)(
       SessionState& session, std::shared_ptr<const sql::Catalog> catalog, std::string_view name);
 
+  using RoutineRunner = Task<Result<sql::Value>> (*)(SessionState& session,
+                                                     const sql::FunctionCall& call);
+
   // `on_close` asks the owner to destroy the session, later in the turn.
   SessionState(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
-               ViewReader read_view, Function<void()> on_close);
+               ViewReader read_view, RoutineRunner run_routine, Function<void()> on_close);
 
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
   Result<std::shared_ptr<const sql::Catalog>> FindNewerCatalog() override;
@@ -46,6 +53,9 @@ class SessionState final : public sql::FunctionHost,
   std::string_view GetDatabaseName() override { return identity.database; }
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override {
     return ReadView(block.GetCatalog(), name);
+  }
+  Task<Result<sql::Value>> CallRoutine(const sql::FunctionCall& call) override {
+    return run_routine_(*this, call);
   }
   // Returns a source whose system catalogs ignore the transaction's later DDL.
   std::shared_ptr<sql::VirtualTableSource> PinSystemCatalogs();
@@ -81,7 +91,8 @@ class SessionState final : public sql::FunctionHost,
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();
 
-  // Includes the error's row values only if the current role may select from their table.
+  // These include the error's row values only if the current role may select from their table.
+  Error RevealRowDetail(Error error);
   void SendError(Error error);
   void SendNotice(pgwire::Severity severity, const Error& notice);
   // Flushes the output, and waits while the client lags behind.
@@ -120,6 +131,8 @@ class SessionState final : public sql::FunctionHost,
   TransactionBlock block;
   // Statements are being started before their turn, so planning fails instead of waiting.
   bool is_starting_early = false;
+  RoutineFrame* routine_frame = nullptr;      // Of the innermost running call.
+  const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
   // In a whole transaction, the statement whose last request lets the next one start early.
   std::weak_ptr<PortalRows> sending_statement;
 
@@ -131,10 +144,12 @@ class SessionState final : public sql::FunctionHost,
   void InterruptStatement(const Status& reason);
 
   ViewReader read_view_;
+  RoutineRunner run_routine_;
   Function<void()> on_close_;
   sql::SequenceState sequences_;
   sql::AccessContext access_;
   std::shared_ptr<const VariableValues> access_source_;
+  bool has_definer_access_ = false;
   std::shared_ptr<const std::string> statement_text_;
   int64_t statement_timestamp_ = 0;
   int64_t statement_end_timestamp_ = 0;

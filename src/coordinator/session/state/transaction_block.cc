@@ -177,10 +177,11 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
 }
 
 Task<Status> TransactionBlock::ConfirmError(const Status& error) {
-if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-// A name or a label may be missing only because the snapshot precedes a lock's previous holder.
-if (!MayDependOnCatalog(error) || UsesStatementSnapshots() || transaction_->CanAccessTables({})) co_return Status();
-co_return co_await transaction_->WaitForTables({});
+  if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+  // A name or a label may be missing only because the snapshot precedes a lock's previous holder.
+  if (!MayDependOnCatalog(error) || UsesStatementSnapshots() || transaction_->CanAccessTables({}))
+    co_return Status();
+  co_return co_await transaction_->WaitForTables({});
 }
 
 Task<Status> TransactionBlock::MakeInteractive() {
@@ -261,12 +262,12 @@ Status TransactionBlock::MakeSavepointLast(std::string_view name) {
 Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
   RETURN_IF_ERROR(MakeSavepointLast(name));
   RemoveLastSavepoint();
-return {};
+  return {};
 }
 
 void TransactionBlock::RemoveLastSavepoint() {
-modes_ = savepoints_.back().modes;
-savepoints_.pop_back();
+  modes_ = savepoints_.back().modes;
+  savepoints_.pop_back();
 }
 
 Status TransactionBlock::RollBackToSavepoint(std::string_view name) {

@@ -122,8 +122,8 @@ class TransactionBlock {
   // or IsSnapshotUnused().
   Task<Status> ConfirmSnapshot();
   // Fails unless the statement that has given `error` would give it under a current snapshot too.
-Task<Status> ConfirmError(const Status& error);
-// The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
+  Task<Status> ConfirmError(const Status& error);
+  // The first query fixes the snapshot. Until then it is renewed after each wait for a table lock
   // or an advisory lock, so that it shows what the previous holder has committed.
   bool IsSnapshotUnused() const { return snapshot_use_ == SnapshotUse::kNone; }
   bool HasRunQueryOrDdl() const { return has_run_query_or_ddl_; }
@@ -148,10 +148,10 @@ Task<Status> ConfirmError(const Status& error);
                                                            : SnapshotUse::kFixed;
   }
   // The running query, if it accesses no table, leaves it to a later one to fix the snapshot.
-void ForgetQueryWithoutTables() {
-if (snapshot_use_ == SnapshotUse::kFirstQueryWithoutTables) snapshot_use_ = SnapshotUse::kNone;
-}
-Task<Status> RefreshUnusedSnapshot();
+  void ForgetQueryWithoutTables() {
+    if (snapshot_use_ == SnapshotUse::kFirstQueryWithoutTables) snapshot_use_ = SnapshotUse::kNone;
+  }
+  Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
   // Awaits the locks of a whole transaction, confirms its snapshot and calls EndWhole().
@@ -172,9 +172,11 @@ Task<Status> RefreshUnusedSnapshot();
   // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
   // each statement has its own snapshot, and is treated like the transaction's first query.
   bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
-  bool UsesStatementSnapshots() const { return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_; }
-// While this is set, statements are parts of an enclosing one, and use its snapshot.
-void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
+  bool UsesStatementSnapshots() const {
+    return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
+  }
+  // While this is set, statements are parts of an enclosing one, and use its snapshot.
+  void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
   // Precedes a query that may read without a lock, at any level.
   Task<Status> EnsureStatementSnapshot();
   // Follows each statement. If UsesStatementSnapshots(), NeedsSnapshot() is then true.
@@ -195,9 +197,9 @@ void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
   Status AddSavepoint(std::string name);
   Status ReleaseSavepoint(std::string_view name);
   Status RollBackToSavepoint(std::string_view name);
-// These keep the State. Requires: HasSavepoints().
-Status UndoToLastSavepoint();
-void RemoveLastSavepoint();
+  // These keep the State. Requires: HasSavepoints().
+  Status UndoToLastSavepoint();
+  void RemoveLastSavepoint();
 
   // After an error, the caller calls Rewind() or HandleError().
   Task<Status> Commit();
@@ -283,7 +285,7 @@ void RemoveLastSavepoint();
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
   bool is_whole_ = false;
   bool is_snapshot_expired_ = false;
-bool is_snapshot_shared_ = false;
+  bool is_snapshot_shared_ = false;
   bool can_repeat_statement_ = false;
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;

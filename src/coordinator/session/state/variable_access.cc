@@ -92,10 +92,12 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
     CO_ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanOption(name, value));
     co_return session.block.SetModes({.is_read_only = is_read_only});
   }
-  if (session.definer_role != nullptr && (lower_case_name == "role" || lower_case_name == "session_authorization")) {
-co_return MakeError(sql_state::kInsufficientPrivilege, R"(cannot set parameter "{}" within security-definer function)", name);
-}
-if (text && IsPrivilegedVariable(name)) {
+  if (session.definer_role != nullptr &&
+      (lower_case_name == "role" || lower_case_name == "session_authorization")) {
+    co_return MakeError(sql_state::kInsufficientPrivilege,
+                        R"(cannot set parameter "{}" within security-definer function)", name);
+  }
+  if (text && IsPrivilegedVariable(name)) {
     CO_RETURN_IF_ERROR(co_await AuthorizeChange(session, lower_case_name, *text));
   }
   if (lower_case_name == "session_authorization") {

@@ -149,8 +149,7 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
-  if (position.is_awaited &&
-      portal.prepared->plan->request_pattern.is_single_round &&
+  if (position.is_awaited && portal.prepared->plan->request_pattern.is_single_round &&
       session.block.TakeProvisionalSnapshot()) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();

@@ -52,11 +52,13 @@ Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
 }
 
 Status CheckRoutineSettings(const ast::Ddl& statement) {
-std::span<const ast::SetVariable> settings;
-if (const auto* node = std::get_if<ast::CreateRoutine>(&statement.node)) settings = node->options.settings;
-if (const auto* node = std::get_if<ast::AlterRoutine>(&statement.node)) settings = node->options.settings;
-for (const ast::SetVariable& setting : settings) RETURN_IF_ERROR(CheckStoredSetting(setting));
-return {};
+  std::span<const ast::SetVariable> settings;
+  if (const auto* node = std::get_if<ast::CreateRoutine>(&statement.node))
+    settings = node->options.settings;
+  if (const auto* node = std::get_if<ast::AlterRoutine>(&statement.node))
+    settings = node->options.settings;
+  for (const ast::SetVariable& setting : settings) RETURN_IF_ERROR(CheckStoredSetting(setting));
+  return {};
 }
 
 Task<Status> RunWithTimeout(EventLoop& loop, Task<Status> task, Duration timeout, Error error) {
@@ -228,10 +230,11 @@ class UtilityRunner {
                                            {.parameters = cursor->parameters}));
     cursor->result = portal_.prepared->plan->result;  // StartQuery() may have replaced the plan.
     // The commit would run the routine after its deferred checks.
-if (statement.is_with_hold && portal_.prepared->plan->routine_use != sql::RoutineUse::kNone) {
-co_return MakeError(sql_state::kFeatureNotSupported, "DECLARE CURSOR WITH HOLD with a user-defined function is not supported");
-}
-if (portal_.prepared->plan->acquires_locks) {
+    if (statement.is_with_hold && portal_.prepared->plan->routine_use != sql::RoutineUse::kNone) {
+      co_return MakeError(sql_state::kFeatureNotSupported,
+                          "DECLARE CURSOR WITH HOLD with a user-defined function is not supported");
+    }
+    if (portal_.prepared->plan->acquires_locks) {
       if (statement.is_with_hold) {
         co_return MakeError(sql_state::kFeatureNotSupported,
                             "DECLARE CURSOR WITH HOLD ... FOR UPDATE is not supported");
@@ -322,7 +325,7 @@ if (portal_.prepared->plan->acquires_locks) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
     if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node))
       CO_RETURN_IF_ERROR(CheckStoredSetting(setting->change));
-CO_RETURN_IF_ERROR(CheckRoutineSettings(statement));
+    CO_RETURN_IF_ERROR(CheckRoutineSettings(statement));
     if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));

@@ -207,10 +207,10 @@ Result<std::string> ParseMessageLevel(const Definition& definition, std::string_
     values.min_notice_severity = pgwire::Severity::kError;
   } else if (level == "warning") {
     values.min_notice_severity = pgwire::Severity::kWarning;
-  } else if (level == "notice" || level == "info" ) {
- values.min_notice_severity = pgwire::Severity::kNotice;
-} else if (level == "log" || level.starts_with("debug")) {
-values.min_notice_severity = level == "log" ? pgwire::Severity::kLog : pgwire::Severity::kDebug;
+  } else if (level == "notice" || level == "info") {
+    values.min_notice_severity = pgwire::Severity::kNotice;
+  } else if (level == "log" || level.starts_with("debug")) {
+    values.min_notice_severity = level == "log" ? pgwire::Severity::kLog : pgwire::Severity::kDebug;
   } else {
     return MakeInvalidValueError(definition, text);
   }

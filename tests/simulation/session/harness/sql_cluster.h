@@ -33,12 +33,12 @@ class SqlClient {
   // Runs the simulation until ReadyForQuery, the end of the connection or a minute has passed.
   std::string AwaitReplies();
   std::string RunQuery(std::string_view text);
-int GetNoticeCount() const { return notice_count_; }  // Of all consumed messages.
+  int GetNoticeCount() const { return notice_count_; }  // Of all consumed messages.
 
  private:
   Simulation& simulation_;
   std::shared_ptr<Socket> socket_;
-int notice_count_ = 0;
+  int notice_count_ = 0;
 };
 
 // Authentication is off.
