@@ -108,7 +108,6 @@ Status StatementBinder::RecordQuery(const ast::Query& query, const ViewDefinitio
                                     const ViewNesting& nesting, QueryRecord& record) {
   record_ = &record;
   current_view_ = view;
-  sees_routines_ = view == nullptr;
   view_nesting_ = nesting;
   depth_ = nesting.depth;
   is_view_definition_ = true;

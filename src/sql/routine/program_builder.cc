@@ -131,7 +131,8 @@ std::vector<Reference> ProgramBuilder::ListReferences(std::string_view text) con
       continue;
     }
     written_names.emplace(names, false);
-    if (is_token(index, ".") && is_token(index + 1, "*")) written_names.emplace(names, true);
+    if (names[0].starts_with('$')) written_names.emplace(ast::NameList{names[0]}, false);
+if (is_token(index, ".") && is_token(index + 1, "*")) written_names.emplace(names, true);
     // `(name).field` is `name.field`.
     if (is_token(index, ")") && is_token(index + 1, ".") && index + 2 < tokens.size()) {
       names.push_back(GetIdentifier(tokens[index + 2]));

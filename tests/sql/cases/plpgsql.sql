@@ -8,7 +8,7 @@ create procedure increment(inout value int, out label text) language plpgsql as 
 -- Returns the result or the error of a function with that body, and undoes its effects.
 create function run_body(body text) returns text language plpgsql as $$ declare result text; begin
   execute format('create function f(n int) returns text language plpgsql as %L', body); execute 'select f(3)' into result; raise sqlstate 'UNDO1'; exception
-  when sqlstate 'UNDO1' then return result; when others then return 'error ' || sqlstate; end $$;
+  when sqlstate 'UNDO1' then return result; when others or feature_not_supported then return 'error ' || sqlstate; end $$;
 
 select run_body($$ declare a int := 1; b constant int := a + 1; c numeric(4, 1) default 1.26; d varchar(3); begin d := 12; return concat(a, b, c, d); end $$);
 select run_body($$ declare d varchar(3); begin d := 1234; return d; end $$);
@@ -39,7 +39,7 @@ select run_body($$ declare r record; begin select * into r from accounts where i
 select run_body($$ declare r record; begin select * into r from accounts where id = 9; return concat(r, r.id, r is null, found); end $$);
 select run_body($$ declare r record; begin return r.id; end $$);
 select run_body($$ declare r record; begin select 1 as a into r; return r.b; end $$);
-select run_body($$ declare r record; s text := ''; begin for i in 1..2 loop execute 'select ' || (array['1', '2.5'])[i] || ' as v' into r; s := s || r.v * 2; end loop; return s; end $$);
+select run_body($$ declare r record; s text := ''; begin for i in 1..2 loop execute 'select ' || (array['1', '1 as u, 2'])[i] || ' as v' into r; s := s || r.v * 2; end loop; return s; end $$);
 select run_body($$ declare r accounts; q accounts%rowtype; begin r.id := 7; r.balance := 1; q := r; insert into accounts values (q.*); q.id := 8; insert into accounts select q.*; return (select count(*) from accounts) || r::text; end $$);
 select run_body($$ declare a int; b text; c int := 5; begin select id, owner into a, b, c from accounts order by id desc; return concat(a, b, c); end $$);
 select run_body($$ declare a int; begin select id into strict a from accounts; end $$);
@@ -93,7 +93,7 @@ create function get_outputs(a int, out b int, out c text) language plpgsql as $$
 create function get_row(n int) returns accounts language plpgsql as $$ declare r accounts; begin select * into r from accounts where id = n; return r; end $$;
 create function get_nothing() returns void language plpgsql as $$ begin end $$;
 -- let source: list_squares(2) ; list_pairs() ; list_rows() ; list_mismatch() ; get_outputs(1) ; get_outputs(2) ; get_row(1) ; get_row(9) ; get_nothing()
-select ${source};
+select ${source}::text;
 select * from ${source};
 
 do $$ begin if not exists (select from accounts where id = 4) then insert into accounts values (4); end if; end $$;

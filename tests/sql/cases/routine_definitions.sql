@@ -17,7 +17,7 @@ select add(id), add(sum(id)::int) from accounts group by id having add(id) > 11 
 select id from accounts where add(id, 1) = 3;
 select a.id, b.id from accounts a left join accounts b on b.id = add(a.id, 1) order by 1;
 select sum(add(id)), max(add(id)) filter (where add(id) < 13) from accounts;
-select id, sum(add(id)) over (order by add(id)) from accounts order by 1 limit add(1, 1);
+select id, sum(add(id)) over (order by add(id)) from accounts order by 1 limit (select add(1, 1));
 select (select add(a.id, b.id) from accounts b where b.id = 2) from accounts a order by 1;
 -- let misuse: add(distinct 1) ; add(1) over () ; add(1) filter (where true)
 select ${misuse};
@@ -37,7 +37,7 @@ create function first_account(id int) returns accounts language sql as 'select a
 create function describe(account accounts) returns text language sql as 'select account.owner || $1.balance || (account).id';
 create function list_arrays() returns setof int[] language sql as 'values (array[1, 2]), (null)';
 -- let source: divide(7, 2) ; twice(4) ; list_accounts(15) ; list_accounts(99) ; list_owners() ; list_ids() ; first_account(2) ; first_account(9) ; list_arrays()
-select ${source};
+select ${source}::text;
 select * from ${source};
 select * from ${source} as named;
 select named from ${source} with ordinality as named;

@@ -23,7 +23,7 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
   const struct {
     std::string_view text, expected_name;
   } kTestCases[] = {
-      {"/* a */ create or replace function f() returns int as ''", "CREATE FUNCTION"},
+      {"/* a */ create or replace rule r as on insert to t do nothing", "CREATE RULE"},
       {"CREATE TYPE e AS (a int)", "CREATE TYPE"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"LISTEN a", "LISTEN"},
