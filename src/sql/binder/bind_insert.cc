@@ -120,8 +120,8 @@ Result<std::vector<ObjectId>> CheckArbiters(const TableDefinition& table,
 }
 
 bool IsStar(const ast::ExpressionPointer& value) {
-const auto* reference = value->GetIf<ast::ColumnReference>();
-return reference != nullptr && reference->is_star;
+  const auto* reference = value->GetIf<ast::ColumnReference>();
+  return reference != nullptr && reference->is_star;
 }
 
 }  // namespace
@@ -142,7 +142,8 @@ Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQ
   insert->values.resize(table.columns.size());
   if (node.source == nullptr) {
     output.plan = MakeSingleRow();
-  } else if (const auto* values = GetPlainValues(*node.source); values != nullptr && std::ranges::none_of(values->rows.front(), IsStar)) {
+  } else if (const auto* values = GetPlainValues(*node.source);
+             values != nullptr && std::ranges::none_of(values->rows.front(), IsStar)) {
     RETURN_IF_ERROR(BindInsertRows(scope, node, table, positions, insert->values, output.plan));
   } else {
     RETURN_IF_ERROR(BindInsertQuery(scope, node, table, positions, insert->values, output.plan));

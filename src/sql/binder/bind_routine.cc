@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "common/scoped_value.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/routine_calls.h"
@@ -117,6 +116,14 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
                      "{} is a plain {}, and cannot be called in this way",
                      FormatRoutineSignature(catalog_, *access_, routine), routine.GetKindName());
   }
+  // A view addresses fields by index, which ALTER TABLE would change, and could depend on itself.
+  if (record_ != nullptr && std::ranges::any_of(routine.dependency_ids, [&](ObjectId id) {
+        return catalog_.FindRelation(id).Exists();
+      })) {
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        "a function that takes or returns the row type of a relation is not supported in a view");
+  }
   if (record_ != nullptr) record_->routine_ids[&node] = routine.id;
   RoutineCall call{.routine = &routine, .result = GetResultType(catalog_, routine)};
   for (size_t index = 0; index < routine.parameters.size(); ++index) {
@@ -163,23 +170,12 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
   for (const DataType& field : call.result.fields) fields.push_back(MakeConstant({}, field.type));
   const ExpressionPtr row = MakeRow(std::move(fields), call.result.MakeNullRow().AsRecord().names);
   (call.routine->returns_set ? columns_[value->index].row : routine_rows_[value]) = row;
-  RETURN_IF_ERROR(CheckRoutineInView(call));
   return value;
-}
-
-// A view addresses the fields by index, which ALTER TABLE would change.
-Status StatementBinder::CheckRoutineInView(const RoutineCall& call) const {
-  if (record_ == nullptr || call.routine->result_type_id < kFirstUserObjectId ||
-      call.result.fields.empty())
-    return {};
-  return MakeError(sql_state::kFeatureNotSupported,
-                   "a function that returns the row type of a relation is not supported in a view");
 }
 
 Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name,
                                     FunctionScan& scan, Project& fields,
                                     NamedExpressions& columns) {
-  RETURN_IF_ERROR(CheckRoutineInView(call));
   if (call.result.type.Is(TypeId::kRecord) && call.result.fields.empty())
     return MakeError(sql_state::kSyntaxError,
                      R"(a column definition list is required for functions returning "record")");

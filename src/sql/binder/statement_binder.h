@@ -203,7 +203,6 @@ class StatementBinder {
   // `values` are the written arguments for `parameter`.
   ExpressionResult MakeRoutineInput(const RoutineParameter& parameter, Expressions values);
   ExpressionResult BindRoutineCall(Scope& scope, RoutineCall call);
-  Status CheckRoutineInView(const RoutineCall& call) const;
   // `fields` belongs above `scan`.
   Status ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name,
                      FunctionScan& scan, Project& fields, NamedExpressions& columns);

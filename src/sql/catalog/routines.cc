@@ -101,6 +101,12 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
   const Result<Type> type = ResolveTypeName(catalog, access, name);
   if (!type.IsOk()) {
     ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(catalog, access, name.name));
+    constexpr std::string_view kMissingNames[] = {"trigger", "event_trigger", "refcursor",
+                                                  "cstring", "language_handler"};
+    if (!relation.Exists() && (std::ranges::count(kMissingNames, name.name.name) > 0 ||
+                               name.name.name.starts_with("anycompatible")))
+      return MakeError(sql_state::kFeatureNotSupported, "type {} is not supported in a function",
+                       name.name.name);
     if (name.is_array || ListColumnTypes(relation).empty()) return type.GetStatus();
     return ResolvedType{relation.GetId(), GetDataType(catalog, relation.GetId())};
   }

@@ -88,8 +88,8 @@ class Interpreter {
         variables_(program) {}
 
   Task<Result<Value>> RunCall(RowView inputs) {
-if (routine_.is_strict && std::ranges::any_of(inputs, &Value::IsNull))
-co_return routine_.returns_set ? Value::FromArray({}) : Value();
+    if (routine_.is_strict && std::ranges::any_of(inputs, &Value::IsNull))
+      co_return routine_.returns_set ? Value::FromArray({}) : Value();
     for (size_t index = 0, input_index = 0; index < routine_.parameters.size(); ++index) {
       const RoutineParameter& parameter = routine_.parameters[index];
       variables_.Declare(index, GetDataType(host_.GetCatalog(), parameter.type_id));

@@ -132,7 +132,7 @@ std::vector<Reference> ProgramBuilder::ListReferences(std::string_view text) con
     }
     written_names.emplace(names, false);
     if (names[0].starts_with('$')) written_names.emplace(ast::NameList{names[0]}, false);
-if (is_token(index, ".") && is_token(index + 1, "*")) written_names.emplace(names, true);
+    if (is_token(index, ".") && is_token(index + 1, "*")) written_names.emplace(names, true);
     // `(name).field` is `name.field`.
     if (is_token(index, ")") && is_token(index + 1, ".") && index + 2 < tokens.size()) {
       names.push_back(GetIdentifier(tokens[index + 2]));

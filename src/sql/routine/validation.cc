@@ -51,8 +51,9 @@ Status ValidateBody(const Catalog& catalog, const AccessContext& access,
                     const RoutineDefinition& routine) {
   ASSIGN_OR_RETURN(const Program program, ParseProgram(routine.body, GetSignature(routine)));
   if (!program.is_sql) return {};
-  if (program.queries.empty() && !GetSignature(routine).returns_void) return CheckResult({}, GetResultType(catalog, routine));
-AccessContext body_access = access;
+  if (program.queries.empty() && !GetSignature(routine).returns_void)
+    return CheckResult({}, GetResultType(catalog, routine));
+  AccessContext body_access = access;
   for (const StoredSetting& setting : routine.settings) {
     if (setting.name == "search_path") body_access.search_path = setting.items;
   }

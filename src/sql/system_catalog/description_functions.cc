@@ -332,7 +332,8 @@ void AddFormatters(FunctionSet& set) {
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
 // one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
-  for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_partkeydef"}) {
+  for (const char* name :
+       {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody", "pg_get_partkeydef"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {

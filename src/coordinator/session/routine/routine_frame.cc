@@ -4,9 +4,9 @@
 
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
+#include "sql/executor/executable_plan.h"
 #include "sql/parser/tokens.h"
 #include "sql/routine/interpreter.h"
-#include "sql/executor/executable_plan.h"
 
 namespace snapshard {
 namespace {
@@ -43,14 +43,14 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
     depth_ = parent_->depth_ + 1;
     enclosing_accesses_ = parent_->enclosing_accesses_;
     is_within_ddl_ = parent_->is_within_ddl_;
-has_queued_insertions_ = parent_->has_queued_insertions_;
+    has_queued_insertions_ = parent_->has_queued_insertions_;
     is_within_run_ = parent_->is_within_run_;
   }
   if (caller != nullptr) {
     for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses())
       enclosing_accesses_.Add(access);
     is_within_ddl_ |= caller->IsPartOfDdl();
-has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
+    has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
     is_within_run_ |=
         block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
     own_read_view_ = caller->GetReadView();
@@ -183,15 +183,15 @@ Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
       return MakeError(sql_state::kFeatureNotSupported,
                        "a function that uses a table is not supported within DDL");
     const bool writes = (access.kinds & TableAccess::kWrite) != 0;
-if (!writes && (!has_queued_insertions_ || read_view_ != nullptr)) continue;
-for (const TableAccess& enclosing : enclosing_accesses_.GetAccesses()) {
-      if (enclosing.table_id != access.table_id ||
-          (enclosing.kinds & TableAccess::kWrite) == 0)
+    if (!writes && (!has_queued_insertions_ || read_view_ != nullptr)) continue;
+    for (const TableAccess& enclosing : enclosing_accesses_.GetAccesses()) {
+      if (enclosing.table_id != access.table_id || (enclosing.kinds & TableAccess::kWrite) == 0)
         continue;
-      return MakeError(
-          sql_state::kFeatureNotSupported,
-          R"(a function cannot {} table "{}" while its calling statement modifies {})", writes ? "modify" : "read",
-          session_.GetCatalog().FindRelation(access.table_id).GetName(), writes ? "it" : "its keys");
+      return MakeError(sql_state::kFeatureNotSupported,
+                       R"(a function cannot {} table "{}" while its calling statement modifies {})",
+                       writes ? "modify" : "read",
+                       session_.GetCatalog().FindRelation(access.table_id).GetName(),
+                       writes ? "it" : "its keys");
     }
   }
   return {};

@@ -64,7 +64,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   // These describe the statements that wait for this call, directly or through other calls.
   TableAccessSet enclosing_accesses_;
   bool has_queued_insertions_ = false;  // A row whose key changes can be missing meanwhile.
-bool is_within_ddl_ = false;
+  bool is_within_ddl_ = false;
   bool is_within_run_ = false;  // Of a READ COMMITTED statement that locks.
 
   // What the queries of a stable or immutable routine see. Null for a volatile one.
