@@ -1,1 +1,1 @@
-snapshard_add_library(sql_ddl sql_binder sql_planner sql_executor pgwire)
+snapshard_add_library(sql_ddl sql_planner sql_routine pgwire)
