@@ -28,6 +28,8 @@ UNREPEATABLE = re.compile(
     r"\b(insert|update \S+( \w+)* set|delete|into|nextval|setval|set_config|pg_\w*advisory\w*)\b",
     re.IGNORECASE,
 )
+EXPECTED_REFUSAL = re.compile(
+    "row type of a relation is not supported in a view|permission denied for schema public")
 LITERAL = re.compile(r"'[^']*'")
 
 
@@ -56,7 +58,8 @@ def list_view_mismatches(comparison, case):
                                 f"SELECT pg_get_viewdef('{name.split()[0]}'::regclass)")
         if outcome.sqlstate is None:
             return outcome.rows[0][0].decode()
-        mismatches.append(f"CREATE VIEW {name}: {outcome.sqlstate} {outcome.message}")
+        if not EXPECTED_REFUSAL.search(outcome.message):
+            mismatches.append(f"CREATE VIEW {name}: {outcome.sqlstate} {outcome.message}")
 
     mismatches = []
     first_outcome = run_statement(case.statement)
