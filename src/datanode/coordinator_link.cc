@@ -28,15 +28,14 @@ class InvalidFragment final : public Fragment {
 // Returns the highest version of the manager that `request` names, or 0.
 SnapshotVersion FindManagerVersion(const protocol::Request& request) {
   return std::visit(
-      Overloaded{
-          [](const protocol::AddDeltas& message) { return message.deltas.FindLastVersion(); },
-          [](const protocol::AddSnapshot& message) { return message.snapshot.GetVersion(); },
-          [](const protocol::Execute& message) {
-            return std::max({message.snapshot_version, message.history_position.version,
-                             message.min_mirror_version});
-          },
-          [](const protocol::Decide& message) { return message.version; },
-          [](const auto& /*message*/) { return SnapshotVersion{0}; }},
+      Overloaded{[](const protocol::AddStatuses& message) { return message.version; },
+                 [](const protocol::AddSnapshot& message) { return message.snapshot.GetVersion(); },
+                 [](const protocol::Execute& message) {
+                   return std::max({message.snapshot.version, message.history_position.version,
+                                    message.latest_version});
+                 },
+                 [](const protocol::Decide& message) { return message.version; },
+                 [](const auto& /*message*/) { return SnapshotVersion{0}; }},
       request);
 }
 
@@ -133,14 +132,27 @@ Status CoordinatorLink::CheckHistory(const protocol::Request& message) {
 // An abort that is ignored arrives with a heartbeat reply.
 bool CoordinatorLink::MayAbort(TransactionId transaction_id) const {
   if (history_id_ == context_.history_guard.GetPosition().history_id) return true;
-  const LocalTransaction* transaction = context_.transactions.Find(transaction_id);
-  return transaction != nullptr && transaction->owner.link_id == link_id_;
+  return FindOwnTransaction(transaction_id) != nullptr;
 }
 
-Status CoordinatorLink::Handle(const protocol::AddDeltas& message) {
-  // After a gap, the request that follows reports a miss.
-  if (message.deltas.first_version > context_.mirror.GetLatest().GetVersion() + 1) return {};
-  return context_.mirror.ApplyDeltas(message.deltas);
+LocalTransaction* CoordinatorLink::FindOwnTransaction(TransactionId transaction_id) const {
+  LocalTransaction* transaction = context_.transactions.Find(transaction_id);
+  return transaction == nullptr || transaction->owner.link_id != link_id_ ? nullptr : transaction;
+}
+
+Status CoordinatorLink::Handle(const protocol::AddStatuses& message) {
+  for (const bool is_in_flight : {false, true}) {
+    for (const TransactionId id : is_in_flight ? message.in_flight_ids : message.finished_ids) {
+      context_.transactions.GetWriters().RecordStatus(id, message.version, is_in_flight);
+      LocalTransaction* transaction = context_.transactions.Find(id);
+      if (transaction == nullptr) continue;
+      if (!is_in_flight) context_.transactions.MarkAwaited(*transaction);
+      transaction->changed.NotifyAll();
+    }
+  }
+  if (const auto entry = requests_.find(message.request_id); entry != requests_.end())
+    entry->second->HandleStatuses();
+  return {};
 }
 
 Status CoordinatorLink::Handle(const protocol::AddSnapshot& message) {
@@ -189,8 +201,7 @@ Status CoordinatorLink::Handle(const protocol::Prepare& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::WithdrawPrepare& message) {
-  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
-  if (transaction != nullptr && transaction->owner.link_id == link_id_) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
     context_.transactions.WithdrawPrepare(*transaction);
   }
   return {};
@@ -224,11 +235,28 @@ Status CoordinatorLink::Handle(const protocol::Fetch& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::RequestTimestamp& message) {
+  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
+  if (transaction == nullptr) return {};
+  context_.transactions.GetClaimOrder().RaiseTimestamp(*transaction, message.min_timestamp);
+  transaction->is_timestamp_requested = true;
+  transaction->changed.NotifyAll();
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::WithdrawTimestamp& message) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id))
+    context_.transactions.GetClaimOrder().WithdrawProposal(*transaction);
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Proceed& message) {
-  LocalTransaction* transaction = context_.transactions.Find(message.transaction_id);
-  if (transaction == nullptr || transaction->owner.link_id != link_id_) return {};
-  transaction->max_level = message.max_level;
-  transaction->may_chain |= message.may_chain;
+  LocalTransaction* transaction = FindOwnTransaction(message.transaction_id);
+  if (transaction == nullptr) return {};
+  // An ordered transaction keeps the timestamp with which it runs.
+  if (!transaction->IsOrdered())
+    context_.transactions.GetClaimOrder().RaiseTimestamp(*transaction, message.timestamp);
+  transaction->policy = message.policy;
   transaction->may_chain_elsewhere = message.may_chain_elsewhere;
   transaction->lock_release = message.lock_release;
   transaction->changed.NotifyAll();
@@ -253,6 +281,12 @@ Status CoordinatorLink::Handle(const protocol::RollBackToCommand& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::Decide& message) {
+  if (message.is_version_exact) {
+    // The decision of a later member of its chain may have preceded this one.
+    RecentWriters& writers = context_.transactions.GetWriters();
+    writers.RecordStatus(message.transaction_id, message.version - 1, /*is_in_flight=*/true);
+    writers.RecordStatus(message.transaction_id, message.version, /*is_in_flight=*/false);
+  }
   if (!message.reserves_rows) {
     context_.transactions.Decide({message.transaction_id, message.is_committed, message.version});
   } else if (auto holder = context_.transactions.AbortAndReserve(message.transaction_id)) {
