@@ -30,3 +30,25 @@ The `DO` block that only ignores `duplicate_object` is still parsed as DDL, beca
 
 - A caught error was returned as a `Result`, whose constructor took it for a failure. No handler ever ran.
 - A restore binds every view as text of an earlier release, from which routines had been hidden.
+- A nested read within a READ COMMITTED run tried to confirm the snapshot after a nested write had waited, and failed with XX000.
+- The planner moves a stable call without columns into a subquery's value, which could not wait. Every test had passed a column.
+
+## A guard after the last request
+
+24 clients moved money among 4 accounts, and about a fifth of the calls lacked funds. Half ran at READ COMMITTED. Single runs of 5 s on 4 cores of an overloaded machine:
+
+| Test of the balance | Calls | Slowest call |
+|---|--:|--:|
+| `IF` on the returned value, later statements started early, the last with the prepare | 660 | 3.6 s |
+| The same without that prepare | 599 | 0.41 s |
+| Later statements wait for the `IF` (chosen) | 1,415 | 0.25 s |
+| A `CHECK` constraint | 9,915 | 0.09 s |
+
+The likely cause of the first row is that a RAISE after the locks were passed on aborts all later holders. A data node can predict only a failure that it evaluates itself.
+The next step is to send such a condition with the write.
+
+## Triggers
+
+They are not built yet. The design: the table's definition holds them, so the manager validates writers against them. The binder puts BEFORE row triggers below the write.
+The planner queues AFTER events where it queues foreign keys, which COPY, upserts and referential actions all pass. The execution fires them after its last response, so they may write its table.
+Deferred events join the pending checks.

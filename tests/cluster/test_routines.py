@@ -9,6 +9,7 @@ import pytest
 
 from test_backup import run_tool
 
+VOID_OID = 2278
 SCHEMA = """
 CREATE SCHEMA books;
 CREATE TYPE books.side AS ENUM ('debit', 'credit');
@@ -21,6 +22,8 @@ CREATE FUNCTION books."Signed"(amount bigint, side books.side DEFAULT 'debit') R
     AS $$ SELECT CASE side WHEN 'debit' THEN -amount ELSE amount END -- $function$
     $$;
 CREATE VIEW books.debts AS SELECT id, books."Signed"(balance) AS debt FROM books.accounts;
+CREATE VIEW books.signs AS SELECT books."Signed"(1);
+CREATE FUNCTION books."Signed"(int) RETURNS bigint LANGUAGE sql AS 'SELECT 0';
 CREATE FUNCTION books.list_debts() RETURNS SETOF books.debts LANGUAGE sql SECURITY DEFINER
     SET search_path = books, "Other, Schema" SET lock_timeout = '5s' AS 'TABLE debts';
 CREATE PROCEDURE books.transfer(source int, target int, amount bigint, OUT is_paid bool)
@@ -43,7 +46,7 @@ INSERT INTO books.accounts SELECT generate_series(1, 4);
 DESCRIPTION_QUERY = """
     SELECT pg_get_functiondef(oid), obj_description(oid, 'pg_proc'),
         has_function_privilege('public', oid, 'execute')
-    FROM pg_proc WHERE pronamespace = 'books'::regnamespace ORDER BY proname"""
+    FROM pg_proc WHERE pronamespace = 'books'::regnamespace ORDER BY 1"""
 
 
 @pytest.fixture
@@ -55,7 +58,7 @@ def books(connection):
 
 def check_copy(source, copy):
     for query in [DESCRIPTION_QUERY, "INSERT INTO books.accounts VALUES (5) RETURNING *",
-                  "CALL books.transfer(5, 1, 7, NULL)",
+                  "CALL books.transfer(5, 1, 7, NULL)", "TABLE books.signs",
                   "SELECT * FROM books.list_debts() ORDER BY id"]:
         assert copy.execute(query).fetchall() == source.execute(query).fetchall()
 
@@ -98,6 +101,13 @@ def test_concurrent_calls_keep_the_books_balanced(cluster, books, level):
     assert books.execute("""
         SELECT DISTINCT balance - (SELECT sum(amount) FROM books.entries WHERE account = a.id)
         FROM books.accounts a""").fetchall() == [(100,)]
+
+
+def test_void_parameter_stands_for_an_output_as_in_jdbc(books):
+    for query, expected in [(b"SELECT * FROM books.get_opening($1) AS result", b"100"),
+                            (b"CALL books.transfer(1, 2, 7, $1)", b"t")]:
+        result = books.pgconn.exec_params(query, [None], [VOID_OID])
+        assert (result.error_message, result.get_value(0, 0)) == (b"", expected)
 
 
 @pytest.mark.parametrize("level", ["debug1", "log", "notice", "error"])

@@ -23,15 +23,15 @@ struct Overload {
 
 // Returns nothing if the arguments of `node` do not fit the parameters by their number and names.
 std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDefinition& routine,
-                                        const ast::FunctionCall& node) {
+                                        const ast::FunctionCall& node, size_t argument_count) {
   const std::vector<RoutineParameter>& parameters = routine.parameters;
   std::list<size_t> open_indexes;
   for (size_t index = 0; index < parameters.size(); ++index) {
     if (routine.is_procedure || parameters[index].IsInput()) open_indexes.push_back(index);
   }
   Overload overload{&routine};
-  const size_t positional_count = node.arguments.size() - node.argument_names.size();
-  for (size_t index = 0; index < node.arguments.size(); ++index) {
+  const size_t positional_count = argument_count - node.argument_names.size();
+  for (size_t index = 0; index < argument_count; ++index) {
     const auto match = std::ranges::find_if(open_indexes, [&](size_t candidate) {
       return index < positional_count ||
              (parameters[candidate].name == node.argument_names[index - positional_count] &&
@@ -92,10 +92,10 @@ Result<std::vector<const RoutineDefinition*>> StatementBinder::ListNamedRoutines
 Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
     const ast::FunctionCall& node, Expressions arguments, bool is_procedure) {
   ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(node));
-  if (routines.empty() || arguments.size() != node.arguments.size()) return RoutineCall();
+  if (routines.empty()) return RoutineCall();
   std::vector<Overload> overloads;
   for (const RoutineDefinition* routine : routines) {
-    if (auto overload = MatchParameters(catalog_, *routine, node))
+    if (auto overload = MatchParameters(catalog_, *routine, node, arguments.size()))
       overloads.push_back(*std::move(overload));
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
@@ -137,6 +137,11 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
           resolver_.Coerce(RefreshParameter(arguments[argument_index]),
                            selected->argument_types[argument_index], CoercionContext::kImplicit));
       ASSIGN_OR_RETURN(values.emplace_back(), ResolveObjectName(value));
+      // Without the cast, a dump of the view could choose a later overload.
+      if (record_ != nullptr && value != arguments[argument_index] &&
+          !arguments[argument_index]->type.Is(TypeId::kUnknown) &&
+          value->type.GetOid() != arguments[argument_index]->type.GetOid())
+        record_->argument_casts[node.arguments[argument_index].get()] = value->type;
     }
     if (parameter.IsOutput() && values.empty()) call.output_argument_indexes.push_back(SIZE_MAX);
     if (!parameter.IsInput()) continue;
@@ -208,6 +213,8 @@ Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {
   RoutineCall call{.routine = &block, .result = {TypeId::kVoid}};
   if (is_call) {
     const auto& node = std::get<ast::FunctionCall>(operand.node);
+    // JDBC declares the argument for an OUT parameter as void.
+    std::ranges::replace(statement_.parameter_types, Type(TypeId::kVoid), Type());
     ASSIGN_OR_RETURN(Expressions arguments, BindList(scope, node.arguments));
     ASSIGN_OR_RETURN(call, ResolveRoutineCall(node, std::move(arguments), /*is_procedure=*/true));
     if (call.routine == nullptr) {

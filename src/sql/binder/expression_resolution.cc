@@ -83,6 +83,11 @@ void ExpressionResolution::ResolveOperation(ast::Expression& node) {
   }
   if (auto* call = std::get_if<ast::FunctionCall>(&node.node); record_.routine_ids.contains(call)) {
     call->routine_id = record_.routine_ids.at(call);
+    for (const ast::ExpressionPointer& argument : call->arguments) {
+      if (const auto cast = record_.argument_casts.find(argument.get());
+          cast != record_.argument_casts.end())
+        AddImplicitCast(*argument, cast->second);
+    }
     return;
   }
   // A set-returning call in FROM has a function, but is not an expression for the binder.

@@ -57,6 +57,7 @@ struct QueryRecord {
   ExpressionResolver::LiteralConversions literal_conversions;
   std::map<const ast::FunctionCall*, const FunctionDefinition*> functions;
   std::map<const ast::FunctionCall*, ObjectId> routine_ids;
+  std::map<const ast::Expression*, Type> argument_casts;  // In the calls of routines.
   std::map<const ast::ColumnReference*, std::vector<StarColumn>> stars;
   std::map<const ast::SelectItem*, std::string> output_names;
   std::map<const ast::Join*, std::vector<ast::Join::MergedColumn>> merged_columns;

@@ -14,7 +14,7 @@ constexpr uint32_t kMaxOrderedLockCount = 100;  // Each takes a round trip.
 
 // Whether `error` depends only on the evaluated expressions and rows, and not on the transaction.
 bool IsEvaluationError(const Error& error) {
-  constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42"};
+  constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42", "P0"};
   return std::ranges::count(kClasses, error.code.GetText().substr(0, 2)) > 0;
 }
 

@@ -237,6 +237,11 @@ void ExtractSessionValues(BoundStatement& statement) {
     subqueries.push_back({.result = statement.AddColumn("session_value", part->type),
                           .plan = MakeNode(Values{.rows = {{}}}),
                           .value = part});
+    if (part->Has(Expression::kAsync)) {  // The value of a subquery cannot wait.
+      const ColumnId column = statement.AddColumn("call", part->type);
+      subqueries.back().plan = MakeNode(Values{{column}, {{part}}});
+      subqueries.back().value = statement.MakeReference(column);
+    }
     return MakeColumn(subqueries.back().result, part->type);
   };
   VisitAllNodes(statement, [&](PlanNode& node) {

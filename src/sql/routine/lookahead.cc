@@ -56,6 +56,19 @@ class Lookahead {
     return expression != nullptr && !expression->Has(Expression::kAsync);
   }
 
+  // A test of returned values can fail often, and after the last request would abort the successors
+  // in a chain.
+  bool IsRareFailure(std::optional<QueryIndex> condition) const {
+    const auto is_returned = [&](const Reference& reference) {
+      const VariableIndex variable = reference.target.variable;
+      return variable != program_.found_variable &&
+             std::ranges::count(assigned_variables_, variable) > 0;
+    };
+    return !condition ||
+           (std::ranges::none_of(program_.queries[*condition].references, is_returned) &&
+            IsPure(condition));
+  }
+
   // Whether `statement` either has no effect or fails, and runs no query.
   bool IsGuard(const Statement& statement) const {
     if (const auto* raise = std::get_if<Raise>(&statement.node)) {
@@ -66,13 +79,13 @@ class Lookahead {
                                  [&](const auto& option) { return IsPure(option.second); });
     }
     if (const auto* assertion = std::get_if<Assertion>(&statement.node))
-      return IsPure(assertion->condition) && IsPure(assertion->message);
+      return IsRareFailure(assertion->condition) && IsPure(assertion->message);
     const auto* conditional = std::get_if<Conditional>(&statement.node);
     return conditional != nullptr && !conditional->operand &&
            std::ranges::all_of(conditional->branches, [&](const auto& branch) {
              return std::ranges::all_of(branch.body,
                                         [&](const Statement& inner) { return IsGuard(inner); }) &&
-                    IsPure(branch.condition);
+                    IsRareFailure(branch.condition);
            });
   }
 

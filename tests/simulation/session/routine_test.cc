@@ -88,6 +88,14 @@ TEST_F(RoutineTest, RepetitionRepeatsNoNoticeAndNoEffect) {
   EXPECT_EQ(ReadBalances(), "302;101;SELECT 2;Z;");
 }
 
+TEST_F(RoutineTest, EnclosingRunValidatesAReadAfterANewerVersion) {
+  RunSuccessfully(*client_, "CREATE TABLE entries (id bigint)");
+  DefineFunction("add_and_read()", "PERFORM add(1, 10); RETURN sum(balance) FROM accounts;");
+  RunSuccessfully(*client_, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  EXPECT_EQ(RunBehindHolder("INSERT INTO entries VALUES (add_and_read()) RETURNING id"),
+            "211;INSERT 0 1;Z;");
+}
+
 TEST_F(RoutineTest, OnlyAVolatileFunctionTakesNewSnapshotsAtReadCommitted) {
   DefineFunction("read_stable()", "RETURN sum(balance) FROM accounts;", "STABLE");
   DefineFunction("read_volatile()", "RETURN sum(balance) FROM accounts;");

@@ -12,55 +12,33 @@ create function write_stable() returns int language plpgsql stable as 'begin del
 create function try_log(n int) returns bool language plpgsql as 'begin insert into log values (n); return true; exception when unique_violation then return false; end';
 create function try_divide(n int) returns int language plpgsql as 'begin return 6 / n; exception when others then return -1; end';
 
+-- let step: truncate items, log, children
+-- let step: select write_log(1), count_volatile(), count_stable(), count_indirectly(), write_and_count(2)
+-- let step: select write_log(n), count_volatile(), count_stable() from generate_series(3, 5) n
+-- let step: select count(*) from write_log(6)
+-- let step: insert into log select count_volatile() + 1 from generate_series(1, 3) returning id
+-- let step: insert into log values (count_volatile() + 1), (count_volatile() + 1) returning id
+-- let step: insert into log values (20) returning count_volatile(), count_stable()
+-- let step: insert into items select n, write_log(n + 100) from generate_series(1, 4) n
+-- let step: update items set amount = write_log(amount + 100) returning *
+-- let step: delete from items where id = 4 returning write_log(300)
+-- let step: insert into children values (write_log(400))
+-- let step: select n, try_log(n) from generate_series(10, 14) n
+-- let step: insert into items select n + 10, try_divide(n) from generate_series(-2, 2) n
+-- let step: insert into items select 20, try_divide(n) from generate_series(-2, 2) n
+-- let step: insert into items values (1, 0) on conflict (id) do update set amount = write_log(500)
+-- let step: select * from items
+-- let step: select * from log
+-- let step: begin
+-- let step: declare counts cursor for select count_stable(), count_volatile() from generate_series(1, 2)
+-- let step: fetch counts
+-- let step: delete from log where id < 100
+-- let step: fetch counts
+-- let step: commit
 set default_transaction_isolation = 'repeatable read';
-truncate items, log, children;
-select write_log(1), count_volatile(), count_stable(), count_indirectly(), write_and_count(2);
-select write_log(n), count_volatile(), count_stable() from generate_series(3, 5) n;
-select count(*) from write_log(6);
-insert into log select count_volatile() + 1 from generate_series(1, 3) returning id;
-insert into log values (count_volatile() + 1), (count_volatile() + 1) returning id;
-insert into log values (20) returning count_volatile(), count_stable();
-insert into items select n, write_log(n + 100) from generate_series(1, 4) n;
-update items set amount = write_log(amount + 100) returning *;
-delete from items where id = 4 returning write_log(300);
-insert into children values (write_log(400));
-select n, try_log(n) from generate_series(10, 14) n;
-insert into items select n + 10, try_divide(n) from generate_series(-2, 2) n;
-insert into items select 20, try_divide(n) from generate_series(-2, 2) n;
-insert into items values (1, 0) on conflict (id) do update set amount = write_log(500);
-select * from items;
-select * from log;
-begin;
-declare counts cursor for select count_stable(), count_volatile() from generate_series(1, 2);
-fetch counts;
-delete from log where id < 100;
-fetch counts;
-commit;
-
+${step};
 set default_transaction_isolation = 'read committed';
-truncate items, log, children;
-select write_log(1), count_volatile(), count_stable(), count_indirectly(), write_and_count(2);
-select write_log(n), count_volatile(), count_stable() from generate_series(3, 5) n;
-select count(*) from write_log(6);
-insert into log select count_volatile() + 1 from generate_series(1, 3) returning id;
-insert into log values (count_volatile() + 1), (count_volatile() + 1) returning id;
-insert into log values (20) returning count_volatile(), count_stable();
-insert into items select n, write_log(n + 100) from generate_series(1, 4) n;
-update items set amount = write_log(amount + 100) returning *;
-delete from items where id = 4 returning write_log(300);
-insert into children values (write_log(400));
-select n, try_log(n) from generate_series(10, 14) n;
-insert into items select n + 10, try_divide(n) from generate_series(-2, 2) n;
-insert into items select 20, try_divide(n) from generate_series(-2, 2) n;
-insert into items values (1, 0) on conflict (id) do update set amount = write_log(500);
-select * from items;
-select * from log;
-begin;
-declare counts cursor for select count_stable(), count_volatile() from generate_series(1, 2);
-fetch counts;
-delete from log where id < 100;
-fetch counts;
-commit;
+${step};
 
 select write_stable();
 -- let unsupported: insert into log values (write_log(1) + 1) ; alter table items add column c int default count_volatile() ; declare held cursor with hold for select write_log(1)

@@ -116,7 +116,7 @@ class TransactionBlock {
   // As Transaction::MarkWhole(). The session must not send any output of a whole transaction.
   bool IsWhole() const { return is_whole_; }
   bool HasUnconfirmedSnapshot() const {
-    return HasSnapshot() && !transaction_->IsSnapshotConfirmed();
+    return HasSnapshot() && !is_snapshot_shared_ && !transaction_->IsSnapshotConfirmed();
   }
   // Replaces the snapshot and the catalog together, or neither. Requires: HasUnconfirmedSnapshot()
   // or IsSnapshotUnused().
@@ -175,7 +175,7 @@ class TransactionBlock {
   bool UsesStatementSnapshots() const {
     return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
   }
-  // While this is set, statements are parts of an enclosing one, and use its snapshot.
+  // While this is set, statements are parts of an enclosing one, which validates their snapshot.
   void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
   // Precedes a query that may read without a lock, at any level.
   Task<Status> EnsureStatementSnapshot();
