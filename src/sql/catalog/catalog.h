@@ -11,6 +11,7 @@
 #include "common/persistent_map.h"
 #include "common/status.h"
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/routine_definition.h"
 #include "sql/catalog/stored_settings.h"
 #include "txn/catalog_image.h"
 
@@ -24,9 +25,9 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 
 // std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
 // "public", which otherwise exists without being stored.
-using CatalogObject =
-    std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
-                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition>;
+using CatalogObject = std::variant<std::monostate, SchemaDefinition, TableDefinition,
+                                   ViewDefinition, SequenceDefinition, RoleDefinition,
+                                   UserTypeDefinition, DatabaseDefinition, RoutineDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -122,6 +123,8 @@ class Catalog {
   const SchemaDefinition* FindSchema(std::string_view name) const;
   const RoleDefinition* FindRole(std::string_view name) const;
   const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
+  // Those of all schemas.
+  std::vector<const RoutineDefinition*> ListRoutines(std::string_view name) const;
   Relation FindRelation(ObjectId id) const;
   Relation FindRelation(ObjectId schema_id, std::string_view name) const;
 
@@ -167,6 +170,7 @@ class Catalog {
   PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
   PersistentMap<std::pair<ObjectId, std::string_view>, const UserTypeDefinition*> types_;
   PersistentMap<ObjectId, Relation> relations_by_id_;
+  PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;

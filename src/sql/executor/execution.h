@@ -11,6 +11,7 @@
 
 #include "common/status.h"
 #include "common/task.h"
+#include "sql/executor/calling_statement.h"
 #include "sql/executor/row_batch.h"
 #include "sql/functions/evaluation_context.h"
 #include "sql/types/value.h"
@@ -63,6 +64,7 @@ struct ExecutionArguments {
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;
+  bool is_part_of_ddl = false;  // Row work, or the query of CREATE TABLE AS.
   // The snapshot was taken just before the first read, so it shows which lock holders have
   // finished.
   bool has_current_snapshot = false;

@@ -144,6 +144,10 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
       }
       return set;
     }
+    case T_CallStmt:
+      return ConvertCall(CastNode<CallStmt>(node));
+    case T_DoStmt:
+      return ConvertDo(CastNode<DoStmt>(node));
     case T_UnlistenStmt:
       return ast::Unlisten{};
     default:
