@@ -89,6 +89,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Stored settings](stored-settings.md)
 - [Row counts, batched look-ups and spilling joins](row-counts.md)
 - [Redistributing rows between data nodes](row-redistribution.md)
+- [Functions, procedures and triggers](stored-functions.md)
 
 ## Runtime and operations
 

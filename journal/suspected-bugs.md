@@ -39,6 +39,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - With two chains of 240 views, a scan of `pg_views` took 29 s before their conversion was stored.
 - A join on records that can differ in their field types, that are nested, or that come from `unnest`, is a nested loop.
 - If 5% packet loss starts on all members of a group at once, `PrimaryPlacement` hands over needlessly in 19 of 600 simulated seeds ([details](primary-placement.md)).
+- One read took 16 s across three consecutive faults of the manager, on an overloaded machine.
 - [Three damaged stores](scrubbing.md) are not merged. If all three manifests are damaged, the group serves until it restarts, and then cannot start.
 
 ## Tests
@@ -50,7 +51,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Slower than 45c4b11, each measured at most once on a loaded machine
 
 - A correlated `EXISTS` with a volatile function, over a non-unique index: 16 to 30 times.
-- A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery, under `LIMIT` or if its left side is underestimated: over 8 s instead of 3.3.
+- A join of 100,000 rows to a `DISTINCT` or `string_agg` subquery, under `LIMIT` or if its left side is filtered, joined or underestimated: over 8 s instead of 3.3.
 - `regexp_replace` with groups: 4 to 6 times.
 - Concurrent DDL: 30 to 40%.
 - Whole transactions that take another advisory lock before a contended one: 2 to 3 times, and one client can starve.
