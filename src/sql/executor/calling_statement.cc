@@ -38,6 +38,11 @@ bool CallsOnlyOnce(const PhysicalNode& node) {
 
 }  // namespace
 
+bool IsStatementError(SqlState code) {
+  constexpr std::string_view kClasses[] = {"08", "28", "40", "53", "57", "58", "72", "XX"};
+  return std::ranges::count(kClasses, code.GetText().substr(0, 2)) == 0;
+}
+
 RoutineUse GetRoutineUse(const ExecutablePlan& plan) {
   size_t count = CountCalls(plan.root);
   for (const InitialStep& step : plan.initial_steps) count += CountCalls(step.node);

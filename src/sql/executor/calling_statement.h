@@ -28,6 +28,9 @@ class CallingStatement {
   ~CallingStatement() = default;
 };
 
+// The other errors concern the transaction, the session or a node, and not the statement.
+bool IsStatementError(SqlState code);
+
 enum class RoutineUse : uint8_t {
   kNone,
   // It calls one routine at most once, and itself uses no table and nothing else of the session.

@@ -14,7 +14,8 @@ constexpr uint32_t kMaxOrderedLockCount = 100;  // Each takes a round trip.
 
 // Whether `error` depends only on the evaluated expressions and rows, and not on the transaction.
 bool IsEvaluationError(const Error& error) {
-  constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42", "P0"};
+  constexpr std::string_view kClasses[] = {"21", "22", "23", "3F", "42"};
+  if (!error.context.empty()) return IsStatementError(error.code);  // A routine can raise any code.
   return std::ranges::count(kClasses, error.code.GetText().substr(0, 2)) > 0;
 }
 

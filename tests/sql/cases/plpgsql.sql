@@ -96,6 +96,13 @@ create function get_nothing() returns void language plpgsql as $$ begin end $$;
 select ${source}::text;
 select * from ${source};
 
+create function fail(code text) returns int language plpgsql stable as $$ begin raise using errcode = code; end $$;
+-- let code: 'P0002' ; 'AB123'
+update accounts set balance = coalesce(balance, fail(${code})) where id = 1;
+update accounts set balance = fail(${code}) where id = 9;
+update accounts set balance = fail(${code}) where id = 1;
+select id from accounts where coalesce(id, fail(${code})) = 1;
+
 do $$ begin if not exists (select from accounts where id = 4) then insert into accounts values (4); end if; end $$;
 do language plpgsql 'begin insert into accounts values (5); raise check_violation; end';
 do $$ declare name text; begin for name in values ('first'), ('second') loop execute format('create table %I (a int)', name); end loop; end $$;

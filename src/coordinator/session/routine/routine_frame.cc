@@ -16,12 +16,6 @@ namespace ast = sql::ast;
 // A loop could otherwise make the IDs wrap around.
 constexpr CommandId kMaxCommandId = std::numeric_limits<CommandId>::max() / 2;
 
-// The other errors concern the transaction, the session or a node, and not the statement.
-bool IsStatementError(SqlState code) {
-  constexpr std::string_view kClasses[] = {"08", "28", "40", "53", "57", "58", "72", "XX"};
-  return std::ranges::count(kClasses, code.GetText().substr(0, 2)) == 0;
-}
-
 bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request) {
   const PlannedStatement* plan = portal.prepared->plan.get();
   return request.max_row_count != sql::program::QueryRequest::kAllRows && plan != nullptr &&
@@ -299,7 +293,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
   if (status.IsOk()) co_return std::nullopt;
   const SqlState code = status.GetError().code;
   if (!has_handler(code)) co_return status;
-  if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !IsStatementError(code))
+  if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !sql::IsStatementError(code))
     co_return status;
   CO_RETURN_IF_ERROR(session_.interrupter.GetReason());
   // The existing object may be one whose build will fail.
