@@ -99,6 +99,17 @@ So the profile alone gives 15 us, and did not lengthen the build (186 against 18
 either from the old profile or from fewer idle cores. The ThinLTO build of that run failed, and the cause was not examined. From the two
 tables it would add about 4 us, and it would make each test program's link a compilation.
 
+### The cost of a stale profile
+
+`271f6e3e` was built with its own profile and with that of `67159d07`. Each ran [the interactive closed loop](../docs/performance.md#closed-loop) on a new cluster, in three rounds, the new profile first.
+
+| Profile | Transactions/s | Transfer p99, ms |
+|---|---|---|
+| Of `67159d07` | 47,051, 48,824, 51,684 | 17.4, 18.4, 15.5 |
+| Regenerated | 51,777, 49,813, 53,491 | 16.0, 16.6, 16.9 |
+
+The new profile won each round, by 10, 2 and 3%. The medians differ by 6%, but the ranges overlap, so the size of the gain is uncertain.
+
 ## One client on an idle cluster
 
 A trace of all nodes' system calls during one hold of 2.8 ms, on a disk that other jobs shared:
