@@ -10,6 +10,7 @@
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
 #include "cluster/superuser_urls.h"
+#include "cluster/version_upgrade.h"
 #include "cluster/zones.h"
 #include "crypto/crypto.h"
 #include "verify/verify.h"
@@ -32,7 +33,7 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   cluster::Topology topology = {.hosts = std::move(hosts),
                                 .manager_hosts = options.manager_hosts,
                                 .coordinator_hosts = options.coordinator_hosts,
- .primary_zone = options.primary_zone};
+                                .primary_zone = options.primary_zone};
   for (auto* arguments : {&topology.hosts, &topology.manager_hosts, &topology.coordinator_hosts}) {
     for (std::string& host : *arguments) {
       ASSIGN_OR_RETURN(host, cluster::ParseHostArgument(host, topology.host_zones));
@@ -42,8 +43,8 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   topology.coordinator_count = options.coordinator_count.value_or(topology.coordinator_count);
   topology.first_port = options.first_port.value_or(topology.first_port);
   Config config = {.cluster_id = GenerateSecureInteger(),
- .host_zones = topology.host_zones,
- .primary_zone = topology.primary_zone,
+                   .host_zones = topology.host_zones,
+                   .primary_zone = topology.primary_zone,
                    .file = cluster::GetConfigFile(options.directory)};
   ASSIGN_OR_RETURN(config.nodes, PlaceNodes(topology));
   config.database_name = options.database_name.value_or(config.database_name);
@@ -283,6 +284,13 @@ Status RebalancePrimaries(const ClusterOptions& options) {
   return {};
 }
 
+Status RaiseVersion(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  RETURN_IF_ERROR(RaiseClusterVersion(config, std::chrono::seconds(options.timeout_s)));
+  fmt::print("The cluster version is {}.\n", kMaxClusterVersion);
+  return {};
+}
+
 Status ReplaceMember(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
@@ -300,9 +308,9 @@ Status AddCoordinator(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockConfig(options));
   ASSIGN_OR_RETURN(Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
-  ASSIGN_OR_RETURN(const NodeId node_id,
-                   cluster::AddCoordinator(config, host,
-                                           options.first_port.value_or(GetFirstPort(config))));
+  ASSIGN_OR_RETURN(
+      const NodeId node_id,
+      cluster::AddCoordinator(config, host, options.first_port.value_or(GetFirstPort(config))));
   return PublishNewNode(config, node_id);
 }
 

@@ -112,7 +112,8 @@ void AddLifecycleCommands(CLI::App& app) {
   AddCommand(app, "stop", "Hand over or drain one node, and stop it", StopNode).AddNodeName();
   AddCommand(app, "init", "Write the configuration and secrets for separate machines",
              InitializeCluster)
-      .AddRequiredOption("--hosts", &ClusterOptions::hosts, "At least three hosts, with commas; each is HOST or HOST@ZONE")
+      .AddRequiredOption("--hosts", &ClusterOptions::hosts,
+                         "At least three hosts, with commas; each is HOST or HOST@ZONE")
       .AddOption("--manager-hosts", &ClusterOptions::manager_hosts, "Three hosts for the managers")
       .AddOption("--coordinator-hosts", &ClusterOptions::coordinator_hosts,
                  "Hosts for coordinators")
@@ -148,14 +149,18 @@ void AddMaintenanceCommands(CLI::App& app) {
   AddCommand(app, "replace-member", "Move a lost member to a new machine", ReplaceMember)
       .AddNodeName()
       .AddRequiredOption("--host", &ClusterOptions::host, "The new machine: HOST or HOST@ZONE")
-.AddZoneRiskFlag()
+      .AddZoneRiskFlag()
       .AddPort();
   AddCommand(app, "add-coordinator", "Add a coordinator to the configuration", AddCoordinator)
       .AddRequiredOption("--host", &ClusterOptions::host, "Its machine: HOST or HOST@ZONE")
       .AddPort();
   AddCommand(app, "remove-coordinator", "Drain a coordinator, and remove it", RemoveCoordinator)
-      .AddNodeName().AddZoneRiskFlag();
+      .AddNodeName()
+      .AddZoneRiskFlag();
   AddCommand(app, "reload", "Make this machine's nodes reread all addresses", ReloadNodes);
+  AddCommand(app, "raise-version", "Finish an upgrade, after which no older binary can run",
+             RaiseVersion)
+      .AddTimeout();
 }
 
 void AddNodeCommand(CLI::App& parent) {
