@@ -9,11 +9,14 @@
 #include "sql/expression/implication.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
+#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 namespace {
 
 using Overriding = ast::Insert::Overriding;
+
+constexpr unsigned kBeforeRow = TriggerDefinition::kBefore | TriggerDefinition::kRow;
 
 // Returns the source if it is a bare VALUES list, which may contain DEFAULT.
 const ast::Values* GetPlainValues(const ast::Query& source) {
@@ -263,6 +266,7 @@ Status StatementBinder::CompleteRow(const Scope& scope, const TableDefinition& t
     }
   }
   if (!project.columns.empty()) AddParent(plan, std::move(project));
+AddBeforeTriggers(scope, table, ListTriggers(table, kBeforeRow, TriggerDefinition::kInsert), {}, values, plan);
   for (ColumnPosition position = 0; position < values.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (column.is_generated) values[position] = SubstituteColumns(column.default_value, values);
@@ -290,6 +294,10 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
     RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kUpdatePrivilege, "table"));
     AddTargetRange(scope, excluded);
     ASSIGN_OR_RETURN(result.assignments, BindAssignments(scope, existing, node.assignments));
+for (const Assignment& assignment : result.assignments) {
+if (ListTriggers(table, kBeforeRow, TriggerDefinition::kUpdate, {&assignment.position, 1}).empty()) continue;
+return MakeError(sql_state::kFeatureNotSupported, "ON CONFLICT DO UPDATE is not supported with a BEFORE UPDATE row trigger");
+}
     ASSIGN_OR_RETURN(result.condition, BindCondition(scope, {"WHERE"}, node.where));
   }
   scope.ranges.clear();

@@ -229,6 +229,27 @@ auto& GetConstraintComment(auto& constraint) {
   }
 }
 
+struct TriggerDefinition {
+// The bits of pg_trigger.tgtype.
+enum Flag : uint8_t { kRow = 1, kBefore = 2, kInsert = 4, kDelete = 8, kUpdate = 16, kTruncate = 32 };
+
+ObjectId id = 0;
+std::string name;
+ObjectId routine_id = 0;
+std::vector<std::string> arguments;
+uint8_t flags = 0;
+std::vector<ColumnPosition> columns;  // UPDATE OF.
+// WHEN, or null. A column reference holds twice the position, plus 1 for NEW.
+ExpressionPtr condition;
+bool is_constraint = false;
+bool is_deferrable = false;
+bool is_initially_deferred = false;
+
+bool Has(Flag flag) const { return (flags & flag) != 0; }
+
+SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint, is_deferrable, is_initially_deferred)
+};
+
 struct TableDefinition : OwnedObject {
   StorageId storage_id = 0;
   std::vector<ColumnDefinition> columns;
@@ -243,7 +264,8 @@ struct TableDefinition : OwnedObject {
   std::vector<ForeignKeyDefinition> incoming_foreign_keys;
   // For each column whose domain has constraints: an expression that fails on a violation.
   std::vector<ExpressionPtr> domain_checks;
-  // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
+  std::vector<TriggerDefinition> triggers;  // In order of name, in which they fire.
+// Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
@@ -256,7 +278,7 @@ struct TableDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
-  SNAPSHARD_ADDED_FIELDS(domain_checks)
+  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers)
 };
 
 struct NamedColumn {

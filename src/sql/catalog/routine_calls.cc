@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kSetScanName = "(routine set)";
 constexpr std::string_view kValueScanName = "(routine value)";
+constexpr std::string_view kTriggerRowScanName = "(trigger row)";
 
 Task<Result<Value>> CallRoutine(const FunctionCall& call) {
   if (auto* host = dynamic_cast<RoutineHost*>(call.context.host))
@@ -52,6 +53,8 @@ BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type)
           result_type};
 }
 
+BoundFunction MakeTriggerRowScan() { return {FindOverloads(kTriggerRowScanName).front(), {TypeId::kRecord}, TypeId::kRecord}; }
+
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
   if (expression == nullptr || !expression->Has(Expression::kAsync)) return ids;
@@ -88,7 +91,8 @@ void RegisterRoutineCalls() {
     function.is_strict = false;
     function.is_variadic = !function.IsSetReturning();
   }
-  RegisterFunctions(std::move(functions));
+  functions.push_back({std::string(kTriggerRowScanName), {kRecord}, kRecord, ScanValue});
+RegisterFunctions(std::move(functions));
 }
 
 }  // namespace snapshard::sql

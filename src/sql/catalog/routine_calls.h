@@ -26,6 +26,9 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
 // Returns a set-returning function that takes the value of such a call, and yields each result.
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type);
 
+// The same for the call of a trigger function. It yields no row for a NULL.
+BoundFunction MakeTriggerRowScan();
+
 // `expression` may be null.
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression);
 

@@ -281,7 +281,12 @@ class DdlEditor {
   void RemoveRoutine(ObjectId id);
   void RemoveDependentRoutines(ObjectId id);
 
-  // roles.cc
+  // triggers.cc
+Status Apply(const ast::CreateTrigger& statement);
+Status Apply(const ast::DropTrigger& statement);
+void RemoveTriggersIf(ObjectId table_id, absl::FunctionRef<bool(const TriggerDefinition&)> predicate);
+
+// roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
   Status Apply(const ast::GrantPrivileges& statement);

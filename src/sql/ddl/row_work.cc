@@ -186,7 +186,8 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   // Foreign keys are validated separately where a value changes, and existing rows may violate a
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
-  target->foreign_keys.clear();
+  target->triggers.clear();
+target->foreign_keys.clear();
   target->incoming_foreign_keys.clear();
   std::erase_if(target->checks,
                 [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });

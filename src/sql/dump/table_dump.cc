@@ -7,6 +7,7 @@
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
+#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -31,7 +32,9 @@ class TableDumper {
     for (const CheckDefinition& check : table_.checks)
       AddConstraint(check, statements_.expressions);
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
-    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
+for (const TriggerDefinition& trigger : table_.triggers)
+statements_.after_data.push_back(FormatTrigger(catalog_, access_, table_, trigger));
+statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
                                                fmt::join(elements_, ", "), FormatDistribution()));
     if (const IndexDefinition* key = table_.FindPrimaryKey())
       AddViolationQuery(statements_.creation.back(), *key);

@@ -39,7 +39,8 @@ bool CallsOnlyOnce(const PhysicalNode& node) {
 }  // namespace
 
 RoutineUse GetRoutineUse(const ExecutablePlan& plan) {
-  size_t count = CountCalls(plan.root);
+  if (!plan.triggers.IsEmpty()) return RoutineUse::kOther;
+size_t count = CountCalls(plan.root);
   for (const InitialStep& step : plan.initial_steps) count += CountCalls(step.node);
   for (const InsertionStep& step : plan.insertion_steps) count += CountCalls(step.node);
   for (const DeferredStep& step : plan.deferred_steps) count += CountCalls(step.node);

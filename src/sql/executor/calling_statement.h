@@ -21,7 +21,9 @@ class CallingStatement {
   // As in ExecutionArguments.
   virtual bool IsLastStatement() const = 0;
   virtual bool IsPartOfDdl() const = 0;
-  // Reads the outcomes of all writes that it has sent.
+  // Whether it has no request left, and only fires AFTER triggers.
+virtual bool HasFinishedRequests() const = 0;
+// Reads the outcomes of all writes that it has sent.
   virtual Task<Status> AwaitWrites() = 0;
 
  protected:

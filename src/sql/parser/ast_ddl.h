@@ -324,7 +324,7 @@ struct Ddl {
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
-               GrantExecution, DoBlock, AlterSetting>
+               GrantExecution, CreateTrigger, DropTrigger, DoBlock, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

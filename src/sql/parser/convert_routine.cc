@@ -60,7 +60,8 @@ std::optional<ast::Ddl> TreeConverter::ConvertRoutineDdl(const Node* node) {
     }
     case T_DropStmt: {
       const auto& raw = CastNode<DropStmt>(node);
-      const std::string kind = GetRoutineKind(raw.removeType);
+      if (raw.removeType == OBJECT_TRIGGER) return ConvertDropTrigger(raw);
+const std::string kind = GetRoutineKind(raw.removeType);
       if (kind.empty()) return std::nullopt;
       ast::DropRoutines drop{.has_if_exists = raw.missing_ok,
                              .is_cascade = raw.behavior == DROP_CASCADE};
@@ -68,7 +69,9 @@ std::optional<ast::Ddl> TreeConverter::ConvertRoutineDdl(const Node* node) {
         drop.routines.push_back(ConvertRoutineName(kind, object));
       return ast::Ddl{std::move(drop), "DROP " + absl::AsciiStrToUpper(kind)};
     }
-    case T_GrantStmt:
+    case T_CreateTrigStmt:
+return ConvertCreateTrigger(CastNode<CreateTrigStmt>(node));
+case T_GrantStmt:
       return ConvertGrantExecution(CastNode<GrantStmt>(node));
     default:
       return std::nullopt;

@@ -9,6 +9,7 @@
 #include "sql/catalog/format.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/deferrable_keys.h"
+#include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -545,9 +546,9 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
   // As in PostgreSQL, an action runs as the child's owner.
   const AccessContext owner{.role = step.child->owner,
                             .is_administrator = catalog_.FindRole(step.child->owner) == nullptr};
-  if (const Status status = CheckPrivilege(
-          catalog_, owner, *step.child, is_deletion ? kDeletePrivilege : kUpdatePrivilege, "table");
-      !status.IsOk()) {
+  Status status = CheckPrivilege(catalog_, owner, *step.child, is_deletion ? kDeletePrivilege : kUpdatePrivilege, "table");
+if (status.IsOk()) status = CheckActionTriggers(*step.child, step.key, is_deletion);
+if (!status.IsOk()) {
     Subplan keys = builder_.Build(MakeQueueScan(step),
                                   {.columns = {step.columns.begin(), step.columns.end()}});
     builder_.AddNode(keys, physical::RaiseError{.error = status.GetError()});

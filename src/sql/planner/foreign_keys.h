@@ -35,7 +35,8 @@ class ForeignKeyPlanner {
   PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.
   void BuildSteps();
-  bool IsBuildingSteps() const { return is_building_steps_; }
+  const Catalog& GetCatalog() const { return catalog_; }
+bool IsBuildingSteps() const { return is_building_steps_; }
 
  private:
   // The steps that are not ordered run in this order.

@@ -126,6 +126,7 @@ void WriteTablespaces(RowWriter& writer);
 // In routine_catalog.cc.
 void WriteLanguages(RowWriter& writer);
 void WriteRoutines(RowWriter& writer);
+void WriteTriggers(RowWriter& writer);
 void AddRoutineReaders(FunctionSet& set);
 // These convert a regproc or a regprocedure, whichever `call` returns.
 std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call);
