@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "coordinator/transaction/contention_history.h"
 #include "coordinator/transaction/copy_tracker.h"
-#include "coordinator/transaction/delta_feed.h"
 #include "rpc/node_environment.h"
 #include "txn/data_protocol.h"
 #include "txn/session_protocol.h"
@@ -42,8 +42,10 @@ class GroupCall : public boost::intrusive::list_base_hook<
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
   virtual void HandleSnapshotMiss() {}
-  virtual void HandleContention(data_protocol::ContentionLevel /*level*/) {}
-  virtual void HandleFragmentFinished() {}
+  virtual void HandleStatusQuery(const data_protocol::StatusQuery& /*query*/) {}
+  virtual void HandleContention(const data_protocol::RowContended& /*report*/) {}
+  virtual void HandleTimestampProposal(data_protocol::OrderTimestamp /*timestamp*/) {}
+  virtual void HandleFragmentFinished(data_protocol::OrderTimestamp /*timestamp*/) {}
   // The call has finished: with 40001 if the link broke after SendRequest(), and with 57P03 if the
   // group has had no reachable primary for GroupClient::kTimeout. It may be started again.
   virtual void HandleFailure(const Status& status) = 0;
@@ -63,8 +65,7 @@ class GroupClient final : private LinkHandler {
   static constexpr std::chrono::seconds kTimeout{30};
 
   // `history` always holds the loop's latest transition.
-  GroupClient(NodeEnvironment& environment, GroupId group, const SnapshotCache& snapshots,
-              const HistoryTransition& history,
+  GroupClient(NodeEnvironment& environment, GroupId group, const HistoryTransition& history,
               Function<void(const data_protocol::Probe&)> handle_probe);
 
   void SetRoute(const session_protocol::Route& route);
@@ -80,6 +81,7 @@ class GroupClient final : private LinkHandler {
   // When the link reopened after its last loss without a demotion. Requires: IsOpen().
   TimePoint GetLossTime() const { return *recovery_time_; }
   EventLoop& GetLoop() const { return environment_.loop; }
+  ContentionHistory& GetContentionHistory() { return contention_history_; }
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
   session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {
@@ -90,8 +92,8 @@ class GroupClient final : private LinkHandler {
   void Send(const data_protocol::Request& request);
   // Kept for the next link if none is open. If it is lost, the primary asks the manager.
   void SendDecision(const data_protocol::Decide& decision);
-  // Sends what the link lacks of `snapshot` and `code`, ahead of an Execute.
-  void SendPrerequisites(const Snapshot& snapshot, const FragmentCode& code);
+  // Sends `code` ahead of an Execute, unless the link has carried it.
+  void DefineFragment(const FragmentCode& code);
 
  private:
   friend class GroupCall;
@@ -105,7 +107,6 @@ class GroupClient final : private LinkHandler {
   void HandleClose(const Status& reason) override;
 
   NodeEnvironment& environment_;
-  DeltaFeed delta_feed_;
   const HistoryTransition& history_;
   HistoryId sent_history_id_ = 0;
   Function<void(const data_protocol::Probe&)> handle_probe_;
@@ -116,6 +117,7 @@ class GroupClient final : private LinkHandler {
   Term opened_term_ = 0;
   Term demoted_term_ = 0;
   std::optional<TimePoint> recovery_time_;
+  ContentionHistory contention_history_;
   CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;

@@ -38,6 +38,11 @@ bool CallsOnlyOnce(const PhysicalNode& node) {
 
 }  // namespace
 
+bool IsStatementError(SqlState code) {
+  constexpr std::string_view kClasses[] = {"08", "28", "40", "53", "57", "58", "72", "XX"};
+  return std::ranges::count(kClasses, code.GetText().substr(0, 2)) == 0;
+}
+
 RoutineUse GetRoutineUse(const ExecutablePlan& plan) {
   if (!plan.triggers.IsEmpty()) return RoutineUse::kOther;
 size_t count = CountCalls(plan.root);

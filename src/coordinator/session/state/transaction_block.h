@@ -116,7 +116,7 @@ class TransactionBlock {
   // As Transaction::MarkWhole(). The session must not send any output of a whole transaction.
   bool IsWhole() const { return is_whole_; }
   bool HasUnconfirmedSnapshot() const {
-    return HasSnapshot() && !transaction_->IsSnapshotConfirmed();
+    return HasSnapshot() && !is_snapshot_shared_ && !transaction_->IsSnapshotConfirmed();
   }
   // Replaces the snapshot and the catalog together, or neither. Requires: HasUnconfirmedSnapshot()
   // or IsSnapshotUnused().
@@ -177,7 +177,7 @@ void SetContextSource(Function<sql::EvaluationContext()> get_context) { get_cont
   bool UsesStatementSnapshots() const {
     return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
   }
-  // While this is set, statements are parts of an enclosing one, and use its snapshot.
+  // While this is set, statements are parts of an enclosing one, which validates their snapshot.
   void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
   // Precedes a query that may read without a lock, at any level.
   Task<Status> EnsureStatementSnapshot();
@@ -252,6 +252,7 @@ void SetContextSource(Function<sql::EvaluationContext()> get_context) { get_cont
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
+  void MarkWhole();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
   // Removes the later savepoints.
