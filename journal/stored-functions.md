@@ -49,6 +49,13 @@ The next step is to send such a condition with the write.
 
 ## Triggers
 
-They are not built yet. The design: the table's definition holds them, so the manager validates writers against them. The binder puts BEFORE row triggers below the write.
+They are drafted, and have never been compiled or run. The design: the table's definition holds them, so the manager validates writers against them. The binder puts BEFORE row triggers below the write.
 The planner queues AFTER events where it queues foreign keys, which COPY, upserts and referential actions all pass. The execution fires them after its last response, so they may write its table.
 Deferred events join the pending checks.
+
+Next steps:
+
+1. Compile, and pass `tests/sql/cases/triggers.sql`. Test backups, `pg_dump`, READ COMMITTED and concurrent DDL. Write the manual's section.
+2. Fire what the draft refuses: BEFORE UPDATE row triggers in an upsert, BEFORE and statement triggers in a referential action, and TRUNCATE triggers.
+3. A BEFORE UPDATE trigger makes every column an assigned one, and runs before the row is locked. Store the fields of NEW that a function can assign, and lock first.
+4. Add `ENABLE` and `DISABLE TRIGGER`, renaming, comments, the TRIGGER privilege, and the row of a constraint trigger in `pg_constraint`.

@@ -5,11 +5,11 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/portable_definitions.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
-#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -266,7 +266,8 @@ Status StatementBinder::CompleteRow(const Scope& scope, const TableDefinition& t
     }
   }
   if (!project.columns.empty()) AddParent(plan, std::move(project));
-AddBeforeTriggers(scope, table, ListTriggers(table, kBeforeRow, TriggerDefinition::kInsert), {}, values, plan);
+  AddBeforeTriggers(scope, table, ListTriggers(table, kBeforeRow, TriggerDefinition::kInsert), {},
+                    values, plan);
   for (ColumnPosition position = 0; position < values.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (column.is_generated) values[position] = SubstituteColumns(column.default_value, values);
@@ -294,10 +295,13 @@ Result<OnConflict> StatementBinder::BindOnConflict(Scope& scope, const ast::OnCo
     RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, table, kUpdatePrivilege, "table"));
     AddTargetRange(scope, excluded);
     ASSIGN_OR_RETURN(result.assignments, BindAssignments(scope, existing, node.assignments));
-for (const Assignment& assignment : result.assignments) {
-if (ListTriggers(table, kBeforeRow, TriggerDefinition::kUpdate, {&assignment.position, 1}).empty()) continue;
-return MakeError(sql_state::kFeatureNotSupported, "ON CONFLICT DO UPDATE is not supported with a BEFORE UPDATE row trigger");
-}
+    for (const Assignment& assignment : result.assignments) {
+      if (ListTriggers(table, kBeforeRow, TriggerDefinition::kUpdate, {&assignment.position, 1})
+              .empty())
+        continue;
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "ON CONFLICT DO UPDATE is not supported with a BEFORE UPDATE row trigger");
+    }
     ASSIGN_OR_RETURN(result.condition, BindCondition(scope, {"WHERE"}, node.where));
   }
   scope.ranges.clear();

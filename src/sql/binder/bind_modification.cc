@@ -103,7 +103,7 @@ Status StatementBinder::BindDelete(Scope& scope, const ast::Delete& node, BoundQ
   ASSIGN_OR_RETURN(const TableReference target, BindTarget(scope, node, kDeletePrivilege));
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   RETURN_IF_ERROR(AddBeforeChangeTriggers(scope, target, nullptr, output.plan));
-AddParent(output.plan, Delete{target});
+  AddParent(output.plan, Delete{target});
   RETURN_IF_ERROR(BindReturning(scope, node, output));
   return CheckTargetReads(*target.table, target.columns);
 }
@@ -120,8 +120,8 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   scope.ranges[0].columns = std::move(old_columns);
   ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
   Update update{target, std::move(assignments), new_columns};
-RETURN_IF_ERROR(AddBeforeChangeTriggers(scope, target, &update, output.plan));
-AddParent(output.plan, std::move(update));
+  RETURN_IF_ERROR(AddBeforeChangeTriggers(scope, target, &update, output.plan));
+  AddParent(output.plan, std::move(update));
   RETURN_IF_ERROR(CheckTargetReads(table, target.columns));
   return CheckTargetReads(table, new_columns);
 }

@@ -31,8 +31,9 @@ class StatementBinder {
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
-  Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression, const TableDefinition& table);
-ExpressionResolver& GetResolver() { return resolver_; }
+  Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
+                                             const TableDefinition& table);
+  ExpressionResolver& GetResolver() { return resolver_; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
  private:
@@ -215,12 +216,15 @@ ExpressionResolver& GetResolver() { return resolver_; }
                       NamedExpressions& output) const;
 
   // bind_trigger.cc
-// Replaces `new_values` by the result of `triggers`. A row that does not exist has no values.
-void AddBeforeTriggers(const Scope& scope, const TableDefinition& table, std::span<const TriggerDefinition* const> triggers, const Expressions& old_values, Expressions& new_values, PlanNode& plan);
-// `update` is null for a DELETE.
-Status AddBeforeChangeTriggers(const Scope& scope, const TableReference& target, Update* update, PlanNode& plan);
+  // Replaces `new_values` by the result of `triggers`. A row that does not exist has no values.
+  void AddBeforeTriggers(const Scope& scope, const TableDefinition& table,
+                         std::span<const TriggerDefinition* const> triggers,
+                         const Expressions& old_values, Expressions& new_values, PlanNode& plan);
+  // `update` is null for a DELETE.
+  Status AddBeforeChangeTriggers(const Scope& scope, const TableReference& target, Update* update,
+                                 PlanNode& plan);
 
-// bind_window.cc
+  // bind_window.cc
   ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);
   // Binds the definitions of the calls, and makes the targets read one column for equal calls.
   Status BindWindows(Scope& scope, TargetList& targets);

@@ -42,7 +42,7 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
     for (const TriggerDefinition& trigger : table->triggers) ids.push_back(trigger.routine_id);
-for (const ColumnDefinition& column : table->columns) {
+    for (const ColumnDefinition& column : table->columns) {
       std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
       std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
     }

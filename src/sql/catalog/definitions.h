@@ -230,24 +230,32 @@ auto& GetConstraintComment(auto& constraint) {
 }
 
 struct TriggerDefinition {
-// The bits of pg_trigger.tgtype.
-enum Flag : uint8_t { kRow = 1, kBefore = 2, kInsert = 4, kDelete = 8, kUpdate = 16, kTruncate = 32 };
+  // The bits of pg_trigger.tgtype.
+  enum Flag : uint8_t {
+    kRow = 1,
+    kBefore = 2,
+    kInsert = 4,
+    kDelete = 8,
+    kUpdate = 16,
+    kTruncate = 32
+  };
 
-ObjectId id = 0;
-std::string name;
-ObjectId routine_id = 0;
-std::vector<std::string> arguments;
-uint8_t flags = 0;
-std::vector<ColumnPosition> columns;  // UPDATE OF.
-// WHEN, or null. A column reference holds twice the position, plus 1 for NEW.
-ExpressionPtr condition;
-bool is_constraint = false;
-bool is_deferrable = false;
-bool is_initially_deferred = false;
+  ObjectId id = 0;
+  std::string name;
+  ObjectId routine_id = 0;
+  std::vector<std::string> arguments;
+  uint8_t flags = 0;
+  std::vector<ColumnPosition> columns;  // UPDATE OF.
+  // WHEN, or null. A column reference holds twice the position, plus 1 for NEW.
+  ExpressionPtr condition;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 
-bool Has(Flag flag) const { return (flags & flag) != 0; }
+  bool Has(Flag flag) const { return (flags & flag) != 0; }
 
-SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint, is_deferrable, is_initially_deferred)
+  SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint,
+                   is_deferrable, is_initially_deferred)
 };
 
 struct TableDefinition : OwnedObject {
@@ -265,7 +273,7 @@ struct TableDefinition : OwnedObject {
   // For each column whose domain has constraints: an expression that fails on a violation.
   std::vector<ExpressionPtr> domain_checks;
   std::vector<TriggerDefinition> triggers;  // In order of name, in which they fire.
-// Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
+  // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }

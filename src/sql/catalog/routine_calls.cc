@@ -53,7 +53,9 @@ BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type)
           result_type};
 }
 
-BoundFunction MakeTriggerRowScan() { return {FindOverloads(kTriggerRowScanName).front(), {TypeId::kRecord}, TypeId::kRecord}; }
+BoundFunction MakeTriggerRowScan() {
+  return {FindOverloads(kTriggerRowScanName).front(), {TypeId::kRecord}, TypeId::kRecord};
+}
 
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
   std::vector<ObjectId> ids;
@@ -92,7 +94,7 @@ void RegisterRoutineCalls() {
     function.is_variadic = !function.IsSetReturning();
   }
   functions.push_back({std::string(kTriggerRowScanName), {kRecord}, kRecord, ScanValue});
-RegisterFunctions(std::move(functions));
+  RegisterFunctions(std::move(functions));
 }
 
 }  // namespace snapshard::sql

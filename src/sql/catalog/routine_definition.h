@@ -47,7 +47,7 @@ struct RoutineDefinition : OwnedObject {
   std::string row_count;
 
   bool IsTrigger() const { return result_type_id == kTriggerTypeId; }
-const char* GetKindName() const { return is_procedure ? "procedure" : "function"; }
+  const char* GetKindName() const { return is_procedure ? "procedure" : "function"; }
   // With the schema and the name, these identify the routine.
   std::vector<ObjectId> ListInputTypeIds() const {
     std::vector<ObjectId> ids;

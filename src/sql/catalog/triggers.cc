@@ -21,11 +21,14 @@ std::string_view GetEventName(TriggerDefinition::Flag event) {
   return event == kUpdate ? "UPDATE" : "TRUNCATE";
 }
 
-std::string FormatCondition(const Catalog& catalog, const AccessContext& access, const TableDefinition& table, const ExpressionPtr& condition) {
+std::string FormatCondition(const Catalog& catalog, const AccessContext& access,
+                            const TableDefinition& table, const ExpressionPtr& condition) {
   const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(condition));
-  return FormatExpression(*ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }), [&](uint32_t index) {
-    return (index % 2 == 0 ? "old." : "new.") + QuoteIdentifier(table.columns[index / 2].name);
-  });
+  return FormatExpression(
+      *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
+      [&](uint32_t index) {
+        return (index % 2 == 0 ? "old." : "new.") + QuoteIdentifier(table.columns[index / 2].name);
+      });
 }
 
 }  // namespace
@@ -34,22 +37,26 @@ const std::vector<RoutineParameter>& GetTriggerParameters() {
   static const std::vector<RoutineParameter> kParameters = [] {
     using enum TypeId;
     const std::pair<const char*, Type> variables[] = {
-        {"new", kRecord}, {"old", kRecord}, {"tg_name", kName}, {"tg_when", kText}, {"tg_level", kText}, {"tg_op", kText},
-        {"tg_relid", kOid}, {"tg_relname", kName}, {"tg_table_name", kName}, {"tg_table_schema", kName}, {"tg_nargs", kInt4},
-        {"tg_argv", Type::ArrayOf(kText)}};
+        {"new", kRecord},           {"old", kRecord},      {"tg_name", kName},
+        {"tg_when", kText},         {"tg_level", kText},   {"tg_op", kText},
+        {"tg_relid", kOid},         {"tg_relname", kName}, {"tg_table_name", kName},
+        {"tg_table_schema", kName}, {"tg_nargs", kInt4},   {"tg_argv", Type::ArrayOf(kText)}};
     std::vector<RoutineParameter> parameters;
-    for (const auto& [name, type] : variables) parameters.push_back({.name = name, .type_id = type.GetOid()});
+    for (const auto& [name, type] : variables)
+      parameters.push_back({.name = name, .type_id = type.GetOid()});
     return parameters;
   }();
   return kParameters;
 }
 
-std::vector<const TriggerDefinition*> ListTriggers(const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
-                                                   std::span<const ColumnPosition> written_positions) {
+std::vector<const TriggerDefinition*> ListTriggers(
+    const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
+    std::span<const ColumnPosition> written_positions) {
   std::vector<const TriggerDefinition*> triggers;
   for (const TriggerDefinition& trigger : table.triggers) {
     if ((trigger.flags & (kBefore | kRow)) != timing || !trigger.Has(event)) continue;
-    if (event != kUpdate || trigger.columns.empty() || std::ranges::find_first_of(trigger.columns, written_positions) != trigger.columns.end())
+    if (event != kUpdate || trigger.columns.empty() ||
+        std::ranges::find_first_of(trigger.columns, written_positions) != trigger.columns.end())
       triggers.push_back(&trigger);
   }
   return triggers;
@@ -66,26 +73,40 @@ ExpressionPtr MakeTriggerRow(const TableDefinition& table, std::span<const Expre
   return MakeRow(std::move(fields), names);
 }
 
-std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table, const ExpressionPtr& row) {
+std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table,
+                                                const ExpressionPtr& row) {
   std::vector<ExpressionPtr> values;
   values.reserve(table.columns.size());
   size_t field_index = 0;
   for (const ColumnDefinition& column : table.columns)
-    values.push_back(column.is_dropped ? MakeConstant({}, column.type) : MakeRecordField(row, field_index++, column.type));
+    values.push_back(column.is_dropped ? MakeConstant({}, column.type)
+                                       : MakeRecordField(row, field_index++, column.type));
   return values;
 }
 
-ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table, const TriggerDefinition& trigger,
-                              TriggerDefinition::Flag event, const ExpressionPtr& old_row, const ExpressionPtr& new_row) {
+ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table,
+                              const TriggerDefinition& trigger, TriggerDefinition::Flag event,
+                              const ExpressionPtr& old_row, const ExpressionPtr& new_row) {
   Row arguments;
-  for (const std::string& argument : trigger.arguments) arguments.push_back(Value::FromString(argument));
-  const Value values[] = {{}, {}, Value::FromString(trigger.name), Value::FromString(trigger.Has(kBefore) ? "BEFORE" : "AFTER"),
-                          Value::FromString(trigger.Has(kRow) ? "ROW" : "STATEMENT"), Value::FromString(GetEventName(event)),
-                          Value::FromInteger(table.id), Value::FromString(table.name), Value::FromString(table.name),
-                          Value::FromString(catalog.Find<SchemaDefinition>(table.schema_id)->name), Value::FromInteger(std::ssize(arguments)),
-                          arguments.empty() ? Value() : Value::FromArray(arguments, /*lower_bound=*/0)};
+  for (const std::string& argument : trigger.arguments)
+    arguments.push_back(Value::FromString(argument));
+  const Value values[] = {
+      {},
+      {},
+      Value::FromString(trigger.name),
+      Value::FromString(trigger.Has(kBefore) ? "BEFORE" : "AFTER"),
+      Value::FromString(trigger.Has(kRow) ? "ROW" : "STATEMENT"),
+      Value::FromString(GetEventName(event)),
+      Value::FromInteger(table.id),
+      Value::FromString(table.name),
+      Value::FromString(table.name),
+      Value::FromString(catalog.Find<SchemaDefinition>(table.schema_id)->name),
+      Value::FromInteger(std::ssize(arguments)),
+      arguments.empty() ? Value() : Value::FromArray(arguments, /*lower_bound=*/0)};
   std::vector<ExpressionPtr> inputs;
-  for (const Value& value : values) inputs.push_back(MakeConstant(value, *Type::FromOid(GetTriggerParameters()[inputs.size()].type_id)));
+  for (const Value& value : values)
+    inputs.push_back(
+        MakeConstant(value, *Type::FromOid(GetTriggerParameters()[inputs.size()].type_id)));
   if (new_row != nullptr) inputs[0] = new_row;
   if (old_row != nullptr) inputs[1] = old_row;
   RoutineDefinition header;  // Volatile, so that the planner keeps each call.
@@ -107,24 +128,31 @@ bool UsesColumn(const TriggerDefinition& trigger, ColumnPosition position) {
          UsesAnyColumn(trigger.condition, [&](uint32_t index) { return index / 2 == position; });
 }
 
-std::string FormatTrigger(const Catalog& catalog, const AccessContext& access, const TableDefinition& table, const TriggerDefinition& trigger) {
+std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
+                          const TableDefinition& table, const TriggerDefinition& trigger) {
   std::vector<std::string> events;
   for (const TriggerDefinition::Flag event : {kInsert, kDelete, kUpdate, kTruncate}) {
     if (!trigger.Has(event)) continue;
     std::string& text = events.emplace_back(GetEventName(event));
     for (size_t index = 0; event == kUpdate && index < trigger.columns.size(); ++index)
-      text += (index == 0 ? " OF " : ", ") + QuoteIdentifier(table.columns[trigger.columns[index]].name);
+      text += (index == 0 ? " OF " : ", ") +
+              QuoteIdentifier(table.columns[trigger.columns[index]].name);
   }
-  std::string text = fmt::format("CREATE {}TRIGGER {} {} {} ON {} ", trigger.is_constraint ? "CONSTRAINT " : "", QuoteIdentifier(trigger.name),
-                                 trigger.Has(kBefore) ? "BEFORE" : "AFTER", fmt::join(events, " OR "),
-                                 FormatRelationName(catalog, {.search_path = {}}, {&table}));
+  std::string text = fmt::format(
+      "CREATE {}TRIGGER {} {} {} ON {} ", trigger.is_constraint ? "CONSTRAINT " : "",
+      QuoteIdentifier(trigger.name), trigger.Has(kBefore) ? "BEFORE" : "AFTER",
+      fmt::join(events, " OR "), FormatRelationName(catalog, {.search_path = {}}, {&table}));
   if (trigger.is_constraint)
-    text += fmt::format("{}DEFERRABLE INITIALLY {} ", trigger.is_deferrable ? "" : "NOT ", trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
+    text += fmt::format("{}DEFERRABLE INITIALLY {} ", trigger.is_deferrable ? "" : "NOT ",
+                        trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
   text += trigger.Has(kRow) ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
-  if (trigger.condition != nullptr) text += fmt::format("WHEN ({}) ", FormatCondition(catalog, access, table, trigger.condition));
+  if (trigger.condition != nullptr)
+    text += fmt::format("WHEN ({}) ", FormatCondition(catalog, access, table, trigger.condition));
   std::vector<std::string> arguments = trigger.arguments;
   for (std::string& argument : arguments) argument = QuoteLiteral(argument);
-  return text + fmt::format("EXECUTE FUNCTION {}({})", FormatRoutineName(catalog, access, *catalog.Find<RoutineDefinition>(trigger.routine_id)),
+  return text + fmt::format("EXECUTE FUNCTION {}({})",
+                            FormatRoutineName(catalog, access,
+                                              *catalog.Find<RoutineDefinition>(trigger.routine_id)),
                             fmt::join(arguments, ", "));
 }
 

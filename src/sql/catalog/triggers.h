@@ -11,23 +11,27 @@ const std::vector<RoutineParameter>& GetTriggerParameters();
 
 // The triggers of `table` with exactly that `timing` (TriggerDefinition::kBefore, kRow, both or
 // neither) that `event` fires, in order. `written_positions` are the targets of an UPDATE.
-std::vector<const TriggerDefinition*> ListTriggers(const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
-                                                   std::span<const ColumnPosition> written_positions = {});
+std::vector<const TriggerDefinition*> ListTriggers(
+    const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
+    std::span<const ColumnPosition> written_positions = {});
 
 // Returns the record of `values`, which has one element for each position.
 ExpressionPtr MakeTriggerRow(const TableDefinition& table, std::span<const ExpressionPtr> values);
 // The reverse. A dropped column is NULL.
-std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table, const ExpressionPtr& row);
+std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table,
+                                                const ExpressionPtr& row);
 
 // In these two, a row is a result of MakeTriggerRow(), or null.
-ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table, const TriggerDefinition& trigger,
-                              TriggerDefinition::Flag event, const ExpressionPtr& old_row, const ExpressionPtr& new_row);
+ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table,
+                              const TriggerDefinition& trigger, TriggerDefinition::Flag event,
+                              const ExpressionPtr& old_row, const ExpressionPtr& new_row);
 ExpressionPtr MakeTriggerCondition(const TableDefinition& table, const TriggerDefinition& trigger,
                                    const ExpressionPtr& old_row, const ExpressionPtr& new_row);
 
 bool UsesColumn(const TriggerDefinition& trigger, ColumnPosition position);
 
 // As pg_get_triggerdef().
-std::string FormatTrigger(const Catalog& catalog, const AccessContext& access, const TableDefinition& table, const TriggerDefinition& trigger);
+std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
+                          const TableDefinition& table, const TriggerDefinition& trigger);
 
 }  // namespace snapshard::sql

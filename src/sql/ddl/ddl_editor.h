@@ -282,11 +282,12 @@ class DdlEditor {
   void RemoveDependentRoutines(ObjectId id);
 
   // triggers.cc
-Status Apply(const ast::CreateTrigger& statement);
-Status Apply(const ast::DropTrigger& statement);
-void RemoveTriggersIf(ObjectId table_id, absl::FunctionRef<bool(const TriggerDefinition&)> predicate);
+  Status Apply(const ast::CreateTrigger& statement);
+  Status Apply(const ast::DropTrigger& statement);
+  void RemoveTriggersIf(ObjectId table_id,
+                        absl::FunctionRef<bool(const TriggerDefinition&)> predicate);
 
-// roles.cc
+  // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
   Status Apply(const ast::GrantPrivileges& statement);

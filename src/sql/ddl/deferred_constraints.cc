@@ -60,12 +60,12 @@ Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
         ++match_count;
         if constexpr (requires { member.is_deferrable; }) {
           if (member.is_deferrable) key_ids.push_back(member.id);
-}
-};
-VisitConstraints(*table, add_member);
-for (const TriggerDefinition& trigger : table->triggers) {
-if (trigger.is_constraint) add_member(trigger);
-}
+        }
+      };
+      VisitConstraints(*table, add_member);
+      for (const TriggerDefinition& trigger : table->triggers) {
+        if (trigger.is_constraint) add_member(trigger);
+      }
     }
     if (must_be_deferrable && match_count > key_ids.size() - previous_id_count) {
       return MakeError(sql_state::kWrongObjectType, R"(constraint "{}" is not deferrable)",

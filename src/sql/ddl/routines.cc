@@ -144,11 +144,13 @@ Status DdlEditor::AddParameter(const ast::RoutineParameter& node,
 Status DdlEditor::SetResultType(const ast::CreateRoutine& statement,
                                 RoutineDefinition& routine) const {
   ObjectId& id = routine.result_type_id;
-if (statement.result_type && statement.result_type->type.name.name == "trigger") {
-id = kTriggerTypeId;
-if (routine.language == "plpgsql" && routine.parameters.empty() && !routine.returns_set) return {};
-return MakeDefinitionError("a trigger function must be in PL/pgSQL, have no parameters and return no set");
-}
+  if (statement.result_type && statement.result_type->type.name.name == "trigger") {
+    id = kTriggerTypeId;
+    if (routine.language == "plpgsql" && routine.parameters.empty() && !routine.returns_set)
+      return {};
+    return MakeDefinitionError(
+        "a trigger function must be in PL/pgSQL, have no parameters and return no set");
+  }
   for (const RoutineParameter& parameter : routine.parameters) {
     if (parameter.IsOutput())
       id = id != 0 || routine.is_procedure ? Type(TypeId::kRecord).GetOid() : parameter.type_id;
@@ -287,8 +289,8 @@ void DdlEditor::RemoveRoutine(ObjectId id) {
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   RemoveDefaultsThatUse(id, ListCalledRoutines);
-for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
-RemoveTriggersIf(table->id, [&](const auto& trigger) { return trigger.routine_id == id; });
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
+    RemoveTriggersIf(table->id, [&](const auto& trigger) { return trigger.routine_id == id; });
 }
 
 void DdlEditor::RemoveDependentRoutines(ObjectId id) {

@@ -187,7 +187,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
   target->triggers.clear();
-target->foreign_keys.clear();
+  target->foreign_keys.clear();
   target->incoming_foreign_keys.clear();
   std::erase_if(target->checks,
                 [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });

@@ -2,13 +2,13 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/portable_definitions.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/missing_names.h"
-#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -355,9 +355,11 @@ Status DdlEditor::ApplyDropsAndTypeChanges(ObjectId table_id,
 
 Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                                 const ast::AlterTableAction& action) {
-  if (std::ranges::any_of(table.triggers, [&](const auto& trigger) { return UsesColumn(trigger, position); }))
-return MakeError(sql_state::kFeatureNotSupported, "cannot alter type of a column used in a trigger definition");
-const bool is_generation_input = std::ranges::any_of(
+  if (std::ranges::any_of(table.triggers,
+                          [&](const auto& trigger) { return UsesColumn(trigger, position); }))
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "cannot alter type of a column used in a trigger definition");
+  const bool is_generation_input = std::ranges::any_of(
       table.columns, [&](const auto& other) { return UsesColumn(other.default_value, position); });
   if (is_generation_input || !ListDependentViews(table.id, position).empty()) {
     return MakeError(sql_state::kFeatureNotSupported, "cannot alter type of a column used by a {}",

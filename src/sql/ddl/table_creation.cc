@@ -272,8 +272,12 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
   for (size_t index = 0; index < ids.size(); ++index) {
     TableDefinition table = CopyTable(ids[index]);
     RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access, table, kTruncatePrivilege, "table"));
-if (std::ranges::any_of(table.triggers, [](const auto& trigger) { return trigger.Has(TriggerDefinition::kTruncate); }))
-return MakeError(sql_state::kFeatureNotSupported, R"(TRUNCATE of "{}" is not supported, because it has a TRUNCATE trigger)", table.name);
+    if (std::ranges::any_of(table.triggers, [](const auto& trigger) {
+          return trigger.Has(TriggerDefinition::kTruncate);
+        }))
+      return MakeError(sql_state::kFeatureNotSupported,
+                       R"(TRUNCATE of "{}" is not supported, because it has a TRUNCATE trigger)",
+                       table.name);
     for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
       if (std::ranges::count(ids, key.table_id) > 0) continue;
       const std::string child = catalog_->GetTable(key.table_id)->name;

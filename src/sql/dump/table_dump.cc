@@ -1,13 +1,13 @@
 #include "sql/dump/table_dump.h"
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/dump/violation_queries.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/definition_text.h"
-#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -32,9 +32,9 @@ class TableDumper {
     for (const CheckDefinition& check : table_.checks)
       AddConstraint(check, statements_.expressions);
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
-for (const TriggerDefinition& trigger : table_.triggers)
-statements_.after_data.push_back(FormatTrigger(catalog_, access_, table_, trigger));
-statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
+    for (const TriggerDefinition& trigger : table_.triggers)
+      statements_.after_data.push_back(FormatTrigger(catalog_, access_, table_, trigger));
+    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
                                                fmt::join(elements_, ", "), FormatDistribution()));
     if (const IndexDefinition* key = table_.FindPrimaryKey())
       AddViolationQuery(statements_.creation.back(), *key);

@@ -22,8 +22,8 @@ class CallingStatement {
   virtual bool IsLastStatement() const = 0;
   virtual bool IsPartOfDdl() const = 0;
   // Whether it has no request left, and only fires AFTER triggers.
-virtual bool HasFinishedRequests() const = 0;
-// Reads the outcomes of all writes that it has sent.
+  virtual bool HasFinishedRequests() const = 0;
+  // Reads the outcomes of all writes that it has sent.
   virtual Task<Status> AwaitWrites() = 0;
 
  protected:

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/row_buffer.h"
-#include "txn/identifiers.h"
-#include "sql/expression/expression.h"
 #include "common/query_memory.h"
+#include "sql/executor/row_buffer.h"
+#include "sql/expression/expression.h"
+#include "txn/identifiers.h"
 
 namespace snapshard::sql {
 
@@ -24,17 +24,18 @@ struct DeferrableCheck {
 };
 
 struct RowTrigger {
-ExpressionPtr call;  // Over the old row and the new row.
-std::optional<DeferrableCheck> check;  // If it is deferrable. `key_id` is the trigger's ID.
+  ExpressionPtr call;                    // Over the old row and the new row.
+  std::optional<DeferrableCheck> check;  // If it is deferrable. `key_id` is the trigger's ID.
 };
 
 struct TriggerEvent {
-RowTrigger trigger;
-std::array<Value, 2> rows;
-size_t firing_number = 0;  // 0 until it has fired.
+  RowTrigger trigger;
+  std::array<Value, 2> rows;
+  size_t firing_number = 0;  // 0 until it has fired.
 };
 
-// One transaction's SET CONSTRAINTS modes, and the key values and trigger events that it has deferred.
+// One transaction's SET CONSTRAINTS modes, and the key values and trigger events that it has
+// deferred.
 class PendingChecks {
  public:
   struct Segment {
@@ -47,8 +48,8 @@ class PendingChecks {
     std::optional<bool> defers_all;
     std::map<ObjectId, bool> defers_key;
     size_t segment_count = 0;
-size_t event_count = 0;
-size_t fired_event_count = 0;
+    size_t event_count = 0;
+    size_t fired_event_count = 0;
     std::map<ObjectId, size_t> checked_segment_counts;  // By key ID.
   };
 
@@ -63,17 +64,17 @@ size_t fired_event_count = 0;
   void MarkAsChecked(ObjectId key_id);
 
   void AddEvent(TriggerEvent event);
-size_t GetEventCount() const { return events_.size(); }
-// Returns nothing if the event has fired or stays deferred. Otherwise it counts as fired.
-std::optional<TriggerEvent> TakeEventIfDue(size_t index, bool is_commit);
+  size_t GetEventCount() const { return events_.size(); }
+  // Returns nothing if the event has fired or stays deferred. Otherwise it counts as fired.
+  std::optional<TriggerEvent> TakeEventIfDue(size_t index, bool is_commit);
 
-State SaveState();
+  State SaveState();
   void RestoreState(State state);
 
  private:
   State state_;
-std::vector<TriggerEvent> events_;
-MemoryCharge event_charge_;
+  std::vector<TriggerEvent> events_;
+  MemoryCharge event_charge_;
   std::vector<Segment> segments_;  // Those below `state_.segment_count` take no more rows.
 };
 

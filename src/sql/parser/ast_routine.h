@@ -76,23 +76,23 @@ struct DropRoutines {
 };
 
 struct CreateTrigger {
-std::string name;
-QualifiedName table;
-QualifiedName function;
-std::vector<std::string> arguments;
-uint8_t flags = 0;  // As in pg_trigger.tgtype.
-NameList columns;
-ExpressionPointer condition;
-bool has_or_replace = false;
-bool is_constraint = false;
-bool is_deferrable = false;
-bool is_initially_deferred = false;
+  std::string name;
+  QualifiedName table;
+  QualifiedName function;
+  std::vector<std::string> arguments;
+  uint8_t flags = 0;  // As in pg_trigger.tgtype.
+  NameList columns;
+  ExpressionPointer condition;
+  bool has_or_replace = false;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
 };
 
 struct DropTrigger {
-std::string name;
-QualifiedName table;
-bool has_if_exists = false;
+  std::string name;
+  QualifiedName table;
+  bool has_if_exists = false;
 };
 
 // GRANT and REVOKE of EXECUTE.

@@ -61,7 +61,7 @@ std::optional<ast::Ddl> TreeConverter::ConvertRoutineDdl(const Node* node) {
     case T_DropStmt: {
       const auto& raw = CastNode<DropStmt>(node);
       if (raw.removeType == OBJECT_TRIGGER) return ConvertDropTrigger(raw);
-const std::string kind = GetRoutineKind(raw.removeType);
+      const std::string kind = GetRoutineKind(raw.removeType);
       if (kind.empty()) return std::nullopt;
       ast::DropRoutines drop{.has_if_exists = raw.missing_ok,
                              .is_cascade = raw.behavior == DROP_CASCADE};
@@ -70,8 +70,8 @@ const std::string kind = GetRoutineKind(raw.removeType);
       return ast::Ddl{std::move(drop), "DROP " + absl::AsciiStrToUpper(kind)};
     }
     case T_CreateTrigStmt:
-return ConvertCreateTrigger(CastNode<CreateTrigStmt>(node));
-case T_GrantStmt:
+      return ConvertCreateTrigger(CastNode<CreateTrigStmt>(node));
+    case T_GrantStmt:
       return ConvertGrantExecution(CastNode<GrantStmt>(node));
     default:
       return std::nullopt;

@@ -151,10 +151,10 @@ class TreeConverter {
   StatementNode ConvertDo(const DoStmt& node);
 
   // convert_trigger.cc
-ast::Ddl ConvertCreateTrigger(const CreateTrigStmt& node);
-ast::Ddl ConvertDropTrigger(const DropStmt& node);
+  ast::Ddl ConvertCreateTrigger(const CreateTrigStmt& node);
+  ast::Ddl ConvertDropTrigger(const DropStmt& node);
 
-// convert_ddl.cc
+  // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   static std::optional<ast::Ddl> ConvertConditionalDdl(const std::string& body);
   ast::Ddl ConvertCreateView(const ViewStmt& node);

@@ -257,8 +257,8 @@ struct Update {
   TableReference target;
   std::vector<Assignment> assignments;
   std::vector<ColumnId> new_columns;  // The stored row, one per table column.
-// The targets of the statement, if a trigger has added others to `assignments`.
-std::vector<uint32_t> written_positions;
+  // The targets of the statement, if a trigger has added others to `assignments`.
+  std::vector<uint32_t> written_positions;
   SNAPSHARD_FIELDS(assignments)
 };
 

@@ -546,9 +546,10 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
   // As in PostgreSQL, an action runs as the child's owner.
   const AccessContext owner{.role = step.child->owner,
                             .is_administrator = catalog_.FindRole(step.child->owner) == nullptr};
-  Status status = CheckPrivilege(catalog_, owner, *step.child, is_deletion ? kDeletePrivilege : kUpdatePrivilege, "table");
-if (status.IsOk()) status = CheckActionTriggers(*step.child, step.key, is_deletion);
-if (!status.IsOk()) {
+  Status status = CheckPrivilege(catalog_, owner, *step.child,
+                                 is_deletion ? kDeletePrivilege : kUpdatePrivilege, "table");
+  if (status.IsOk()) status = CheckActionTriggers(*step.child, step.key, is_deletion);
+  if (!status.IsOk()) {
     Subplan keys = builder_.Build(MakeQueueScan(step),
                                   {.columns = {step.columns.begin(), step.columns.end()}});
     builder_.AddNode(keys, physical::RaiseError{.error = status.GetError()});

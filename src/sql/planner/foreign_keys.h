@@ -36,7 +36,7 @@ class ForeignKeyPlanner {
   // Plans a step for each queue, including the queues that referential actions fill.
   void BuildSteps();
   const Catalog& GetCatalog() const { return catalog_; }
-bool IsBuildingSteps() const { return is_building_steps_; }
+  bool IsBuildingSteps() const { return is_building_steps_; }
 
  private:
   // The steps that are not ordered run in this order.

@@ -433,7 +433,10 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   const TableDefinition& table = *operation.target.table;
   const RowImage old_row{operation.target.columns, builder.GetRowKeyColumn(operation.target)};
-  RowChange change{.table = operation.target.table, .old_row = old_row, .new_row = old_row, .written_positions = operation.written_positions};
+  RowChange change{.table = operation.target.table,
+                   .old_row = old_row,
+                   .new_row = old_row,
+                   .written_positions = operation.written_positions};
   if (table.FindClusteredIndex() != nullptr) change.new_row->key.reset();
   change.insertion_time = ChooseInsertionTime(builder, node, table);
   std::vector<ComputedColumn> new_values;

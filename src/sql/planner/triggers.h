@@ -11,7 +11,9 @@ bool HasAfterRowTriggers(const RowChange& change);
 // triggers. The binder adds BEFORE row triggers.
 void AddTriggers(PlanBuilder& builder, Subplan& plan, const RowChange& change);
 
-// Fails with 0A000 if a referential action on `key` would have to fire any but an AFTER row trigger.
-Status CheckActionTriggers(const TableDefinition& child, const ForeignKeyDefinition& key, bool is_deletion);
+// Fails with 0A000 if a referential action on `key` would have to fire any but an AFTER row
+// trigger.
+Status CheckActionTriggers(const TableDefinition& child, const ForeignKeyDefinition& key,
+                           bool is_deletion);
 
 }  // namespace snapshard::sql

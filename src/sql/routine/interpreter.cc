@@ -1,11 +1,11 @@
 #include "sql/routine/interpreter.h"
 
 #include "common/query_memory.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routine/lookahead.h"
 #include "sql/routine/validation.h"
 #include "sql/types/container_text.h"
-#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql::program {
 namespace {
@@ -92,10 +92,11 @@ class Interpreter {
     if (routine_.is_strict && std::ranges::any_of(inputs, &Value::IsNull))
       co_return routine_.returns_set ? Value::FromArray({}) : Value();
     const auto& parameters = routine_.IsTrigger() ? GetTriggerParameters() : routine_.parameters;
-for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
-const RoutineParameter& parameter = parameters[index];
-const DataType type = GetDataType(host_.GetCatalog(), parameter.type_id);
-variables_.Declare(index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? result_type_ : type);
+    for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
+      const RoutineParameter& parameter = parameters[index];
+      const DataType type = GetDataType(host_.GetCatalog(), parameter.type_id);
+      variables_.Declare(
+          index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? result_type_ : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
     }
     variables_.Declare(program_.found_variable, {TypeId::kBool});

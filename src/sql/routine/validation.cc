@@ -1,9 +1,9 @@
 #include "sql/routine/validation.h"
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expression/resolver.h"
 #include "sql/routine/variables.h"
-#include "sql/catalog/triggers.h"
 
 namespace snapshard::sql::program {
 namespace {
@@ -36,7 +36,8 @@ Signature GetSignature(const RoutineDefinition& routine) {
       .has_outputs = std::ranges::any_of(routine.parameters, &RoutineParameter::IsOutput),
       .returns_void = routine.result_type_id == Type(TypeId::kVoid).GetOid(),
       .returns_set = routine.returns_set};
-  for (const RoutineParameter& parameter : routine.IsTrigger() ? GetTriggerParameters() : routine.parameters)
+  for (const RoutineParameter& parameter :
+       routine.IsTrigger() ? GetTriggerParameters() : routine.parameters)
     signature.parameters.push_back({parameter.name, parameter.IsInput()});
   return signature;
 }

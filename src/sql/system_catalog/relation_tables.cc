@@ -220,7 +220,7 @@ void WriteClasses(RowWriter& writer) {
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
          {"relhasrules", relation.view != nullptr},
-{"relhastriggers", relation.IsTable() && !relation.table->triggers.empty()},
+         {"relhastriggers", relation.IsTable() && !relation.table->triggers.empty()},
          {"relnatts", ListColumns(relation).size()},
          {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
                                                              &CheckDefinition::builder_id)

@@ -179,8 +179,9 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
   planned->output_argument_indexes = std::move(bound.output_argument_indexes);
   planned->routine_use = sql::GetRoutineUse(*planned->plan);
   // Each query of the routine confirms the snapshot if it needs to.
-  planned->locks_all_reads =
-      planned->routine_use == sql::RoutineUse::kNone ? sql::LocksAllReads(*planned->plan) : planned->routine_use == sql::RoutineUse::kSoleCall;
+  planned->locks_all_reads = planned->routine_use == sql::RoutineUse::kNone
+                                 ? sql::LocksAllReads(*planned->plan)
+                                 : planned->routine_use == sql::RoutineUse::kSoleCall;
   planned->has_non_waiting_lock = sql::HasNonWaitingLock(*planned->plan);
   const sql::ast::Query* ordered_query = FindQuery();
   planned->has_ordered_locks = ordered_query != nullptr && !ordered_query->order_by.empty() &&

@@ -77,7 +77,8 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session,
 Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
-  if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !session.GetAccessContext().is_administrator)
+  if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() &&
+      !session.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);

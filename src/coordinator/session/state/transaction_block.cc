@@ -298,9 +298,10 @@ Status TransactionBlock::UndoToLastSavepoint() {
 }
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
-if (pending_checks_->GetEventCount() > 0) {
-CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(sql::FirePendingTriggers(*pending_checks_, is_commit, catalog_, get_context_())));
-}
+  if (pending_checks_->GetEventCount() > 0) {
+    CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(
+        sql::FirePendingTriggers(*pending_checks_, is_commit, catalog_, get_context_())));
+  }
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
   transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);
   const auto run = [&] {
