@@ -110,8 +110,11 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     block.last_used_value += sequence.increment;
   } else {
     blocks_.erase(sequence.counter_id);
-    operation.draw_count = std::max<uint64_t>(sequence.cache_size,
-                                              std::min(block.statement_value_count, kMaxBlockSize));
+    const auto expected = expected_value_counts_.extract(sequence.id);
+    const uint64_t value_count =
+        expected && sequence.cache_size <= 1 ? expected.mapped() : block.statement_value_count;
+    operation.draw_count =
+        std::max<uint64_t>(sequence.cache_size, std::min(value_count, kMaxBlockSize));
     CO_ASSIGN_OR_RETURN(const SequencePosition position,
                         co_await run_interruptibly_(RunOperation(sequence, operation)));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
@@ -152,6 +155,7 @@ std::optional<int64_t> SequenceState::GetCurrentValue(ObjectId sequence_id) cons
 
 Task<> SequenceState::FinishStatement() {
   has_drawn_value_ = false;
+  expected_value_counts_.clear();
   for (auto [counter_id, block] : std::exchange(blocks_, {})) {
     if (block.last_used_value == block.last_reserved_value) continue;
     block.statement_value_count = 0;

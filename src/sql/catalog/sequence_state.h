@@ -41,8 +41,13 @@ class SequenceState {
   // The sequence from which a value was drawn last, or 0.
   ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
 
+  // Makes the statement's first block of each of these sequence IDs at least that large.
+  void ExpectValues(const std::map<ObjectId, uint64_t>& value_counts) {
+    expected_value_counts_ = value_counts;
+  }
+
   // The session awaits FinishStatement() after any statement for which this is true.
-  bool NeedsFinishStatement() const { return has_drawn_value_; }
+  bool NeedsFinishStatement() const { return has_drawn_value_ || !expected_value_counts_.empty(); }
   Task<> FinishStatement();
   // DISCARD SEQUENCES.
   void Discard();
@@ -71,6 +76,7 @@ class SequenceState {
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;
   std::map<ObjectId, Block> blocks_;  // By counter ID.
+  std::map<ObjectId, uint64_t> expected_value_counts_;
   CurrentValues current_values_;
   std::optional<CurrentValues> checkpoint_values_;  // Empty until the first change.
   bool has_drawn_value_ = false;

@@ -17,6 +17,16 @@ bool NeedsCoordinator(const FunctionDefinition& function) {
          std::holds_alternative<AsyncFunction>(function.implementation);
 }
 
+std::string_view GetFunctionName(const Expression& expression) {
+  const FunctionDefinition* function = expression.function.definition;
+  return function == nullptr ? std::string_view() : function->name;
+}
+
+bool IsSequenceDraw(const Expression& expression) {
+  const std::string_view name = GetFunctionName(expression);
+  return name == "nextval" || name == kNextIdentityFunctionName;
+}
+
 // Skips the nodes that compute one row from one row.
 const PhysicalNode& SkipProjections(const PhysicalNode& node) {
   const bool is_skipped = std::holds_alternative<physical::Project>(node.operation) ||
@@ -56,6 +66,7 @@ struct PlanInspector {
       if (expression == nullptr || !UsesSession(expression)) return;
       has_other_session_use |= !precedes_request;
       InspectSessionUse(*expression);
+      CountDraws(*expression, node);
     });
     for (const PhysicalNode& child : node.children)
       InspectNode(child, precedes_request || call != nullptr);
@@ -63,9 +74,8 @@ struct PlanInspector {
 
   void InspectSessionUse(const Expression& expression) {
     const FunctionDefinition* function = expression.function.definition;
-    const std::string_view name = function == nullptr ? std::string_view() : function->name;
-    if (name == "nextval" || name == kNextIdentityFunctionName || name == "currval" ||
-        name == "lastval") {
+    const std::string_view name = GetFunctionName(expression);
+    if (IsSequenceDraw(expression) || name == "currval" || name == "lastval") {
       uses_sequences = true;
     } else if ((function != nullptr && NeedsCoordinator(*function)) ||
                std::ranges::none_of(expression.arguments, UsesSession)) {
@@ -76,6 +86,18 @@ struct PlanInspector {
     }
   }
 
+  // Looks only through functions of one argument, such as casts, which always evaluate it.
+  void CountDraws(const Expression& expression, const PhysicalNode& node) {
+    const auto* values = std::get_if<physical::Values>(&SkipProjections(node).operation);
+    if (values == nullptr || expression.arguments.size() != 1) return;
+    const Expression& argument = *expression.arguments[0];
+    if (!IsSequenceDraw(expression)) return CountDraws(argument, node);
+    if (argument.kind != ExpressionKind::kConstant || argument.value.IsNull()) return;
+    sequence_value_counts[static_cast<ObjectId>(argument.value.AsInteger())] +=
+        node.children.empty() ? 1 : values->rows.size();
+  }
+
+  std::map<ObjectId, uint64_t> sequence_value_counts;
   bool has_read_request = false;
   bool uses_sequences = false;
   bool has_other_session_use = false;  // Also of a sequence, if that can follow the last request.
@@ -155,9 +177,12 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   if (!TestAllRoots(plan, inspect_tree)) return {};
   const bool can_start_early = !inspector.has_read_request && !inspector.uses_sequences &&
                                std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
+  std::erase_if(inspector.sequence_value_counts,
+                [](const auto& entry) { return entry.second < 2; });
   return {.allows_early_successor = true,
           .can_start_early = can_start_early,
-          .is_single_round = can_start_early && IsSingleRound(plan)};
+          .is_single_round = can_start_early && IsSingleRound(plan),
+          .sequence_value_counts = std::move(inspector.sequence_value_counts)};
 }
 
 bool SendsRequestsInEachRun(const PhysicalNode& node) {

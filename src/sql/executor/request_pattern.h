@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "sql/executor/execution.h"
 
@@ -18,6 +19,8 @@ struct RequestPattern {
   bool can_start_early = false;
   // Also, no request depends on the result of another.
   bool is_single_round = false;
+  // By sequence ID: how many values its constant rows draw, if that is more than one.
+  std::map<ObjectId, uint64_t> sequence_value_counts;
 };
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);

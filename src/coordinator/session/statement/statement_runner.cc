@@ -169,6 +169,8 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
   if (needs_confirmation || (portal.bind_visibility && session.block.HasUnconfirmedSnapshot())) {
     CO_RETURN_IF_ERROR(co_await session.block.ConfirmSnapshot());
   }
+  session.GetSequenceState().ExpectValues(
+      portal.prepared->plan->request_pattern.sequence_value_counts);
   co_return co_await StartQuery(
       session, portal, *portal.prepared,
       {.parameters = portal.parameters, .is_last_statement = position.is_last});
