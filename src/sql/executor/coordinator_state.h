@@ -42,6 +42,7 @@ struct CoordinatorState {
   RowSource* row_source = nullptr;
   bool is_last_statement = false;
   std::optional<GroupId> only_group;
+  GlobalKeyCache* global_key_cache = nullptr;  // May be null.
 
   CommandId command_id = 0;
   // Replaces it in the locking requests of a resumed portal, which can follow a later savepoint.

@@ -29,6 +29,7 @@ class StatementExecution final : public Execution {
                      .row_source = arguments.row_source,
                      .is_last_statement = arguments.is_last_statement,
                      .only_group = arguments.only_group,
+                     .global_key_cache = arguments.global_key_cache,
                      .command_id = arguments.transaction.StartCommand(),
                      .uses_latest_snapshot = arguments.is_row_work,
                      .retained_snapshot = arguments.retained_snapshot},

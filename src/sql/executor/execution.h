@@ -20,6 +20,7 @@ namespace snapshard::sql {
 
 // The result of PlanStatement(). Immutable, and shared by any number of executions.
 struct ExecutablePlan;
+class GlobalKeyCache;
 class PendingChecks;
 
 // Whether the plan writes or locks rows, which a READ ONLY transaction must refuse.
@@ -60,6 +61,7 @@ struct ExecutionArguments {
   size_t memory_budget_bytes = size_t{64} << 20;
   // Restricts a scan of all groups to this one. Only for a plan that reads one whole table.
   std::optional<GroupId> only_group;
+  GlobalKeyCache* global_key_cache = nullptr;  // May be null.
   // DDL validates, indexes or copies rows with it, and itself declares what it depends on. It runs
   // under the snapshot of the last Transaction::TakeLatestSnapshot().
   bool is_row_work = false;

@@ -80,4 +80,7 @@ OperatorPtr MakeOperator(const physical::CollectedScan& operation, OperatorSetup
 OperatorPtr MakeOperator(const physical::SourceScan& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::VirtualTableScan& operation, OperatorSetup& setup);
 
+// Returns null unless `operation` can try a cached index entry in place of its left child.
+OperatorPtr MakeGlobalKeyOperator(const physical::RemoteApply& operation, OperatorSetup& setup);
+
 }  // namespace snapshard::sql

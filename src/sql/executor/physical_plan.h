@@ -387,6 +387,9 @@ struct Remote : CoordinatorOnly {
 struct RemoteApply : CoordinatorOnly {
   Apply apply;
   RemoteCall call;
+  // The left child reads one entry of a global unique index. The right child has no row and no
+  // effect unless the row that it is given has the entry's key.
+  bool checks_global_key = false;
   SNAPSHARD_FIELDS(apply, call)
 };
 

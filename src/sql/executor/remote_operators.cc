@@ -363,6 +363,7 @@ OperatorPtr MakeOperator(const physical::Remote& operation, OperatorSetup& setup
 }
 
 OperatorPtr MakeOperator(const physical::RemoteApply& operation, OperatorSetup& setup) {
+  if (OperatorPtr lookup = MakeGlobalKeyOperator(operation, setup)) return lookup;
   return std::make_unique<RemoteApplyOperator>(operation, setup);
 }
 

@@ -37,10 +37,24 @@ Subplan MakeRowScan(PlanBuilder& builder, const TableReference& source, physical
   return plan;
 }
 
-// Reads the entries on their groups, and then the rows on theirs.
+// Reads the entries on their groups, and then the rows on theirs. `path` is for `conjuncts`.
 Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source, AccessPath& path,
-                             const ColumnSet& requested_columns, physical::ApplyKind kind,
+                             Conjuncts conjuncts, const ColumnSet& requested_columns,
+                             physical::ApplyKind kind,
                              absl::FunctionRef<void(Subplan&)> add_operators) {
+  // The row's group then checks the key too, so the entry can be guessed.
+  const bool checks_key = path.scan.is_point && !path.scan.array_index &&
+                          !path.scan.index->predicate && !builder.IsInLoop() &&
+                          !builder.GetForeignKeyPlanner().IsBuildingSteps() &&
+                          builder.IsSelfContained(MakeAnd(conjuncts));
+  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+    return !checks_key || std::ranges::count(path.remaining_conjuncts, conjunct) > 0;
+  });
+  ColumnSet read_columns = requested_columns;
+  for (const ExpressionPtr& conjunct : conjuncts)
+    builder.GetAnalysis().AddReferences(conjunct, read_columns);
+  const bool needs_match = checks_key && kind == physical::ApplyKind::kEffect;
+
   const ColumnDefinition& distribution = source.table->columns[*source.table->distribution_column];
   const ColumnId key = builder.AddColumn("row_key", TypeId::kBytea);
   const ColumnId distribution_value = builder.AddColumn(distribution.name, distribution.type);
@@ -49,15 +63,23 @@ Subplan BuildGlobalIndexScan(PlanBuilder& builder, const TableReference& source,
       builder.MakeLeaf(std::move(path.scan), {key, distribution_value}, Site::kDataNodes);
   builder.SetRoute(plan, path.route);
   const StatementAnalysis& analysis = builder.GetAnalysis();
-  builder.AddApply(plan, kind, nullptr, [&] {
+  builder.AddApply(plan, needs_match ? physical::ApplyKind::kSemi : kind, nullptr, [&] {
     Subplan rows = MakeRowScan(
         builder, source,
         {.row_key = analysis.MakeReference(key), .is_point = true, .table = source.table},
-        {RouteKind::kKey, analysis.MakeReference(distribution_value)}, requested_columns);
+        {RouteKind::kKey, analysis.MakeReference(distribution_value)}, read_columns);
+    if (checks_key) {
+      // The key comes first, because the other conditions could fail on another row.
+      builder.AddFilter(rows, conjuncts);
+      builder.KeepColumns(rows, requested_columns);
+    }
     builder.AddFilter(rows, path.remaining_conjuncts);
     add_operators(rows);
+    if (needs_match) builder.KeepColumns(rows, {});
     return rows;
   });
+  if (auto* apply = std::get_if<physical::RemoteApply>(&plan.node.operation))
+    apply->checks_global_key = checks_key;
   return plan;
 }
 
@@ -70,15 +92,15 @@ void FlattenAppend(PhysicalNode node, std::vector<PhysicalNode>& children) {
 }
 
 Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath path,
-                  const Request& request) {
+                  const Conjuncts& conjuncts, const Request& request) {
   ColumnSet columns = request.columns;
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
     builder.GetAnalysis().AddReferences(conjunct, columns);
   }
   Subplan plan;
   if (path.scan.index != nullptr && path.scan.index->is_global) {
-    plan = BuildGlobalIndexScan(builder, source, path, columns, physical::ApplyKind::kInner,
-                                [](Subplan&) {});
+    plan = BuildGlobalIndexScan(builder, source, path, conjuncts, columns,
+                                physical::ApplyKind::kInner, [](Subplan&) {});
   } else {
     plan = MakeRowScan(builder, source, std::move(path.scan), path.route, columns);
     plan.order = std::move(path.order);
@@ -97,7 +119,7 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   AccessPath path = ChooseAccessPath(source, conjuncts, request.preference, analysis);
   const std::vector<Conjuncts> branches =
       SplitIndexedDisjunction(source, conjuncts, path, analysis);
-  if (branches.empty()) return BuildPath(builder, source, std::move(path), request);
+  if (branches.empty()) return BuildPath(builder, source, std::move(path), conjuncts, request);
 
   std::vector<ColumnId> columns = source.columns;
   if (const std::optional<ColumnId> key = builder.FindRowKeyColumn(source)) columns.push_back(*key);
@@ -105,8 +127,8 @@ Subplan BuildTableAccess(PlanBuilder& builder, const TableReference& source,
   std::vector<Subplan> scans;
   double row_count = 0;
   for (const Conjuncts& branch : branches) {
-    scans.push_back(
-        BuildPath(builder, source, ChooseAccessPath(source, branch, {}, analysis), request));
+    scans.push_back(BuildPath(builder, source, ChooseAccessPath(source, branch, {}, analysis),
+                              branch, request));
     builder.ArrangeColumns(scans.back(), columns);
     row_count += scans.back().row_count;
   }
@@ -169,7 +191,8 @@ std::optional<Subplan> BuildAtGlobalKey(PlanBuilder& builder, const PlanNode& no
   ColumnSet read_columns = columns;
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts)
     builder.GetAnalysis().AddReferences(conjunct, read_columns);
-  return BuildGlobalIndexScan(builder, scan->source, path, read_columns, kind, add_operators);
+  return BuildGlobalIndexScan(builder, scan->source, path, SplitConjuncts(filter->condition),
+                              read_columns, kind, add_operators);
 }
 
 std::vector<OrderedPosition> MakePositions(const Ordering& order) {

@@ -15,6 +15,7 @@
 #include "common/task.h"
 #include "coordinator/session/host/session_options.h"
 #include "rpc/node_environment.h"
+#include "sql/executor/global_key_cache.h"
 #include "txn/global_lock.h"
 #include "txn/identifiers.h"
 
@@ -96,6 +97,7 @@ class SessionServerGroup {
  public:
   explicit SessionServerGroup(uint16_t loop_count) : directories_(loop_count) {}
 
+  sql::GlobalKeyCache& GetGlobalKeyCache() { return global_key_cache_; }
   uint16_t GetLoopCount() const { return directories_.size(); }
   // `directory` is null once the loop's server is destroyed.
   void SetDirectory(uint16_t loop_index, SessionDirectory* directory);
@@ -106,6 +108,7 @@ class SessionServerGroup {
  private:
   std::mutex mutex_;
   std::vector<SessionDirectory*> directories_;
+  sql::GlobalKeyCache global_key_cache_;
 };
 
 // One per loop. A request to another coordinator uses a link of its own, since requests are rare.

@@ -30,6 +30,7 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
           std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),
           std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
                              kMaxAdmissionsPerTurn)),
+      global_key_cache_(group.GetGlobalKeyCache()),
       directory_(environment, group, options_, std::move(handle_request)) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);
   CHECK_LT(options_.loop_index, SessionServerOptions::kMaxLoopCount);

@@ -38,6 +38,7 @@ class SessionHost {
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
   LatencyRecorder& GetLatencyRecorder() { return latency_recorder_; }
+  sql::GlobalKeyCache& GetGlobalKeyCache() { return global_key_cache_; }
   SessionDirectory& GetDirectory() { return directory_; }
   // Returns the previous session's object if its values are the same, as they are within a pool.
   std::shared_ptr<const VariableValues> ShareInitialVariables(
@@ -65,6 +66,7 @@ class SessionHost {
   AdmissionControl admission_control_;
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};
   LatencyRecorder latency_recorder_{environment_.loop};
+  sql::GlobalKeyCache& global_key_cache_;
   SessionDirectory directory_;
   TimePoint next_login_log_time_;
   bool is_draining_ = false;

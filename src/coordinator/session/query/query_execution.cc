@@ -211,6 +211,7 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
        .collects_statistics = options.collects_statistics,
        .memory_budget_bytes = session.variables.GetValues().work_memory_bytes,
        .only_group = options.only_group,
+       .global_key_cache = &session.host.GetGlobalKeyCache(),
        .has_current_snapshot = has_current_snapshot,
        .pending_checks = &session.block.GetPendingChecks(),
        .read_command_id = options.read_command_id,
