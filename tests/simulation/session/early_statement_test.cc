@@ -77,14 +77,19 @@ TEST_P(EarlyStatementTest, LargeResultAwaitsTheLastRoundOfALaterStatement) {
   RunSuccessfully(*client_,
                   "CREATE TABLE payments (id int PRIMARY KEY, key int UNIQUE, amount int);"
                   "INSERT INTO payments VALUES (1, 2, 0)");
-  RunSuccessfully(*other_client_, "BEGIN; UPDATE payments SET amount = 1 WHERE id = 1");
-  PrefetchIds();
-  StartQuery(*client_, FormatAddition(1, 1) +
-                           ", repeat('x', 100000); INSERT INTO payments VALUES (2, 2) ON CONFLICT "
-                           "(key) DO UPDATE SET amount = payments.amount + 1 RETURNING amount");
-  RunSuccessfully(*other_client_, "COMMIT");
-  const std::string replies = client_->AwaitReplies();
-  EXPECT_EQ(replies.substr(replies.rfind('x')), "x;UPDATE 1;2;INSERT 0 1;Z;");
+  for (const std::string_view table_lock : {"", "LOCK payments IN EXCLUSIVE MODE;"}) {
+    RunSuccessfully(
+        *other_client_,
+        fmt::format("BEGIN; {} UPDATE payments SET amount = 1 WHERE id = 1", table_lock));
+    PrefetchIds();
+    StartQuery(*client_,
+               FormatAddition(1, 1) +
+                   ", repeat('x', 100000); INSERT INTO payments VALUES (2, 2) ON CONFLICT "
+                   "(key) DO UPDATE SET amount = payments.amount + 1 RETURNING amount");
+    RunSuccessfully(*other_client_, "COMMIT");
+    const std::string replies = client_->AwaitReplies();
+    EXPECT_EQ(replies.substr(replies.rfind('x')), "x;UPDATE 1;2;INSERT 0 1;Z;") << table_lock;
+  }
 }
 
 TEST_P(EarlyStatementTest, SequenceValuesAreThoseOfASerialRun) {

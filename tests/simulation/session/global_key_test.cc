@@ -52,6 +52,18 @@ TEST_F(GlobalKeyTest, OutdatedEntryIsReplaced) {
   }
 }
 
+TEST_F(GlobalKeyTest, LastStatementFindsTheRowOnTheGroupOfAWrongGuess) {
+  ResetWallets();
+  // Some of the consecutive IDs share a group.
+  for (int wallet_id = 3; wallet_id < 20; ++wallet_id) {
+    RunSuccessfully(*other_client_,
+                    fmt::format("UPDATE wallets SET id = {} WHERE handle = 'a'", wallet_id));
+    EXPECT_EQ(client_->RunQuery("UPDATE wallets SET balance = balance + 1 WHERE handle = 'a'"),
+              "UPDATE 1;Z;");
+  }
+  EXPECT_EQ(client_->RunQuery("SELECT balance FROM wallets ORDER BY id"), "20;27;SELECT 2;Z;");
+}
+
 TEST_F(GlobalKeyTest, OldSnapshotIgnoresANewerEntry) {
   ResetWallets();
   const auto reader = cluster_.LogIn();
