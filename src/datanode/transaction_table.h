@@ -15,6 +15,7 @@
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "datanode/new_row_reservations.h"
+#include "datanode/recent_writers.h"
 #include "datanode/unrestored_lock_ranges.h"
 #include "storage/version_overlay.h"
 #include "txn/group_activity.h"
@@ -39,9 +40,11 @@ class TransactionTable final : private GroupStateListener {
   ~TransactionTable();
 
   const DataNodeOptions& GetOptions() const { return options_; }
+  RecentWriters& GetWriters() { return writers_; }
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
+  ClaimOrder& GetClaimOrder() { return claim_order_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
   InheritedSpills& GetInheritedSpills() { return inherited_spills_; }
@@ -54,7 +57,9 @@ class TransactionTable final : private GroupStateListener {
   // Follows an AcquireLock() that returned kUnavailable. If the blocker has already ended or is
   // rolling back, waits for its release to progress and returns true: the caller tries again.
   // A revocable reservation is released at once.
-  Task<bool> WaitForPendingRelease(const LockRequest& request, const Snapshot& latest_snapshot);
+  Task<bool> WaitForPendingRelease(const LockRequest& request, SnapshotVersion latest_version);
+  // Returns kInFlight unless the blocker of `request` has prepared.
+  WriterStatus GetBlockerStatus(const LockRequest& request, SnapshotVersion version);
 
   // Returns null for a transaction that has no state here.
   LocalTransaction* Find(TransactionId transaction_id);
@@ -64,8 +69,10 @@ class TransactionTable final : private GroupStateListener {
   // Marks the start and the end of a locking request. A request that is cancelled before it starts
   // ends too. `status` other than OK fails the later requests until the command is rolled back.
   static void StartRequest(LocalTransaction& transaction, CommandId command_id);
-  static void EndRequest(LocalTransaction& transaction, uint32_t request_index,
-                         CommandId command_id, const Status& status);
+  void EndRequest(LocalTransaction& transaction, uint32_t request_index, CommandId command_id,
+                  const Status& status);
+  // Gives the next request its turn in the transaction's trial.
+  static void AdvanceTrial(LocalTransaction& transaction);
   // As in data_protocol::RollBackToCommand. Has no effect once the prepare has started.
   void RollBackToCommand(LocalTransaction& transaction, CommandId command_id,
                          uint32_t repetition_number = 0);
@@ -94,8 +101,8 @@ class TransactionTable final : private GroupStateListener {
   // transaction's predecessors.
   void Decide(const DecisionRecord& decision);
   // Aborts a transaction, and returns it with its locks as a reservation, which the caller passes
-  // to ReleaseLocks() later. Returns null for an unknown ID, a member of a chain, or if the retry
-  // would exceed its share of query memory beside the reservation.
+  // to ReleaseLocks() later. Returns null for an unknown ID, a chained or ordered transaction, or
+  // if the retry would exceed its share of query memory beside the reservation.
   std::unique_ptr<LocalTransaction> AbortAndReserve(TransactionId transaction_id);
   // Ends a transaction that can never commit, and fails its requests with `reason`.
   void Abort(TransactionId transaction_id, const Status& reason);
@@ -142,6 +149,7 @@ class TransactionTable final : private GroupStateListener {
   // Returns null if the transaction of `part` has ended.
   LocalTransaction* FindInherited(const InheritedPart& part);
   void RestoreWriteLocks(std::string_view key);
+  void HandleFirstClaim(const LockOwner& claims);
   // Returns whether the rollback is complete.
   bool RollBackSlice(LocalTransaction& transaction);
   void ProposePreparePart(LocalTransaction& transaction);
@@ -149,6 +157,7 @@ class TransactionTable final : private GroupStateListener {
   // As EndTransaction(), but keeps the locks. Returns null for an unknown ID.
   std::unique_ptr<LocalTransaction> RemoveTransaction(const DecisionRecord& decision,
                                                       const Status& reason);
+  void MarkPrepared(LocalTransaction& transaction);
   void CheckAwaitedDecisions();
   // Returns whether all locks are released.
   bool ReleaseLockSlice(LocalTransaction& transaction);
@@ -160,12 +169,14 @@ class TransactionTable final : private GroupStateListener {
   LogWriter& log_writer_;
   Function<void()> handle_late_decision_;
 
-  LockTable locks_;
+  LockTable locks_{[this](const LockOwner& claims) { HandleFirstClaim(claims); }};
   NewRowReservations new_row_reservations_{locks_};
   VersionOverlay overlay_;
+  RecentWriters writers_;
   LocalTransactions transactions_;
   ContentionEstimator contention_estimator_{loop_};
-  CommitChains chains_{loop_, locks_, transactions_};
+  ClaimOrder claim_order_{loop_, locks_};
+  CommitChains chains_{loop_, locks_, claim_order_, transactions_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   InheritedSpills inherited_spills_{loop_, state_};
 

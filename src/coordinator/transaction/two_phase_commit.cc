@@ -62,6 +62,7 @@ void TwoPhaseCommit::PrepareAfterFinalRequest() {
     attempt_.has_sent_final_request = true;
     early_prepare_timer_.reset();
     early_prepares_.PrepareAll();
+    RequestEarlyProposals(attempt_);
   }
 }
 
@@ -72,6 +73,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
   CHECK(!attempt_.snapshot.IsProvisional() ||
         (attempt_.snapshot.IsWhole() && !attempt_.participants.empty()));
+  if (attempt_.is_dry_run) co_return attempt_.FailOnError(MakeDryRunError());
   CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
   if (attempt_.participants.empty() && catalog_change == nullptr &&
       !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
@@ -195,6 +197,11 @@ void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
   (decision.is_committed ? commit_counter : abort_counter).Increment();
   decision.transaction_id = attempt_.id;
   decision.version = cluster_.snapshots.GetLatest().GetVersion();
+  if (decision.is_committed && !attempt_.participants.empty()) {
+    const auto finish_version = cluster_.snapshots.FindFinishVersion(attempt_.id);
+    decision.version = finish_version.value_or(decision.version);
+    decision.is_version_exact = finish_version.has_value();
+  }
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
     if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;
