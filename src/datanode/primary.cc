@@ -117,7 +117,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   }
   if (reply.last_commit_version > state_.GetKnownVersion())
     log_writer_.Append(CommitVersionRecord{reply.last_commit_version});
-  mirror_.DropBefore(reply.retention.horizon);
+  mirror_retention_ = reply.retention;
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
@@ -213,7 +213,8 @@ void Primary::RunPeriodicWork() {
   log_writer_.Flush();
 
   const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
-  mirror_.DropBefore(latest_version - std::min(latest_version, kMaxMirroredVersionCount));
+  if (latest_version > mirror_retention_.horizon + kMaxMirroredVersionCount) mirror_retention_.horizon = latest_version - kMaxMirroredVersionCount;
+  mirror_.DropUnretained(mirror_retention_);
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
   // While a standby is down, reads that still progress do not justify an election.

@@ -48,6 +48,7 @@ class Primary {
   TransactionTable transactions_;
   DeadlockDetector deadlock_detector_;
   SnapshotMirror mirror_;
+  Retention mirror_retention_;
   ReadWorkers& workers_;
   std::unique_ptr<PrimaryContext> context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;

@@ -25,6 +25,10 @@ class InFlightTable {
   InFlightTable(SnapshotVersion base_version, TransactionId base_xmax,
                 std::span<const TransactionId> base_ids, size_t new_id_capacity);
 
+  size_t GetMemorySize() const {
+    return std::span(sparse_ids_).size_bytes() + std::span(finish_offsets_).size_bytes();
+  }
+
   // Whether the table can represent the snapshot of `version`, whose xmax is `xmax`.
   bool CanRepresent(SnapshotVersion version, TransactionId xmax) const;
 

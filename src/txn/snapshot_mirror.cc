@@ -1,6 +1,7 @@
 #include "txn/snapshot_mirror.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/codec.h"
 
@@ -74,8 +75,17 @@ void SnapshotMirror::Insert(const Snapshot& snapshot) {
   snapshots_.insert(position, snapshot);
 }
 
-void SnapshotMirror::DropBefore(SnapshotVersion version) {
-  while (snapshots_.size() > 1 && snapshots_.front().version_ < version) snapshots_.pop_front();
+void SnapshotMirror::DropUnretained(const Retention& retention) {
+  const auto end = std::ranges::lower_bound(snapshots_.begin(), snapshots_.end() - 1, retention.horizon, {}, &Snapshot::version_);
+  auto first_kept = end;
+  size_t table_size = 0;
+  for (Snapshot& snapshot : std::ranges::subrange(snapshots_.begin(), end) | std::views::reverse) {
+    if (!std::ranges::binary_search(retention.pinned_snapshots, snapshot.version_, {}, &PinnedSnapshot::version)) continue;
+    if (snapshot.table_ != nullptr && snapshot.table_ != first_kept->table_) table_size += snapshot.table_->GetMemorySize();
+    if (table_size > kMaxPinnedTableSize) break;
+    std::swap(*--first_kept, snapshot);
+  }
+  snapshots_.erase(snapshots_.begin(), first_kept);
 }
 
 }  // namespace snapshard

@@ -7,6 +7,7 @@
 
 #include "common/status.h"
 #include "txn/delta.h"
+#include "txn/retention.h"
 #include "txn/snapshot.h"
 
 namespace snapshard {
@@ -15,6 +16,8 @@ namespace snapshard {
 // versions that it holds can have gaps. Not thread-safe, but its snapshots are.
 class SnapshotMirror {
  public:
+  static constexpr size_t kMaxPinnedTableSize = size_t{32} << 20;
+
   // Holds the snapshot of version 0.
   SnapshotMirror() : snapshots_(1) {}
 
@@ -27,8 +30,9 @@ class SnapshotMirror {
   Status ApplyDeltas(const DeltaRange& deltas);
   // Adds a whole snapshot of any version.
   void Insert(const Snapshot& snapshot);
-  // Drops the snapshots below `version`, but never the latest.
-  void DropBefore(SnapshotVersion version);
+  // Drops the snapshots below the horizon, except the latest one, and the newest pinned ones whose
+  // tables fit into kMaxPinnedTableSize.
+  void DropUnretained(const Retention& retention);
 
  private:
   Status ApplyDelta(std::string_view encoded_delta);

@@ -22,7 +22,7 @@ void SnapshotCache::Update(const std::variant<DeltaRange, Snapshot>& update,
     deltas_.Reset(snapshot.GetVersion());
   }
   const SnapshotVersion version = GetLatest().GetVersion();
-  mirror_.DropBefore(version);
+  mirror_.DropUnretained({.horizon = version});
   if (update_versions_.empty() || update_versions_.back() < version)
     update_versions_.push_back(version);
   if (update_versions_.size() > kRetainedUpdateCount) update_versions_.pop_front();

@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 #include <rapidcheck/gtest.h>
 
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -93,7 +94,7 @@ RC_GTEST_PROP(SnapshotMirrorTest, CombinesOverlappingDeltasAndWholeSnapshots, ()
       for (SnapshotVersion added = latest + 1; added <= version; ++added)
         expected_versions.insert(added);
     } else {
-      mirror.DropBefore(version);
+      mirror.DropUnretained({.horizon = version});
       std::erase_if(expected_versions, [&](auto held) { return held < std::min(version, latest); });
     }
   }
@@ -138,6 +139,27 @@ TEST(SnapshotTest, SizeIsIndependentOfTheDistanceBetweenXminAndXmax) {
   ASSERT_TRUE(mirror.ApplyDeltas(*deltas.GetRange(1, 2)).IsOk());
   EXPECT_EQ(mirror.GetLatest().ListInFlightIds(), (std::vector<TransactionId>{7, kXmax}));
   EXPECT_LT(Encode(mirror.GetLatest()).size(), 20U);
+}
+
+TEST(SnapshotMirrorTest, KeepsTheNewestPinnedSnapshotsWithinItsMemoryLimit) {
+  constexpr SnapshotVersion kLastVersion = 16;
+  // Each table takes a quarter of the limit.
+  std::vector<TransactionId> ids(SnapshotMirror::kMaxPinnedTableSize / 4 / sizeof(uint32_t));
+  std::iota(ids.begin(), ids.end(), kFirstTransactionId);
+  SnapshotMirror mirror;
+  Retention retention{.horizon = kLastVersion};
+  for (SnapshotVersion version = 1; version <= kLastVersion; ++version) {
+    mirror.Insert(Snapshot(version, ids.back() + 1, ids));
+    if (version % 3 == 0) retention.pinned_snapshots.push_back({version});
+    mirror.DropUnretained(retention);
+  }
+  std::vector<SnapshotVersion> versions;
+  for (SnapshotVersion version = 0; version <= kLastVersion; ++version) {
+    if (mirror.Find(version) != nullptr) versions.push_back(version);
+  }
+  EXPECT_EQ(versions, (std::vector<SnapshotVersion>{6, 9, 12, 15, 16}));
+  mirror.DropUnretained({.horizon = kLastVersion});
+  EXPECT_EQ(mirror.Find(15), nullptr);
 }
 
 TEST(DeltaLogTest, RetainsTheMostRecentDeltas) {
