@@ -30,6 +30,14 @@ struct ObservedMessage {
   std::string_view bytes;
 };
 
+// A message on a connection, below the routing layer.
+struct ObservedPacket {
+  NodeId sender;
+  NodeId receiver;
+  size_t size = 0;
+  bool extends_previous_packet = false;  // The connection has been written at the same instant.
+};
+
 // Links with the behavior of TCP and of the production heartbeats: a killed process closes its
 // links, while a partition, a pause or a power loss makes them time out.
 class SimulatedNetwork {
@@ -49,6 +57,9 @@ class SimulatedNetwork {
   void SetObserver(Function<void(const ObservedMessage&)> observer) {
     observer_ = std::move(observer);
   }
+  void SetPacketObserver(Function<void(const ObservedPacket&)> observer) {
+    packet_observer_ = std::move(observer);
+  }
   void ObserveMessage(const ObservedMessage& message);
 
  private:
@@ -64,6 +75,7 @@ class SimulatedNetwork {
   std::deque<Host> absent_hosts_;  // Refuse connections to nodes that the simulation lacks.
   std::map<const Host*, ProcessNetwork*> attachments_;  // Never iterated.
   Function<void(const ObservedMessage&)> observer_;
+  Function<void(const ObservedPacket&)> packet_observer_;
 };
 
 }  // namespace snapshard::simulation

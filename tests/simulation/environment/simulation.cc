@@ -139,7 +139,14 @@ std::shared_ptr<const routing::Topology> Simulation::GetTopology() {
   if (topology_) return topology_;
   std::map<NodeId, std::string> hosts;
   for (const SimulatedNode& node : nodes_) {
-    hosts.try_emplace(node.GetId(), std::to_string(hosts.size() % options_.host_count));
+    const NodeId id = node.GetId();
+    std::string host = std::to_string(hosts.size() % options_.host_count);
+    if (options_.has_host_per_group) {
+      host = id.role == NodeRole::kData
+                 ? std::to_string((id.group + id.index) % options_.group_count)
+                 : id.GetName();
+    }
+    hosts.try_emplace(id, std::move(host));
   }
   return topology_ = std::make_shared<const routing::Topology>(hosts);
 }

@@ -36,6 +36,9 @@ struct SimulationOptions {
   // The nodes are spread over this many hosts of the configuration, and links between those run
   // through src/routing. Faults still apply to single nodes.
   size_t host_count = 1;
+  // In place of `host_count`: member i of data group g runs on host g + i, and any other node
+  // alone.
+  bool has_host_per_group = false;
 };
 
 // Builds the objects of a process. A crash destroys them; their destructors have no outside effect.

@@ -141,7 +141,7 @@ std::unique_ptr<SqlClient> SqlCluster::Connect(NodeId coordinator_id) {
   return std::make_unique<SqlClient>(simulation, socket);
 }
 
-std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
+std::unique_ptr<SqlClient> SqlCluster::StartLogin(NodeId coordinator_id) {
   std::string packet;
   pgwire::MessageWriter(packet)
       .WriteInteger<int32_t>(3 << 16)
@@ -150,6 +150,11 @@ std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
       .WriteString("");
   std::unique_ptr<SqlClient> client = Connect(coordinator_id);
   client->Send(packet);
+  return client;
+}
+
+std::unique_ptr<SqlClient> SqlCluster::LogIn(NodeId coordinator_id) {
+  std::unique_ptr<SqlClient> client = StartLogin(coordinator_id);
   CHECK_EQ(client->AwaitReplies(), "Z;");
   return client;
 }

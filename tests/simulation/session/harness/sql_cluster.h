@@ -54,6 +54,8 @@ class SqlCluster final : public BaseCluster {
   void AddConnection(NodeId coordinator_id, std::unique_ptr<ByteStream> stream);
   // The client has sent nothing yet.
   std::unique_ptr<SqlClient> Connect(NodeId coordinator_id = kCoordinatorId);
+  // The client has sent its start-up packet.
+  std::unique_ptr<SqlClient> StartLogin(NodeId coordinator_id);
   std::unique_ptr<SqlClient> LogIn(NodeId coordinator_id = kCoordinatorId);
   // Of all coordinators. Requires: they are running.
   size_t GetConnectionCount() const;

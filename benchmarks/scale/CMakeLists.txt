@@ -1,0 +1,2 @@
+add_executable(scale_benchmark scale_benchmark.cc)
+target_link_libraries(scale_benchmark PRIVATE bench session_harness)
