@@ -213,7 +213,8 @@ void Primary::RunPeriodicWork() {
   log_writer_.Flush();
 
   const SnapshotVersion latest_version = mirror_.GetLatest().GetVersion();
-  if (latest_version > mirror_retention_.horizon + kMaxMirroredVersionCount) mirror_retention_.horizon = latest_version - kMaxMirroredVersionCount;
+  if (latest_version > mirror_retention_.horizon + kMaxMirroredVersionCount)
+    mirror_retention_.horizon = latest_version - kMaxMirroredVersionCount;
   mirror_.DropUnretained(mirror_retention_);
   if (environment_.loop.GetTime() - last_reply_time_ >= kProbeDelay) ProbeStandbys();
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");

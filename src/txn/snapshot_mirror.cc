@@ -76,12 +76,16 @@ void SnapshotMirror::Insert(const Snapshot& snapshot) {
 }
 
 void SnapshotMirror::DropUnretained(const Retention& retention) {
-  const auto end = std::ranges::lower_bound(snapshots_.begin(), snapshots_.end() - 1, retention.horizon, {}, &Snapshot::version_);
+  const auto end = std::ranges::lower_bound(snapshots_.begin(), snapshots_.end() - 1,
+                                            retention.horizon, {}, &Snapshot::version_);
   auto first_kept = end;
   size_t table_size = 0;
   for (Snapshot& snapshot : std::ranges::subrange(snapshots_.begin(), end) | std::views::reverse) {
-    if (!std::ranges::binary_search(retention.pinned_snapshots, snapshot.version_, {}, &PinnedSnapshot::version)) continue;
-    if (snapshot.table_ != nullptr && snapshot.table_ != first_kept->table_) table_size += snapshot.table_->GetMemorySize();
+    if (!std::ranges::binary_search(retention.pinned_snapshots, snapshot.version_, {},
+                                    &PinnedSnapshot::version))
+      continue;
+    if (snapshot.table_ != nullptr && snapshot.table_ != first_kept->table_)
+      table_size += snapshot.table_->GetMemorySize();
     if (table_size > kMaxPinnedTableSize) break;
     std::swap(*--first_kept, snapshot);
   }

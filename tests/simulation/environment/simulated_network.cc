@@ -133,8 +133,10 @@ void SimulatedNetwork::Endpoint::Enqueue(PacketType type, std::string_view bytes
   Scheduler& scheduler = network.scheduler_;
   const Duration delay =
       network.packet_delay_.Generate(scheduler.GetRandom()) + peer_host->extra_delay;
-  const bool is_same_instant = std::exchange(last_send_time_, scheduler.GetTime()) == scheduler.GetTime();
-  if (network.packet_observer_) network.packet_observer_({peer_host->node_id, host->node_id, bytes.size(), is_same_instant});
+  const bool is_same_instant =
+      std::exchange(last_send_time_, scheduler.GetTime()) == scheduler.GetTime();
+  if (network.packet_observer_)
+    network.packet_observer_({peer_host->node_id, host->node_id, bytes.size(), is_same_instant});
   incoming_.push_back({type, scheduler.GetTime() + delay, std::string(bytes)});
   ScheduleDelivery(delay);
 }
