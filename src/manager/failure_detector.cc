@@ -30,7 +30,7 @@ constexpr int64_t kReconnectTicks = 2500ms / kTickInterval;
 constexpr auto kLateTickDelay = 500ms;
 constexpr int64_t kThrottledTickCount = 3;
 // After this long, proxies may have left to search for another primary.
-constexpr auto kLongPauseDelay = 1400ms;
+constexpr auto kLongPauseDelay = 700ms;
 
 // The members of a data group count as one node, because the standbys also probe the manager.
 NodeId GetCountedNode(NodeId node) {

@@ -130,6 +130,9 @@ struct CampaignRequest {
   SNAPSHARD_FIELDS(state)
 };
 
+// The primary has stepped down because it hears no standby. They may still hear it.
+struct Resignation {};
+
 // Measures a round trip. A standby that gets one from the primary sends one to the other standby.
 struct Probe {
   int64_t send_time_us = 0;
@@ -148,7 +151,7 @@ struct ProbeReply {
 
 struct Message {
   using Body = std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply,
-                            AppendRejection, CampaignRequest, Probe, ProbeReply>;
+                            AppendRejection, CampaignRequest, Probe, ProbeReply, Resignation>;
 
   Incarnation sender_incarnation = 0;
   Incarnation receiver_incarnation = 0;

@@ -33,7 +33,7 @@ Raft::Raft(RaftHost& host, MemberIndex member_index, RecoveredLog recovered,
 Duration Raft::GetDeadline() const {
   if (!IsPrimary())
     return std::min(election_deadline_, standby_probe_time_.value_or(Duration::max()));
-  Duration deadline = contact_time_ + kElectionTimeout;
+  Duration deadline = contact_time_ + silence_timeout_.GetDuration();
   if (placement_.IsEnabled()) deadline = std::min(deadline, next_probe_time_);
   for (const Peer& peer : peers_) {
     deadline = std::min(
@@ -62,6 +62,11 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
   if (message.receiver_incarnation != incarnation_) return;
   if (message.sender_incarnation != peer.incarnation) return;
   if (!HasLearnedTerms()) return;
+  // Also from a deposed primary, which was then only late: a large entry can take that long.
+  if (std::holds_alternative<AppendRequest>(message.body)) {
+    if (peer.append_time) silence_timeout_.RecordSilence(now_, now_ - *peer.append_time);
+    peer.append_time = now_;
+  }
   if (message.term < state_.term) return SendHello(peer, /*needs_reply=*/false);
   AdoptTerm(message.term);
   std::visit(Overloaded{
@@ -72,6 +77,7 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
                  [&](const AppendReply& reply) { HandleAppendReply(peer, reply); },
                  [&](const AppendRejection& rejection) { HandleAppendRejection(peer, rejection); },
                  [&](const CampaignRequest& request) { HandleCampaignRequest(request); },
+                 [&](Resignation) { HandlePrimaryLost(); },
                  [&](const Probe& probe) { HandleProbe(peer, probe); },
                  [&](const ProbeReply& reply) { HandleProbeReply(peer, reply); },
              },
@@ -93,7 +99,7 @@ void Raft::HandleTransferProgress(MemberIndex member_index) {
   if (!IsPrimary() && primary_index_ != member_index) return;
   if (now_ - message_time_ > kMaxTransferDuration) return;
   contact_time_ = now_;
-  if (!IsPrimary()) ScheduleElection(kElectionTimeout);
+  if (!IsPrimary()) ScheduleElection(silence_timeout_.GetDuration());
 }
 
 void Raft::HandleLogFlushed() {

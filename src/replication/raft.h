@@ -12,14 +12,13 @@
 #include "replication/messages.h"
 #include "replication/primary_placement.h"
 #include "replication/raft_log.h"
+#include "replication/silence_timeout.h"
 #include "replication/standby_lag.h"
 #include "runtime/event_loop.h"
 
 namespace snapshard::replication {
 
-inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
-// A standby campaigns, and a primary steps down, after hearing nothing for this long.
-inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 // Progress within one message counts as contact for this long. Writes wait meanwhile.
 inline constexpr Duration kMaxTransferDuration = std::chrono::seconds(4);
 // From this round trip time on, a batch does not wait for the commit of the previous one.
@@ -200,6 +199,7 @@ class Raft {
     Hello last_hello;  // Of those that were addressed to this incarnation.
     Vote pre_vote = Vote::kNone;
     Vote vote = Vote::kNone;
+    std::optional<Duration> append_time;  // Of its last AppendRequest.
     Progress progress;
     StandbyLag lag;
   };
@@ -238,6 +238,8 @@ class Raft {
   // raft_primary.cc
   void BecomePrimary();
   void ProducePrimaryBatch();
+  void RecordReply();
+  void ResignAsPrimary();
   std::optional<Duration> GetNextBatchTime() const;
   void ResetProgress(Peer& peer);
   void Rewind(Progress& progress, LogIndex next_index);
@@ -292,6 +294,7 @@ class Raft {
   std::optional<MemberIndex> primary_index_;
   // When a standby last heard from its primary, or a primary from any standby.
   Duration contact_time_{};
+  SilenceTimeout silence_timeout_;
   Duration message_time_{};  // The same, but only for complete messages.
   Duration election_deadline_ = kElectionTimeout;
 
@@ -318,6 +321,7 @@ class Raft {
   Duration primary_clock_offset_{};
   // Of a standby: the recent growth of the time that appends take to arrive.
   Duration append_delay_{};
+  Duration acknowledgement_time_{};             // Of a standby.
   std::optional<Duration> standby_probe_time_;  // Of a standby, to the other standby.
   ProbeReply next_probe_reply_;                 // Of a standby, to the primary.
   // The term for which this member was asked to campaign, and what came with the request.

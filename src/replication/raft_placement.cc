@@ -28,7 +28,7 @@ void Raft::UpdatePlacement() {
         {.cpu_time = get_cpu_time_(),
          .is_first_member_recovered = first.is_connected && !first.progress.is_recovering,
          .is_first_member_current = first.lag.IsCurrent(now_) && !first.progress.is_stalled &&
-                                    now_ - first.progress.reply_time < 2 * kHeartbeatInterval});
+                                    now_ - first.progress.reply_time < 5 * kHeartbeatInterval});
     if (handover && !transfer_) {
       host_.ReportHandover(handover->reason);
       transfer_ = {handover->target, now_ + kElectionTimeout, handover->state};

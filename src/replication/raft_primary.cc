@@ -74,7 +74,7 @@ void Raft::BecomePrimary() {
 }
 
 void Raft::ProducePrimaryBatch() {
-  if (now_ >= contact_time_ + kElectionTimeout) return BecomeStandby();
+  if (now_ >= contact_time_ + silence_timeout_.GetDuration()) return ResignAsPrimary();
   for (Peer& peer : peers_) peer.lag.HandleTime(now_);
   if (written_index_ <= commit_index_) {
     batch_pacer_.HandleCommit(/*has_waiting_entries=*/written_index_ < log_.GetLast().index);
@@ -90,6 +90,16 @@ void Raft::ProducePrimaryBatch() {
     if (now_ >= peer.progress.heartbeat_deadline) SendAppend(peer, {});
   }
   if (transfer_) AttemptTransfer();
+}
+
+void Raft::RecordReply() {
+  silence_timeout_.RecordSilence(now_, now_ - message_time_);
+  contact_time_ = message_time_ = now_;
+}
+
+void Raft::ResignAsPrimary() {
+  for (const Peer& peer : peers_) Send(peer, Resignation());
+  BecomeStandby();
 }
 
 std::optional<Duration> Raft::GetNextBatchTime() const {
@@ -167,7 +177,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   if (!IsPrimary()) return;
   CHECK_LE(reply.flushed_index, log_.GetLast().index);
-  contact_time_ = message_time_ = now_;
+  RecordReply();
   Progress& progress = peer.progress;
   progress.reply_time = now_;
   progress.is_recovering = reply.is_recovering;
@@ -195,7 +205,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
 
 void Raft::HandleAppendRejection(Peer& peer, const AppendRejection& rejection) {
   if (!IsPrimary()) return;
-  contact_time_ = message_time_ = now_;
+  RecordReply();
   Progress& progress = peer.progress;
   const bool needed_checkpoint = progress.next_index <= log_.GetBase().index;
   if (rejection.probe_number != progress.probe_number || needed_checkpoint) return;

@@ -43,7 +43,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   // An older request does not show that its sender is still the primary.
   if (append_delay_ < kElectionTimeout) {
     contact_time_ = now_;
-    ScheduleElection(kElectionTimeout);
+    ScheduleElection(silence_timeout_.GetDuration());
   }
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.
@@ -58,8 +58,12 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   matched_index_ = std::max(matched_index_, request.previous.index + request.entries.size());
   commit_index_ = std::max(commit_index_, std::min(request.commit_index, matched_index_));
   replicated_index_ = request.replicated_index;
-  // New entries are acknowledged when their flush completes.
-  if (request.entries.empty() || flushed_index_ >= matched_index_) AcknowledgeEntries();
+  // New entries are acknowledged when their flush completes, but a slow flush is no silence.
+  const bool is_flush_slow =
+      is_flushing_ &&
+      now_ - std::max(acknowledgement_time_, flush_start_time_) >= kHeartbeatInterval;
+  if (request.entries.empty() || flushed_index_ >= matched_index_ || is_flush_slow)
+    AcknowledgeEntries();
 }
 
 void Raft::RejectAppend(const Peer& peer, const AppendRequest& request) {
@@ -89,6 +93,7 @@ void Raft::AcknowledgeEntries(Duration flush_time) {
   const LogIndex index = std::min(flushed_index_, matched_index_);
   if (index >= *recovery_index_) EndRecovery();
   if (index >= catch_up_index_) catch_up_index_.reset();
+  acknowledgement_time_ = now_;
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),

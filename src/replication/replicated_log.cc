@@ -21,8 +21,8 @@ using std::chrono::seconds;
 
 // The timer fires at least this often, so a longer gap between two events means that the process
 // did not run. Such a gap counts as kMaxClockStep only: the peers' messages may be waiting.
-constexpr Duration kMaxTimerDelay = milliseconds(400);
-constexpr Duration kMaxClockStep = milliseconds(500);
+constexpr Duration kMaxTimerDelay = milliseconds(200);
+constexpr Duration kMaxClockStep = milliseconds(250);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 constexpr Duration kTransferPollInterval = milliseconds(200);
 // A lagging standby that withholds its acknowledgement receives only heartbeats, so it cannot rely

@@ -10,15 +10,19 @@ namespace {
 constexpr Duration kRotationDelayStep = std::chrono::milliseconds(10);
 constexpr Duration kMaxRotationDelay = std::chrono::milliseconds(150);
 constexpr Duration kInitialReplyTimeout = std::chrono::milliseconds(250);
-// A member that has answered on this connection is more likely slow than lost. This exceeds the
-// election timeout, before which a silent member has no successor.
-constexpr Duration kEstablishedReplyTimeout = std::chrono::milliseconds(1500);
+// A member that has answered on this connection is more likely slow than lost. These exceed the
+// limits of the election timeout, before which a silent member has no successor.
+constexpr Duration kMinEstablishedReplyTimeout = std::chrono::milliseconds(800);
+constexpr Duration kMaxEstablishedReplyTimeout = std::chrono::milliseconds(1500);
+// The maximum applies for this long after a timeout, so a throttled primary keeps its links.
+constexpr Duration kTimeoutExtensionDuration = std::chrono::seconds(60);
 
 }  // namespace
 
 PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member, Service service,
                          PrimaryLinkHandler& handler)
-    : network_(network),
+    : loop_(loop),
+      network_(network),
       peer_(first_member),
       service_(service),
       handler_(handler),
@@ -47,7 +51,9 @@ void PrimaryLink::Connect() {
 }
 
 void PrimaryLink::HandleReplyTimer() {
-  if (transfer_monitor_.PollProgress(*link_)) return reply_timer_->Start(kEstablishedReplyTimeout);
+  if (transfer_monitor_.PollProgress(*link_))
+    return reply_timer_->Start(kMaxEstablishedReplyTimeout);
+  if (has_received_message_) timeout_extension_end_ = loop_.GetTime() + kTimeoutExtensionDuration;
   ++timeout_count_;
   handler_.HandleReplyTimeout();
   Reconnect();
@@ -57,10 +63,13 @@ void PrimaryLink::HandleReplyTimer() {
 void PrimaryLink::ExpectReply() {
   if (!link_ || std::exchange(is_reply_expected_, true)) return;
   transfer_monitor_.PollProgress(*link_);  // Earlier progress does not count.
+  const Duration established_timeout = loop_.GetTime() < timeout_extension_end_
+                                           ? kMaxEstablishedReplyTimeout
+                                           : kMinEstablishedReplyTimeout;
   reply_timer_->Start(has_received_message_
-                          ? kEstablishedReplyTimeout
+                          ? established_timeout
                           : std::min(kInitialReplyTimeout * (1 << std::min(timeout_count_ / 4, 3)),
-                                     kEstablishedReplyTimeout));
+                                     kMaxEstablishedReplyTimeout));
 }
 
 void PrimaryLink::HandleMessage(std::string_view message) {

@@ -64,6 +64,7 @@ class PrimaryLink final : private LinkHandler {
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
+  EventLoop& loop_;
   Network& network_;
   NodeId peer_;
   Service service_;
@@ -72,6 +73,7 @@ class PrimaryLink final : private LinkHandler {
   std::unique_ptr<Timer> reply_timer_;
   std::unique_ptr<Link> link_;
   TransferMonitor transfer_monitor_;
+  TimePoint timeout_extension_end_;
   bool has_received_message_ = false;  // On the current connection.
   bool is_reply_expected_ = false;
   int timeout_count_ = 0;       // Since the last message.

@@ -171,7 +171,8 @@ void MeasureOutages(std::span<const OutageCase> test_cases, size_t host_count) {
 
 TEST(OutageTest, WritesResumeAndAReportSurvives) {
   constexpr Duration kCrash = seconds(1);
-  constexpr Duration kSilent = seconds(2);
+  constexpr Duration kSilent = milliseconds(1200);
+  constexpr Duration kHungFlush = seconds(2);
   // The primary still leads its group, and somebody else has to notice that it is useless.
   constexpr Duration kPartial = seconds(4);
   const NodeId data = GetDataNodeId(0, 0);
@@ -185,8 +186,8 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"data primary paused", data, Pause, kSilent},
       {"data primary isolated", data, Isolate, kSilent},
       {"data primary cannot send", data, BlockOutput, kSilent},
-      {"data primary cannot receive", data, BlockInput, kPartial},
-      {"data primary hangs in a flush", data, HangFlushes, kSilent},
+      {"data primary cannot receive", data, BlockInput, kSilent},
+      {"data primary hangs in a flush", data, HangFlushes, kHungFlush},
       {"data primary cut off from the manager", data, CutOffFrom<kManager>, kPartial},
       {"data primary cut off from the coordinators", data, CutOffFrom<kCoordinator>, kPartial},
       {"data primary cut off from both", data, CutOffFrom<kManager, kCoordinator>, kPartial},
@@ -200,15 +201,15 @@ TEST(OutageTest, WritesResumeAndAReportSurvives) {
       {"manager primary paused", manager, Pause, kSilent},
       {"manager primary isolated", manager, Isolate, kSilent},
       {"manager primary cannot send", manager, BlockOutput, kSilent},
-      {"manager primary cannot receive", manager, BlockInput, kPartial},
-      {"manager primary hangs in a flush", manager, HangFlushes, kSilent},
+      {"manager primary cannot receive", manager, BlockInput, kSilent},
+      {"manager primary hangs in a flush", manager, HangFlushes, kHungFlush},
       {"manager primary's store hangs", manager, HangStore, kUnaffected},
       {"manager primary cut off from the coordinators", manager, CutOffFrom<kCoordinator>,
        kPartial},
       {"manager primary cut off from the data nodes", manager, CutOffFrom<kData>, kPartial},
       {"manager standby paused", GetManagerId(1), Pause, kUnaffected},
       {"every primary killed", manager, InjectInEveryGroup<Kill>, kCrash},
-      {"every primary paused", manager, InjectInEveryGroup<Pause>, kSilent},
+      {"every primary paused", manager, InjectInEveryGroup<Pause>, milliseconds(1500)},
   };
   for (const size_t host_count : {size_t{1}, kHostPerNode}) MeasureOutages(kTestCases, host_count);
 }
@@ -241,6 +242,47 @@ TEST(OutageTest, LosingARelayCostsLessThanAFailover) {
       {"relay paused", relay, Pause, milliseconds(800), true},
   };
   MeasureOutages(kTestCases, 5);
+}
+
+// Virtual machines stall like this.
+TEST(OutageTest, StallsOfWholeHostsCauseNoFailoverOrExpiry) {
+  constexpr size_t kHostCount = 5;
+  ForEachSeed(3, [](uint64_t seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster({.simulation = {.seed = seed,
+                                             .group_count = kGroupCount,
+                                             .packet_delay = {milliseconds(1), milliseconds(10)},
+                                             .host_count = kHostCount},
+                              .replication = {.placement = {.leaves_degraded_member = true},
+                                              .initial_segment_size = 4096}});
+    Simulation& simulation = cluster.simulation;
+    simulation.RunFor(seconds(2));
+    const auto get_largest_term = [&] {
+      Term term = 0;
+      for (SimulatedNode& node : simulation.GetNodes()) {
+        if (auto* log = node.Get<Application>()->GetLog())
+          term = std::max(term, log->GetEpoch().term);
+      }
+      return term;
+    };
+    const Term initial_term = get_largest_term();
+    RecordedTransaction& holder = cluster.Begin(0);
+    CHECK_OK(cluster.Run(0, holder.Execute({{OperationType::kAdd}})));
+    cluster.GetCoordinator(1).Start(cluster.Begin(1).Execute({{OperationType::kAdd}}));
+    Random& random = simulation.GetRandom();
+    auto& nodes = simulation.GetNodes();
+    for (int stall = 0; stall < 60; ++stall) {
+      for (size_t index = random.GenerateBelow(kHostCount); index < nodes.size();
+           index += kHostCount) {
+        nodes[index].Pause();
+      }
+      simulation.RunFor(random.GenerateDuration(milliseconds(50), milliseconds(300)));
+      for (SimulatedNode& node : nodes) node.Resume();
+      simulation.RunFor(random.GenerateDuration(milliseconds(200), seconds(2)));
+    }
+    EXPECT_EQ(get_largest_term(), initial_term);
+    EXPECT_EQ(cluster.Run(0, holder.Commit()).ToString(), "OK");
+  });
 }
 
 }  // namespace

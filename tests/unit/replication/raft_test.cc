@@ -359,13 +359,19 @@ TEST(DelayedAppendTest, StandbysElectASuccessorOnlyIfBothLinksFallBehind) {
       {"both links are slow", 1s, 1s, 5, 1, true},
       {"one link is slow", 1s, kHeartbeatInterval, kHeartbeatCount, 1, false},
       {"one gap", 1300ms, 1300ms, 1, 1, false},
-      {"the primary's clock is slow", 275ms, 275ms, kHeartbeatCount, 1, false},
+      {"the primary's clock is slow", kHeartbeatInterval * 11 / 10, kHeartbeatInterval * 11 / 10,
+       kHeartbeatCount, 1, false},
       {"large entries", 1s, 1s, kHeartbeatCount, 50'000, false},
   };
   for (const auto& test_case : kTestCases) {
     SCOPED_TRACE(test_case.name);
     RaftModel model;
     model.Settle();
+    // These silences raise the election timeout to its maximum.
+    for (const Duration silence : {600ms, 800ms}) {
+      for (const size_t machine : {kA, kB, kC}) model.AdvanceTime(machine, silence);
+      model.Settle();
+    }
     // A keeps its role through duplicates of one reply, while all of its packets stay queued.
     model.AdvanceTime(kA, kHeartbeatInterval);
     model.Settle({kA, kB, kC}, [](const Packet& packet) { return packet.receiver == kA; });
