@@ -230,8 +230,20 @@ TEST_F(OrderedLockTest, VictimsOfDeadlocksInTrialsDoNotStarveAnOlderTransaction)
 TEST_F(OrderedLockTest, WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTimeout) {
   RunSuccessfully(*client_, "SET lock_timeout = 50");
   bool has_timed_out = false;
+  std::set<std::pair<NodeId, data_protocol::RequestId>> unanswered_requests;  // Of `client_`.
   simulation_.GetNetwork().SetObserver([&](const ObservedMessage& message) {
     has_timed_out |= message.bytes.find("due to lock timeout") != std::string_view::npos;
+    if (message.service != Service::kData) return;
+    if (message.sender == GetCoordinatorId(0)) {
+      const auto request = *Decode<data_protocol::Request>(message.bytes);
+      const auto* execute = std::get_if<data_protocol::Execute>(&request);
+      if (execute != nullptr && execute->lock_timeout_ms > 0)
+        unanswered_requests.emplace(message.receiver, execute->request_id);
+    } else if (message.receiver == GetCoordinatorId(0)) {
+      const auto reply = *Decode<data_protocol::Reply>(message.bytes);
+      if (const auto* response = std::get_if<data_protocol::Response>(&reply))
+        unanswered_requests.erase({message.sender, response->request_id});
+    }
   });
   SimulatedNode& coordinator = cluster_.GetNode(GetCoordinatorId(1));
   int timeout_count = 0;
@@ -239,14 +251,17 @@ TEST_F(OrderedLockTest, WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTime
     RunTraffic(200ms);
     coordinator.Pause();
     has_timed_out = false;
+    unanswered_requests.clear();  // An abort ends a request without a response.
     client_->SendQuery(FormatTransfer(0, 1));
     simulation_.RunFor(200ms);
     const std::string replies = client_->TakeReplies();
     // Without a timeout it has got both rows, and its commit awaits a predecessor.
+    EXPECT_TRUE(has_timed_out || unanswered_requests.empty());
     if (has_timed_out) EXPECT_EQ(replies, "error 55P03;Z;");
     timeout_count += has_timed_out ? 1 : 0;
     coordinator.Resume();
-    if (replies.empty()) client_->AwaitReplies();
+    const std::string outcome = replies.empty() ? client_->AwaitReplies() : replies;
+    EXPECT_TRUE(has_timed_out || outcome.ends_with("UPDATE 1;Z;")) << outcome;
   }
   EXPECT_GT(timeout_count, 10);
   simulation_.GetNetwork().SetObserver(nullptr);

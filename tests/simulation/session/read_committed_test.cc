@@ -286,6 +286,30 @@ TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder
   EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
 }
 
+TEST_F(ReadCommittedTest, OldestWholeTransactionYieldsOnlyEightTimes) {
+  constexpr size_t kMaxYieldCount = 8;
+  RunSuccessfully(*other_client_, FormatAddition(1, 0));
+  const GroupId group = last_responder_.group;
+  std::vector<std::string> updates;  // Of rows on one group, which does not have account 2.
+  std::string query = "SELECT pg_sleep(0.1);";
+  for (int id = 3; updates.size() <= kMaxYieldCount; ++id) {
+    RunSuccessfully(*other_client_, fmt::format("INSERT INTO accounts VALUES ({}, 100)", id));
+    if (last_responder_.group == group) query += updates.emplace_back(FormatAddition(id, 0)) + ";";
+  }
+  StartQuery(*other_client_, query + FormatAddition(2, 1));
+  std::vector<std::unique_ptr<SqlClient>> holders;
+  for (const std::string& update : updates)
+    RunSuccessfully(*holders.emplace_back(cluster_.LogIn()), fmt::format("{}; {}", kBegin, update));
+
+  for (const auto& holder : holders) {
+    simulation_.RunFor(300ms);
+    ASSERT_EQ(holder->RunQuery(FormatAddition(2, 0)),
+              holder == holders.back() ? "error 40P01;Z;" : "100;UPDATE 1;Z;");
+    RunSuccessfully(*holder, "ROLLBACK");
+  }
+  EXPECT_TRUE(other_client_->AwaitReplies().ends_with("101;UPDATE 1;Z;"));
+}
+
 TEST_F(ReadCommittedTest, ParallelLocksYieldInACycleWithAnOlderTransaction) {
   const auto parallel_client = cluster_.LogIn();
   RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
