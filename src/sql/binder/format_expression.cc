@@ -4,6 +4,7 @@
 #include "common/computation.h"
 #include "sql/binder/query_formatter.h"
 #include "sql/binder/query_resolution.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
@@ -168,9 +169,10 @@ std::string QueryFormatter::FormatNode(const ast::Collate& node) {
 }
 
 std::string QueryFormatter::FormatNode(const ast::FunctionCall& node) {
-  std::string text = FormatName(node.name) + (node.is_distinct ? "(DISTINCT "
-                                              : node.is_star   ? "(*"
-                                                               : "(");
+  const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id);
+  std::string text =
+      routine != nullptr ? FormatRoutineName(catalog_, access_, *routine) : FormatName(node.name);
+  text += (node.is_distinct ? "(DISTINCT " : node.is_star ? "(*" : "(");
   const size_t positional_count = node.arguments.size() - node.argument_names.size();
   for (size_t index = 0; index < node.arguments.size(); ++index) {
     if (index > 0) text += ", ";

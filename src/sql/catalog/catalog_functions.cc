@@ -6,6 +6,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
@@ -330,6 +331,7 @@ constexpr TypeId kObjectTypes[] = {TypeId::kRegclass, TypeId::kRegtype, TypeId::
 
 void RegisterDefinitions() {
   using enum TypeId;
+  RegisterRoutineCalls();
   constexpr Volatility kVolatile = Volatility::kVolatile;
   std::vector<FunctionDefinition> functions = {
       DefineFunction("nextval", {kRegclass}, kInt8,
