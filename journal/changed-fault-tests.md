@@ -37,3 +37,17 @@ All scripted tests of `session_test` and `simulation_test`, except `OutageTest`,
 
 - `OrderedLockTest.PausedRequestResumesWhenAnotherGroupStaysUnreachable`, on all. Since 4a1262e7 it passes 20 of 20.
 - `OrderedLockTest.WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTimeout`, on 4 of 20 at 4a1262e7. Its 55P03 comes after about 1 s with a `lock_timeout` of 50 ms. This review did not find the cause.
+
+## Second review, up to c679a68f
+
+A model-labelled review, by a reviewer who wrote neither the four replacements nor the later changes of `tests/faults` and `tests/simulation`.
+
+| Change | Verdict | Fails without |
+|---|---|---|
+| `WaitBehindTheClaimsOfAPausedCoordinator…` (3a8f8a3c) | **It was weaker**: it checked nothing in up to 9 of its 20 trials, so it passed when every fifth transaction ignored `lock_timeout`. The reviewer added that a trial without a timeout has all responses of the data nodes, and then commits. Passes 40 of 40 seeds. The wait for a predecessor's commit stays exempt, as docs/clients.md says | The timeout of every fifth transaction |
+| `UpdateOfAllRowsFinishesBesideTrafficInTwoAttempts` | It allows more than two attempts, but the count stays exact, and each further one needs an observed deadlock with another older transaction. Stricter than with the sleep | The locks of an outdated attempt; the age of a retry |
+| `AcknowledgementFollowsTheThirdFlush…` | As strict. A decision after the third copy would take 80 ms or more, as long as a manager's frame takes two flushes | The wait for the third copy |
+| `OneNoticeCoversTheVotesOfABatch` | As strict. The pause only establishes the premise | One notice for a batch |
+| `RecordingClient` | These lines equal those of 67159d07 | Read only |
+| Zones (636aea16) | As strict. Existing faults keep the outage limit of 10 s, and those of a zone have 3 s. `expect_return` has the same loop and limit | Read only |
+| The fixture of `OrderedLockTest` (30746eb7); `PrefetchIds`; `mutations.toml` | As strict. Existing tests keep their round trip and their 60 clients. The rest follows moved code | Read only |
