@@ -50,4 +50,4 @@ A model-labelled review, by a reviewer who wrote neither the four replacements n
 | `OneNoticeCoversTheVotesOfABatch` | As strict. The pause only establishes the premise | One notice for a batch |
 | `RecordingClient` | These lines equal those of 67159d07 | Read only |
 | Zones (636aea16) | As strict. Existing faults keep the outage limit of 10 s, and those of a zone have 3 s. `expect_return` has the same loop and limit | Read only |
-| The fixture of `OrderedLockTest` (30746eb7); `PrefetchIds`; `mutations.toml` | As strict. Existing tests keep their round trip and their 60 clients. The rest follows moved code | Read only |
+| The fixture of `OrderedLockTest` (30746eb7); `PrefetchIds`; `mutations.toml` | As strict. Existing tests keep their round trip and their 60 clients. One mutation went with `LockRelease::kWithoutPrepare`. The rest follows moved code | Read only |
