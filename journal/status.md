@@ -8,7 +8,7 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 | Target | Result |
 |---|---|
 | No known lost data, wrong answer or leak | Met. The open bugs are waits and needless failures |
-| An independent test of each change | Operations, SQL, views and the transaction core each had one. 34 recorded histories showed no wrong result |
+| An independent test of each change | Operations, SQL, views and the transaction core each had one. 46 recorded histories showed no wrong result |
 | 20,000 new seeds of each simulation | SEEDS |
 | Data and backups of all three releases open | Met. Of the 17 scripts that need a released binary, `upgrade_of_large_catalog_aborts_manager` passes with 45c4b11, but its setup fails within f82de28 for an unknown reason |
 | Tests and bug reports grouped by component | Met |
@@ -30,7 +30,7 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 | 4. Load B | 75 ms | 205 ms, one run |
 | 5. Zipf; fee accounts | 60,000/s within 75 ms | Both sustained; 104 to 201 ms, and 103 to 3,015 ms |
 | 6. One account | 10,000/s, others within 20% | Sustained; the others' p99 held in two of three runs |
-| 7. One machine, against PostgreSQL | 3 times | 2.0 times |
+| 7. One machine, against PostgreSQL | 3 times | 2.3 times: 70,000/s. Pipelined clients reach 80,000/s, as in 67159d07 |
 | 8. `payments` and TPC-C | 2 times | Not measured. [Round trips](payment-round-trips.md) fell by one or two |
 | 9. One client's latency | 1.2 times | 1.6 times |
 | 10. Finance reports | None slower | [7 of 10 slower](row-counts.md), on 1 million rows |
@@ -42,7 +42,7 @@ Rejected: io_uring, and [one flush for the managers](manager-flushes.md).
 Next, in order:
 
 1. The tail from one or two slow coordinators, which sets rows 1 to 4, and the 3 s stall of the fee load.
-2. Deadlocks at READ COMMITTED. Transfers without a lock order among 12 accounts committed 115 times in 4 s, against 2,853 under snapshot isolation.
+2. Deadlocks at READ COMMITTED, a regression for applications that already asked for that level. Transfers without a lock order among 12 accounts committed 115 times in 4 s, against 2,853 under snapshot isolation.
 3. Interactive transactions on hot rows, whose simulated p99 rose by 5 to 83% among whole ones.
 4. Conditional commits, the other round trips of payments, TPC-C, and [redistribution](row-redistribution.md).
 

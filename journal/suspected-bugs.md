@@ -55,3 +55,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `regexp_replace` with groups: 4 to 6 times.
 - Concurrent DDL: 30 to 40%.
 - Whole transactions that take another advisory lock before a contended one: 2 to 3 times, and one client can starve.
+
+## Slower than 67159d07
+
+- Pipelined clients at 100,000/s on one machine had a higher transfer p99 in four of five pairs. All three runs of 8 s had 98.3 ms, which suggests a stall of a fixed length.
