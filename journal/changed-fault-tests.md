@@ -51,3 +51,5 @@ A model-labelled review, by a reviewer who wrote neither the four replacements n
 | `RecordingClient` | These lines equal those of 67159d07 | Read only |
 | Zones (636aea16) | As strict. Existing faults keep the outage limit of 10 s, and those of a zone have 3 s. `expect_return` has the same loop and limit | Read only |
 | The fixture of `OrderedLockTest` (30746eb7); `PrefetchIds`; `mutations.toml` | As strict. Existing tests keep their round trip and their 60 clients. One mutation went with `LockRelease::kWithoutPrepare`. The rest follows moved code | Read only |
+
+A third model-labelled review read the two added assertions (e2526017), and found the test stricter with them. Unlike its first version, it still accepts up to 9 of 20 trials that commit instead of timing out.
