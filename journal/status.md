@@ -7,11 +7,15 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 
 | Target | Result |
 |---|---|
-| No known lost data, wrong answer or leak | Met. The open bugs are waits and needless failures |
+| No known lost data, wrong answer or leak | Met, unless the seed below is one. The open bugs are waits, needless failures, and omitted command tags |
 | An independent test of each change | Operations, SQL, views and the transaction core each had one. 46 recorded histories showed no wrong result |
-| 20,000 new seeds of each simulation | SEEDS |
+| 20,000 new seeds of each simulation | **Not met.** Of seeds 600000 to 619999 at c679a68f, `RandomSqlTest` fails 618300. The transaction, READ COMMITTED, group and Raft simulations pass all |
 | Data and backups of all three releases open | Met. Of the 17 scripts that need a released binary, `upgrade_of_large_catalog_aborts_manager` passes with 45c4b11, but its setup fails within f82de28 for an unknown reason |
 | Tests and bug reports grouped by component | Met |
+
+**Seed 618300 comes first.** T41 drops a constraint and rolls that back. T178 then drops it, updates an account and commits, while T41's first query, an update of that account, waits and then succeeds.
+The checker reports a cycle, because it gives T41 one snapshot. [The manual](../docs/locks.md) lets a first query that waits for a table take a new one, so this looks like the
+checker's [known gap](suspected-bugs.md#tests). That is read from the clients' log only. Model the rule in the checker, with a rejected history and an independent review, and run the seeds again.
 
 - Unique keys are checked at the end of a statement. That differs from PostgreSQL [on purpose](statement-order.md).
 - `cluster url` still prints the password unless it gets `--passfile`. With that option, node-postgres and asyncpg failed on special characters, for an unknown reason.
