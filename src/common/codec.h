@@ -14,6 +14,10 @@
 //   struct with added fields       extension marker, the number of SNAPSHARD_ADDED_FIELDS, the
 //                                  SNAPSHARD_FIELDS, then the SNAPSHARD_ADDED_FIELDS
 //
+// Trailing fields with a cluster version are omitted while they are zero, and so is a marker
+// without fields. The bytes thus depend only on the value, and a binary of an earlier version can
+// decode each value that uses nothing newer.
+//
 // A class with its own encoding defines EncodeTo(Encoder&) const and DecodeFrom(Decoder&).
 
 #include <algorithm>
@@ -31,6 +35,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/cluster_version.h"
 #include "common/fields.h"
 #include "common/status.h"
 
@@ -76,12 +81,44 @@ template <typename T>
 inline constexpr std::string_view kExtensionMarker(kExtensionMarkerBytes<T>.data(),
                                                    kExtensionMarkerBytes<T>.size());
 
+template <ClusterVersion... kVersions>
+consteval auto ConvertToArray(std::integer_sequence<ClusterVersion, kVersions...> /*versions*/) {
+  constexpr std::array kArray = {kVersions...};
+  static_assert(std::ranges::is_sorted(kArray),
+                "the versions in SNAPSHARD_ADDED_FIELDS must not decrease");
+  return kArray;
+}
+
+template <typename T>
+inline constexpr std::array kAddedFieldVersions =
+    ConvertToArray(decltype(std::declval<T&>().GetAddedFieldVersions())());
+
+template <typename T>
+bool IsZeroField(const T& field) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    return field == T{};
+  } else if constexpr (kIsInstance<T, std::optional> || SmartPointer<T>) {
+    return !field;
+  } else {
+    static_assert(requires { field.empty(); }, "wrap this argument of AddedIn() in std::optional");
+    return field.empty();
+  }
+}
+
 }  // namespace codec_internal
 
 // Appends encoded values to a string.
 class Encoder {
  public:
+  // Requires: no written value needs a cluster version above the active one.
   explicit Encoder(std::string& output) : output_(output) {}
+
+  // Accepts any value, and raises `required_version` to the cluster version that it needs.
+  Encoder(std::string& output, ClusterVersion& required_version)
+      : output_(output), required_version_(&required_version) {}
+
+  // Declares that the output needs `version`, as an EncodeTo() does for a new enumerator or layout.
+  void RequireVersion(ClusterVersion version);
 
   void WriteVarint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<char>(value | 0x80));
@@ -94,12 +131,11 @@ class Encoder {
   template <typename T>
   void Write(const T& value) {
     using namespace codec_internal;
+    if constexpr (requires { T::kAddedInVersion; }) RequireVersion(T::kAddedInVersion);
     if constexpr (requires { value.EncodeTo(*this); }) {
       value.EncodeTo(*this);
     } else if constexpr (HasAddedFields<T>) {
-      WriteBytes(kExtensionMarker<T>);
-      WriteVarint(std::tuple_size_v<decltype(value.GetAddedFields())>);
-      Write(std::tuple_cat(value.GetFields(), value.GetAddedFields()));
+      WriteExtendedStruct(value, std::make_index_sequence<kAddedFieldVersions<T>.size()>());
     } else if constexpr (requires { value.GetFields(); }) {
       Write(value.GetFields());
     } else if constexpr (std::is_enum_v<T>) {
@@ -128,7 +164,32 @@ class Encoder {
   }
 
  private:
+  template <typename T, size_t... kIndexes>
+  void WriteExtendedStruct(const T& value, std::index_sequence<kIndexes...> /*indexes*/) {
+    constexpr auto kVersions = codec_internal::kAddedFieldVersions<T>;
+    const auto fields = value.GetAddedFields();
+    const size_t added_count = std::max(
+        {IsFieldNeeded<kVersions[kIndexes]>(std::get<kIndexes>(fields)) ? kIndexes + 1 : 0 ...});
+    if (added_count > 0) {
+      if (kVersions[added_count - 1] != 0) RequireVersion(kVersions[added_count - 1]);
+      WriteBytes(codec_internal::kExtensionMarker<T>);
+      WriteVarint(added_count);
+    }
+    Write(value.GetFields());
+    ((kIndexes < added_count ? Write(std::get<kIndexes>(fields)) : void()), ...);
+  }
+
+  template <ClusterVersion kVersion, typename T>
+  static bool IsFieldNeeded(const T& field) {
+    if constexpr (kVersion == 0) {
+      return true;
+    } else {
+      return !codec_internal::IsZeroField(field);
+    }
+  }
+
   std::string& output_;
+  ClusterVersion* required_version_ = nullptr;
 };
 
 // Reads encoded values from untrusted bytes. After a failure every read yields a default value,
@@ -179,7 +240,9 @@ class Decoder {
     if constexpr (requires { value.DecodeFrom(*this); }) {
       ReadNested([&] { value.DecodeFrom(*this); });
     } else if constexpr (HasAddedFields<T>) {
-      ReadNested([&] { ReadExtendedStruct(value); });
+      ReadNested([&] {
+        ReadExtendedStruct(value, std::make_index_sequence<kAddedFieldVersions<T>.size()>());
+      });
     } else if constexpr (requires { value.GetFields(); }) {
       ReadNested([&] { ReadElements(value.GetFields()); });
     } else if constexpr (std::is_enum_v<T>) {
@@ -238,8 +301,8 @@ class Decoder {
     std::apply([&](auto&... elements) { (Read(elements), ...); }, tuple);
   }
 
-  template <typename T>
-  void ReadExtendedStruct(T& value) {
+  template <typename T, size_t... kIndexes>
+  void ReadExtendedStruct(T& value, std::index_sequence<kIndexes...> /*indexes*/) {
     constexpr std::string_view kMarker = codec_internal::kExtensionMarker<T>;
     uint64_t added_count = 0;
     if (input_.starts_with(kMarker)) {
@@ -247,11 +310,20 @@ class Decoder {
       added_count = ReadVarint();
     }
     // A field of a later version has no length prefix, so it cannot be skipped.
-    if (added_count > std::tuple_size_v<decltype(value.GetAddedFields())>) return Fail();
+    if (added_count > sizeof...(kIndexes)) return Fail();
     ReadElements(value.GetFields());
-    uint64_t index = 0;
-    std::apply([&](auto&... fields) { ((index++ < added_count ? Read(fields) : void()), ...); },
-               value.GetAddedFields());
+    constexpr auto kVersions = codec_internal::kAddedFieldVersions<T>;
+    const auto fields = value.GetAddedFields();
+    (ReadAddedField<kVersions[kIndexes]>(std::get<kIndexes>(fields), kIndexes < added_count), ...);
+  }
+
+  template <ClusterVersion kVersion, typename T>
+  void ReadAddedField(T& field, bool is_present) {
+    if (is_present) {
+      Read(field);
+    } else if constexpr (kVersion != 0) {
+      field = T{};
+    }
   }
 
   template <size_t kIndex, typename Variant>
@@ -290,6 +362,26 @@ template <typename T>
 std::string Encode(const T& value) {
   std::string output;
   Encoder(output).Write(value);
+  return output;
+}
+
+// For a value that a client's statement determines. Returns 0A000 if it needs a cluster version
+// above the active one.
+template <typename T>
+Result<std::string> EncodeAtActiveVersion(const T& value) {
+  std::string output;
+  ClusterVersion required_version = 0;
+  Encoder(output, required_version).Write(value);
+  RETURN_IF_ERROR(CheckClusterVersionIsActive(required_version));
+  return output;
+}
+
+// For bytes that are neither stored nor sent, which may use any cluster version.
+template <typename T>
+std::string EncodeLocally(const T& value) {
+  std::string output;
+  ClusterVersion required_version = 0;
+  Encoder(output, required_version).Write(value);
   return output;
 }
 

@@ -32,7 +32,7 @@ void VisitTree(Node& node, const Visitor& visit) {
 // Returns a copy of the encoded members, which do not include positions.
 template <typename Node>
 std::unique_ptr<Node> CopyTree(const Node& node) {
-  return std::make_unique<Node>(*Decode<Node>(Encode(node)));
+  return std::make_unique<Node>(*Decode<Node>(EncodeLocally(node)));
 }
 
 template <typename Node>
