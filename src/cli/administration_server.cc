@@ -1,6 +1,7 @@
 #include "cli/administration_server.h"
 
 #include "cluster/administration_client.h"
+#include "common/cluster_version.h"
 #include "runtime/lifetime.h"
 #include "verify/request_handler.h"
 
@@ -38,6 +39,11 @@ class AdministrationServer::CommandLink final : private LinkHandler {
     verify::HandleRequest(
         server_.environment_, *server_.data_node_, request.bytes,
         lifetime_.Guard([this](Result<std::string> reply) { SendReply(std::move(reply)); }));
+  }
+
+  void HandleRequest(const cluster::RaiseVersionRequest& request) {
+    const Status status = ActivateClusterVersion(request.version);
+    status.IsOk() ? SendReply(std::string()) : SendReply(status);
   }
 
   void SendReply(Result<std::string> result) {

@@ -15,6 +15,7 @@
 #include "cluster/http.h"
 #include "cluster/machine_share.h"
 #include "cluster/secrets.h"
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "common/query_memory.h"
@@ -260,7 +261,12 @@ Status RunNode(const Path& config_file, const std::string& name, const Path& log
     return MakeError(sql_state::kIoError, "{}", error);
   }
   cluster::YieldCpuIfOversubscribed(config, node_id);
-  ASSIGN_OR_RETURN(const auto directory, cluster::DataDirectory::Open(config, node_id));
+  ASSIGN_OR_RETURN(auto directory, cluster::DataDirectory::Open(config, node_id));
+  RETURN_IF_ERROR(ActivateClusterVersion(directory.GetFormatVersion()));
+  SetClusterVersionRecorder([&directory](ClusterVersion version) {
+    LogInfo("raising the cluster version to {}", version);
+    return directory.RaiseFormatVersion(version);
+  });
   SetQueryMemoryLimit(static_cast<int64_t>(ChooseQueryMemorySize(config, node_id)));
   sql::SpillFile::Configure(
       config.GetDataDirectory(node_id),

@@ -25,8 +25,15 @@ struct VerificationRequest {
   SNAPSHARD_FIELDS(bytes)
 };
 
+// Answered once the member has activated `version`. Its links then spread it.
+struct RaiseVersionRequest {
+  ClusterVersion version = 0;
+  SNAPSHARD_FIELDS(version)
+};
+
 // A link has one outstanding request at most.
-using AdministrationRequest = std::variant<HandoverRequest, VerificationRequest>;
+using AdministrationRequest =
+    std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest>;
 
 struct AdministrationReply {
   Status status;

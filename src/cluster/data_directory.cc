@@ -33,7 +33,7 @@ Result<FileDescriptor> LockDirectory(const Path& path) {
 boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
   // A coordinator stores nothing, so it can use the directory of a removed one.
   const bool is_member = node_id.role != NodeRole::kCoordinator;
-  return {{"format_version", kDataFormatVersion},
+  return {{"format_version", kMinClusterVersion},
           {"cluster_id", fmt::format("{:016x}", config.cluster_id)},
           {"node", node_id.GetName()},
           {"generation", is_member ? config.nodes.at(node_id).generation : 0},
@@ -44,7 +44,7 @@ Status WriteIdentity(const Path& path, const boost::json::object& identity) {
   return ReplaceFile(path / kIdentityFileName, serialize(identity) + "\n");
 }
 
-Status CheckAndUpgradeIdentity(const Path& path, const boost::json::object& expected_identity) {
+Result<boost::json::object> ReadIdentity(const Path& path) {
   ASSIGN_OR_RETURN(const std::string text, ReadFile(path / kIdentityFileName));
   boost::json::error_code error;
   boost::json::value identity = boost::json::parse(text, error);
@@ -52,18 +52,28 @@ Status CheckAndUpgradeIdentity(const Path& path, const boost::json::object& expe
     return MakeError(sql_state::kDataCorrupted, "\"{}\" is not a JSON object",
                      (path / kIdentityFileName).string());
   }
-  boost::json::value& version = identity.get_object()["format_version"];
-  const bool is_older_format = version.is_int64() && version.get_int64() >= kMinDataFormatVersion &&
-                               version.get_int64() < kDataFormatVersion;
-  if (is_older_format) version = kDataFormatVersion;
+  return identity.get_object();
+}
+
+// Returns the directory's format version, which need not be the expected one.
+Result<ClusterVersion> CheckIdentity(const Path& path, boost::json::object expected_identity) {
+  ASSIGN_OR_RETURN(boost::json::object identity, ReadIdentity(path));
+  const boost::json::value version = identity["format_version"];
+  if (!version.is_int64() || version.get_int64() < kMinDataFormatVersion ||
+      version.get_int64() > kMaxClusterVersion) {
+    return MakeError(sql_state::kConfigFileError,
+                     "data directory \"{}\" has format_version {}; expected {} to {}",
+                     path.string(), serialize(version), kMinDataFormatVersion, kMaxClusterVersion);
+  }
+  expected_identity["format_version"] = version;
   for (const auto& [key, expected_value] : expected_identity) {
-    const boost::json::value& value = identity.get_object()[key];
+    const boost::json::value& value = identity[key];
     if (value == expected_value) continue;
     return MakeError(sql_state::kConfigFileError, "data directory \"{}\" has {} {}; expected {}",
                      path.string(), std::string_view(key), serialize(value),
                      serialize(expected_value));
   }
-  return is_older_format ? WriteIdentity(path, expected_identity) : Status();
+  return static_cast<ClusterVersion>(version.get_int64());
 }
 
 Status InitializeDirectory(const Path& path, const boost::json::object& identity) {
@@ -89,9 +99,19 @@ Result<DataDirectory> DataDirectory::Open(const Config& config, NodeId node_id) 
   directory.is_new_ = !DoesFileExist(path / kIdentityFileName);
   directory.is_founding_member_ = DoesFileExist(path / kFoundingMemberFileName);
   const boost::json::object identity = MakeIdentity(config, node_id);
-  RETURN_IF_ERROR(directory.is_new_ ? InitializeDirectory(path, identity)
-                                    : CheckAndUpgradeIdentity(path, identity));
+  if (directory.is_new_) RETURN_IF_ERROR(InitializeDirectory(path, identity));
+  ASSIGN_OR_RETURN(directory.format_version_, CheckIdentity(path, identity));
+  RETURN_IF_ERROR(directory.RaiseFormatVersion(kMinClusterVersion));
   return directory;
+}
+
+Status DataDirectory::RaiseFormatVersion(ClusterVersion version) {
+  if (version <= format_version_) return {};
+  ASSIGN_OR_RETURN(boost::json::object identity, ReadIdentity(path_));
+  identity["format_version"] = version;
+  RETURN_IF_ERROR(WriteIdentity(path_, identity));
+  format_version_ = version;
+  return {};
 }
 
 Status DataDirectory::MarkAsFoundingMember() {

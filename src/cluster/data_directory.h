@@ -5,13 +5,13 @@
 #include <optional>
 
 #include "cluster/config.h"
+#include "common/cluster_version.h"
 #include "files/file_descriptor.h"
 
 namespace snapshard::cluster {
 
-// The version of the layout of a data directory, and of everything in it.
-inline constexpr int kDataFormatVersion = 4;
-// Directories from this version on are readable without conversion.
+// The format version of a directory is the cluster version that was last active in it. Directories
+// from this version on are readable without conversion.
 inline constexpr int kMinDataFormatVersion = 1;
 
 inline constexpr std::string_view kFoundingMemberFileName = "founding-member";
@@ -21,8 +21,12 @@ class DataDirectory {
  public:
   // Checks that the directory belongs to this cluster, node, member generation and format. A
   // missing or empty one is initialized, as that of a member which must copy its peers' state.
-  // An older format version is raised to kDataFormatVersion, so that older binaries refuse it.
+  // A format version below kMinClusterVersion is raised to it, so that older binaries refuse it.
   static Result<DataDirectory> Open(const Config& config, NodeId node_id);
+
+  ClusterVersion GetFormatVersion() const { return format_version_; }
+  // Records `version` durably, unless the directory has it or a later one.
+  Status RaiseFormatVersion(ClusterVersion version);
 
   // The explicit step that creates a cluster: lets this member form its group with no data.
   Status MarkAsFoundingMember();
@@ -35,6 +39,7 @@ class DataDirectory {
 
   Path path_;
   FileDescriptor lock_;
+  ClusterVersion format_version_ = kMinClusterVersion;
   bool is_founding_member_ = false;
   bool is_new_ = false;
 };

@@ -188,6 +188,9 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids) {
   for (const NodeId node_id : node_ids) {
     ASSIGN_OR_RETURN(DataDirectory directory, DataDirectory::Open(config, node_id));
     if (node_id.role != NodeRole::kCoordinator) RETURN_IF_ERROR(directory.MarkAsFoundingMember());
+    // The other nodes learn the version from the managers.
+    if (node_id.role == NodeRole::kManager && directory.IsNew())
+      RETURN_IF_ERROR(directory.RaiseFormatVersion(kMaxClusterVersion));
   }
   return {};
 }

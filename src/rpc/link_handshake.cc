@@ -8,10 +8,12 @@ namespace snapshard {
 std::string GenerateNonce() { return GenerateSecureBytes(16); }
 
 Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view frame) {
-  if (const auto version = Decoder(frame).Read<uint32_t>(); version != kNodeProtocolVersion) {
+  // A command, or a node with an empty directory, starts below the cluster's version.
+  if (const auto version = Decoder(frame).Read<ClusterVersion>();
+      version < kInitialLinkVersion || version > kMaxClusterVersion) {
     return MakeError(sql_state::kProtocolViolation,
-                     "node protocol version {} is not supported; expected version {}", version,
-                     kNodeProtocolVersion);
+                     "node protocol version {} is not supported; expected {} to {}", version,
+                     kInitialLinkVersion, kMaxClusterVersion);
   }
   ASSIGN_OR_RETURN(Hello hello, Decode<Hello>(frame));
   if (hello.cluster_id != credentials.cluster_id) {

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/cluster_version.h"
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
@@ -19,8 +20,8 @@
 
 namespace snapshard {
 
-// The version of the framing and of every service's messages.
-inline constexpr uint32_t kNodeProtocolVersion = 4;
+// The first cluster version with this handshake. Each end of a link announces any later one.
+inline constexpr ClusterVersion kInitialLinkVersion = 4;
 
 struct LinkCredentials {
   uint64_t cluster_id = 0;
@@ -31,7 +32,7 @@ struct LinkCredentials {
 };
 
 struct Hello {
-  uint32_t protocol_version = kNodeProtocolVersion;  // The first field in every version.
+  ClusterVersion protocol_version = GetActiveClusterVersion();  // The first field in every version.
   uint64_t cluster_id = 0;
   NodeId sender;
   NodeId receiver;

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kHeaderSize = 4;
 constexpr uint32_t kHeartbeatSize = 0xffffffff;
 constexpr uint32_t kTimeZoneMarkerSize = 0xfffffffe;
+constexpr uint32_t kVersionMarkerSize = 0xfffffffd;
 // All that an unauthenticated peer can make a link buffer.
 constexpr size_t kMaxHandshakeFrameSize = 512;
 // Senders control their own flow. This only protects the process from one that fails to.
@@ -66,14 +67,19 @@ void StreamLink::SendBytes(std::string_view message) {
   CHECK_LE(message.size(), kMaxLinkMessageSize);
   RecordMessageSize(message.size());
   if (state_ == State::kOpen) [[likely]] {
-    WriteTimeZoneUpdate();
+    WriteUpdates();
     WriteFrame(message);
   } else if (state_ != State::kClosed) {
     early_output_.append(FrameHeader(message.size()).GetBytes()).append(message);
   }
 }
 
-void StreamLink::WriteTimeZoneUpdate() {
+void StreamLink::WriteUpdates() {
+  if (const ClusterVersion version = GetActiveClusterVersion(); version > announced_version_) {
+    announced_version_ = version;
+    stream_->Write(FrameHeader(kVersionMarkerSize).GetBytes());
+    WriteFrame(Encode(version));
+  }
   const LinkPolicy* const policy = FindPolicy();
   if (policy == nullptr) return;
   if (const auto update = policy->BuildTimeZoneUpdate(peer_process_.time_zone_version)) {
@@ -84,6 +90,12 @@ void StreamLink::WriteTimeZoneUpdate() {
 
 void StreamLink::HandleTimeZoneUpdate(std::string_view frame) {
   const Status status = FindPolicy()->ApplyTimeZoneUpdate(frame, peer_process_.time_zone_version);
+  if (!status.IsOk()) Refuse(status);
+}
+
+void StreamLink::HandleVersionUpdate(std::string_view frame) {
+  const Result<ClusterVersion> version = Decode<ClusterVersion>(frame);
+  const Status status = version.IsOk() ? ActivateClusterVersion(*version) : version.GetStatus();
   if (!status.IsOk()) Refuse(status);
 }
 
@@ -125,7 +137,7 @@ void StreamLink::HandleInterval() {
   if (state_ == State::kAwaitingIdentity && silent_interval_count_ > 1) StartRoutedIdentityQuery();
   if (state_ != State::kOpen) return;
   if (const Status status = CheckPolicy(); !status.IsOk()) return HandleClose(status);
-  WriteTimeZoneUpdate();
+  WriteUpdates();
   if (!std::exchange(has_sent_in_interval_, false)) {
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
   }
@@ -184,12 +196,17 @@ void StreamLink::ConsumeFrame(std::string_view& bytes) {
   const bool is_header_in_place = partial_frame_.empty() && bytes.size() >= kHeaderSize;
   if (!is_header_in_place && !FillPartialFrame(bytes, kHeaderSize)) return;
   const uint32_t size_field = ReadFrameSize(is_header_in_place ? bytes : partial_frame_);
-  const bool is_marker = size_field == kHeartbeatSize || size_field == kTimeZoneMarkerSize;
+  const bool is_marker = size_field >= kVersionMarkerSize;
   if (size_field == kTimeZoneMarkerSize) {
     if (state_ != State::kOpen || FindPolicy() == nullptr) {
       return Refuse(MakeError(sql_state::kProtocolViolation, "unexpected time zone update"));
     }
-    is_time_zone_update_expected_ = true;
+    next_frame_kind_ = FrameKind::kTimeZoneUpdate;
+  } else if (size_field == kVersionMarkerSize) {
+    if (state_ != State::kOpen) {
+      return Refuse(MakeError(sql_state::kProtocolViolation, "unexpected cluster version update"));
+    }
+    next_frame_kind_ = FrameKind::kVersionUpdate;
   }
   const size_t size = is_marker ? 0 : size_field;
   if (size > (state_ == State::kOpen ? kMaxLinkMessageSize : kMaxHandshakeFrameSize)) {
@@ -215,7 +232,9 @@ bool StreamLink::FillPartialFrame(std::string_view& bytes, size_t size) {
 }
 
 void StreamLink::HandleFrame(std::string_view frame) {
-  if (std::exchange(is_time_zone_update_expected_, false)) return HandleTimeZoneUpdate(frame);
+  const FrameKind kind = std::exchange(next_frame_kind_, FrameKind::kMessage);
+  if (kind == FrameKind::kTimeZoneUpdate) return HandleTimeZoneUpdate(frame);
+  if (kind == FrameKind::kVersionUpdate) return HandleVersionUpdate(frame);
   RecordMessageSize(frame.size());
   if (state_ == State::kOpen) [[likely]]
     return handler_->HandleMessage(frame);
@@ -316,7 +335,7 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kClient, secrets));
   WriteFullSegment();
   WriteFrame(secrets.connector_proof);
-  WriteTimeZoneUpdate();
+  WriteUpdates();
   stream_->Write(std::exchange(early_output_, {}));
   state_ = State::kOpen;
   silent_interval_count_ = 0;

@@ -14,7 +14,7 @@ namespace snapshard {
 
 // A link of a StreamNetwork. A frame is a 32-bit little-endian size and that many bytes. The size
 // 0xffffffff, without bytes, is a heartbeat. The size 0xfffffffe, without bytes, marks the next
-// frame as an update of the time zone rules.
+// frame as an update of the time zone rules, and 0xfffffffd as the sender's active cluster version.
 class StreamLink final : public Link, public StreamNetwork::LinkHook, private ByteStreamHandler {
  public:
   // Acts as the acceptor unless SendHello() is called at once.
@@ -42,6 +42,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
     kClosed
   };
 
+  enum class FrameKind : uint8_t { kMessage, kTimeZoneUpdate, kVersionUpdate };
+
   // The acceptor's link of Service::kIdentity to the configured address of the connector.
   struct IdentityQuery final : LinkHandler {
     explicit IdentityQuery(StreamLink& owner) : owner(owner) {}
@@ -62,6 +64,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void ConsumeFrame(std::string_view& bytes);
   void HandleFrame(std::string_view frame);
   void HandleTimeZoneUpdate(std::string_view frame);
+  void HandleVersionUpdate(std::string_view frame);
   void HandleProof(std::string_view frame);
   void HandleIdentity(IdentityQuery& query, const Status& query_status);
   void Accept();
@@ -84,7 +87,8 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   Status HandleHello(std::string_view frame);
   Status HandleChallenge(std::string_view frame);
   Status StartTlsIfRequested(TlsRole role, const LinkSecrets& secrets);
-  void WriteTimeZoneUpdate();
+  // Sends the cluster version and the time zone rules, if they have changed.
+  void WriteUpdates();
   void WriteFrame(std::string_view frame);
   void WriteFullSegment();
   void RecordMessageSize(size_t size);
@@ -104,9 +108,10 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   std::string expected_proof_;
   std::string early_output_;  // The frames that were sent before the handshake ended.
   std::string partial_frame_;
+  ClusterVersion announced_version_ = kInitialLinkVersion;
   int silent_interval_count_ = 0;
   bool is_connector_ = false;
-  bool is_time_zone_update_expected_ = false;
+  FrameKind next_frame_kind_ = FrameKind::kMessage;
   bool has_sent_in_interval_ = false;
 };
 

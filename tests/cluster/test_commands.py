@@ -145,7 +145,7 @@ def test_a_data_directory_of_another_node_cluster_or_format_is_refused(start_clu
     cluster.run("stop", "data-0-1")
     identity_file = cluster.directory / "data/data-0-1/node.json"
     identity = json.loads(identity_file.read_text())
-    for key, value in [("format_version", 5), ("cluster_id", "0" * 16), ("node", "data-0-2")]:
+    for key, value in [("format_version", 99), ("cluster_id", "0" * 16), ("node", "data-0-2")]:
         identity_file.write_text(json.dumps(identity | {key: value}))
         result = cluster.run("start", "data-0-1", check=False)
         assert f"has {key} {json.dumps(value)}; expected" in result.stderr

@@ -115,6 +115,7 @@ TEST_F(LinkTest, ClosesAConnectionWithoutAValidHandshake) {
   } kTestCases[] = {
       {"other protocol", "GET / HTTP/1.1\r\n\r\n"},
       {"other version", make_frame(Encode(Hello{.protocol_version = 1})), "", "version 1 is not"},
+      {"later version", make_frame(Encode(Hello{.protocol_version = 99})), "", "version 99 is not"},
       {"wrong proof", hello, make_frame(std::string(32, 'x'))},
       {"no proof", hello},
   };
@@ -130,6 +131,15 @@ TEST_F(LinkTest, ClosesAConnectionWithoutAValidHandshake) {
     EXPECT_THAT(handler.input, HasSubstr(test_case.expected_output));
     EXPECT_EQ(server, nullptr);
   }
+}
+
+TEST_F(LinkTest, AnUnauthenticatedPeerCannotRaiseTheClusterVersion) {
+  RecordingStreamHandler handler;
+  const auto stream = loop->Connect(address);
+  stream->SetHandler(handler);
+  stream->Write(std::string("\xfd\xff\xff\xff\x01\0\0\0", 8) + Encode(kMaxClusterVersion));
+  ASSERT_TRUE(RunUntil([&] { return handler.close_reason.has_value(); }));
+  EXPECT_EQ(GetActiveClusterVersion(), kMinClusterVersion);
 }
 
 TEST_F(LinkTest, SurvivesIdlenessAndAPauseOfTheOwnProcess) {
