@@ -10,6 +10,7 @@
 #include "cluster/placement.h"
 #include "cluster/secrets.h"
 #include "cluster/superuser_urls.h"
+#include "cluster/version_upgrade.h"
 #include "cluster/zones.h"
 #include "crypto/crypto.h"
 #include "verify/verify.h"
@@ -280,6 +281,13 @@ Status RebalancePrimaries(const ClusterOptions& options) {
   for (const NodeId target : PlanRebalance(config, QueryStatus(config, config.GetNodes()))) {
     RETURN_IF_ERROR(PromoteAndReport(config, target));
   }
+  return {};
+}
+
+Status RaiseVersion(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
+  RETURN_IF_ERROR(RaiseClusterVersion(config, std::chrono::seconds(options.timeout_s)));
+  fmt::print("The cluster version is {}.\n", kMaxClusterVersion);
   return {};
 }
 

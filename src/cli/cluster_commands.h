@@ -49,6 +49,7 @@ Status VerifyCluster(const ClusterOptions& options);
 Status ReloadNodes(const ClusterOptions& options);
 Status SwitchPrimary(const ClusterOptions& options);
 Status RebalancePrimaries(const ClusterOptions& options);
+Status RaiseVersion(const ClusterOptions& options);
 Status ReplaceMember(const ClusterOptions& options);
 Status AddCoordinator(const ClusterOptions& options);
 Status RemoveCoordinator(const ClusterOptions& options);

@@ -158,6 +158,9 @@ void AddMaintenanceCommands(CLI::App& app) {
       .AddNodeName()
       .AddZoneRiskFlag();
   AddCommand(app, "reload", "Make this machine's nodes reread all addresses", ReloadNodes);
+  AddCommand(app, "raise-version", "Finish an upgrade, after which no older binary can run",
+             RaiseVersion)
+      .AddTimeout();
 }
 
 void AddNodeCommand(CLI::App& parent) {

@@ -150,6 +150,8 @@ class NodeProcess {
     status.pid = getpid();
     status.reload_count = reload_count_;
     status.reload_error = reload_error_;
+    status.cluster_version = GetActiveClusterVersion();
+    status.max_cluster_version = kMaxClusterVersion;
     status.is_ready &= drain_timer_ == nullptr;
     if (path == "/ready") {
       return status.is_ready ? cluster::HttpResponse{.body = "ready\n"}

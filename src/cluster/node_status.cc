@@ -34,9 +34,15 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
           .is_ready = fields["is_ready"] == true,
           .reaches_all_groups = fields["reaches_all_groups"] == true,
           .reload_count = fields["reload_count"].to_number<uint64_t>(error),
-          .reload_error = fields["reload_error"].is_string()
-                              ? fields["reload_error"].get_string().c_str()
-                              : ""};
+          .reload_error =
+              fields["reload_error"].is_string() ? fields["reload_error"].get_string().c_str() : "",
+          .cluster_version = fields["cluster_version"].to_number<ClusterVersion>(error),
+          .max_cluster_version = fields["max_cluster_version"].to_number<ClusterVersion>(error)};
+}
+
+std::string FormatVersions(const NodeStatus& status) {
+  if (status.cluster_version == 0) return "-";
+  return fmt::format("{}/{}", status.cluster_version, status.max_cluster_version);
 }
 
 }  // namespace
@@ -51,7 +57,9 @@ std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStat
                                        {"is_ready", status.is_ready},
                                        {"reaches_all_groups", status.reaches_all_groups},
                                        {"reload_count", status.reload_count},
-                                       {"reload_error", status.reload_error}}) +
+                                       {"reload_error", status.reload_error},
+                                       {"cluster_version", status.cluster_version},
+                                       {"max_cluster_version", status.max_cluster_version}}) +
          "\n";
 }
 
@@ -99,6 +107,9 @@ std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_
         {"zone", config.host_zones.empty() ? value() : value(config.GetZone(node_id))},
         {"state", GetStateName(status.state)},
         {"pid", status.pid ? value(*status.pid) : value()},
+        {"cluster_version", status.cluster_version != 0 ? value(status.cluster_version) : value()},
+        {"max_cluster_version",
+         status.max_cluster_version != 0 ? value(status.max_cluster_version) : value()},
         {"address", node.GetMainAddress().ToString()},
         {"link_address", node.GetLinkAddress().ToString()},
         {"metrics_address", node.GetMetricsAddress().ToString()},
@@ -115,18 +126,19 @@ std::string FormatStatusJson(const Config& config, const ClusterStatus& cluster_
 }
 
 std::string FormatStatusTable(const Config& config, const ClusterStatus& cluster_status) {
-  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<6} {:<11} {:<8} {}{}\n";
+  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<6} {:<11} {:<8} {}{:<21} {}\n";
   const auto format_zone = [&](std::string_view zone) {
     return config.host_zones.empty() ? "" : fmt::format("{:<16} ", zone);
   };
   std::string table = fmt::format(kRowFormat, "NAME", "ROLE", "GROUP", "STATE", "PID",
-                                  format_zone("ZONE"), "ADDRESS");
+                                  format_zone("ZONE"), "ADDRESS", "VERSION");
   for (const auto& [node_id, status] : cluster_status) {
-    table += fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
-                         node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
-                         GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
-                         format_zone(config.GetZone(node_id)),
-                         config.nodes.at(node_id).GetMainAddress().ToString());
+    table +=
+        fmt::format(kRowFormat, node_id.GetName(), GetRoleName(node_id.role),
+                    node_id.role == NodeRole::kData ? std::to_string(node_id.group) : "-",
+                    GetStateName(status.state), status.pid ? std::to_string(*status.pid) : "-",
+                    format_zone(config.GetZone(node_id)),
+                    config.nodes.at(node_id).GetMainAddress().ToString(), FormatVersions(status));
   }
   for (const ZoneRisk& risk : FindZoneRisks(config, cluster_status)) {
     table += fmt::format("Warning: {}\n", risk.ToString());

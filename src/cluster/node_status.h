@@ -28,6 +28,9 @@ struct NodeStatus {
   bool reaches_all_groups = false;  // Of a coordinator.
   uint64_t reload_count = 0;        // The handled SIGHUP signals.
   std::string reload_error;         // Empty unless the last reload has failed.
+  // The active one, and the highest that its binary supports. 0 if the node reports none.
+  ClusterVersion cluster_version = 0;
+  ClusterVersion max_cluster_version = 0;
 };
 
 using ClusterStatus = std::map<NodeId, NodeStatus>;

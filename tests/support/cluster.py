@@ -20,9 +20,9 @@ BINARY = REPOSITORY / os.environ.get("SNAPSHARD_BINARY", "build/release/snapshar
 SPARE_PORT_COUNT = 10  # For nodes that a test adds.
 
 
-def run_snapshard(*arguments, check=True, timeout=300):
+def run_snapshard(*arguments, check=True, timeout=300, binary=None):
     result = subprocess.run(
-        [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout
+        [binary or BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout
     )
     assert result.returncode == 0 or not check, f"{arguments}:\n{result.stdout}{result.stderr}"
     return result
@@ -71,9 +71,9 @@ class Cluster:
         self.config_file = directory / "cluster.toml"
         self.connections = []
 
-    def run(self, command, *arguments, check=True):
+    def run(self, command, *arguments, **options):
         """Runs `snapshard cluster COMMAND --dir DIRECTORY ARGUMENTS`."""
-        return run_snapshard("cluster", command, "--dir", self.directory, *arguments, check=check)
+        return run_snapshard("cluster", command, "--dir", self.directory, *arguments, **options)
 
     def get_urls(self):
         return self.run("url").stdout.split()

@@ -17,6 +17,14 @@ constexpr NodeId kClientId = {.role = NodeRole::kCoordinator};
 constexpr Duration kBeyondSilenceTimeout =
     StreamNetwork::kHeartbeatInterval * (StreamNetwork::kSilentIntervalLimit + 2);
 
+std::string MakeFrame(const std::string& body) {
+  return std::string{static_cast<char>(body.size()), 0, 0, 0} + body;
+}
+
+std::string MakeVersionUpdate() {
+  return "\xfd\xff\xff\xff" + MakeFrame(Encode(kMaxClusterVersion));
+}
+
 class RecordingLinkHandler final : public PrimaryLinkHandler {
  public:
   void HandleOpen() override { ++open_count; }
@@ -105,18 +113,15 @@ TEST_F(LinkTest, RefusesAMismatchedHandshake) {
 }
 
 TEST_F(LinkTest, ClosesAConnectionWithoutAValidHandshake) {
-  const auto make_frame = [](const std::string& body) {
-    return std::string{static_cast<char>(body.size()), 0, 0, 0} + body;
-  };
   const std::string hello =
-      make_frame(Encode(Hello{.cluster_id = 1, .receiver = kServerId, .service = Service::kData}));
+      MakeFrame(Encode(Hello{.cluster_id = 1, .receiver = kServerId, .service = Service::kData}));
   const struct {
     std::string name, first_input, second_input, expected_output;
   } kTestCases[] = {
       {"other protocol", "GET / HTTP/1.1\r\n\r\n"},
-      {"other version", make_frame(Encode(Hello{.protocol_version = 1})), "", "version 1 is not"},
-      {"later version", make_frame(Encode(Hello{.protocol_version = 99})), "", "version 99 is not"},
-      {"wrong proof", hello, make_frame(std::string(32, 'x'))},
+      {"other version", MakeFrame(Encode(Hello{.protocol_version = 1})), "", "version 1 is not"},
+      {"later version", MakeFrame(Encode(Hello{.protocol_version = 99})), "", "version 99 is not"},
+      {"wrong proof", hello, MakeFrame(std::string(32, 'x'))},
       {"no proof", hello},
   };
   for (const auto& test_case : kTestCases) {
@@ -133,13 +138,32 @@ TEST_F(LinkTest, ClosesAConnectionWithoutAValidHandshake) {
   }
 }
 
-TEST_F(LinkTest, AnUnauthenticatedPeerCannotRaiseTheClusterVersion) {
+// The version stays raised for the rest of the process.
+TEST_F(LinkTest, TakesTheClusterVersionOnlyFromAnAuthenticatedPeerAndAnnouncesItFirst) {
+  RecordingStreamHandler refused_handler;
+  const auto refused_stream = loop->Connect(address);
+  refused_stream->SetHandler(refused_handler);
+  refused_stream->Write(MakeVersionUpdate());
+  ASSERT_TRUE(RunUntil([&] { return refused_handler.close_reason.has_value(); }));
+  EXPECT_EQ(GetActiveClusterVersion(), kMinClusterVersion);
+
   RecordingStreamHandler handler;
   const auto stream = loop->Connect(address);
   stream->SetHandler(handler);
-  stream->Write(std::string("\xfd\xff\xff\xff\x01\0\0\0", 8) + Encode(kMaxClusterVersion));
-  ASSERT_TRUE(RunUntil([&] { return handler.close_reason.has_value(); }));
-  EXPECT_EQ(GetActiveClusterVersion(), kMinClusterVersion);
+  const Hello hello{.cluster_id = 1, .receiver = kServerId, .service = Service::kData};
+  stream->Write(MakeFrame(Encode(hello)));
+  ASSERT_TRUE(RunUntil([&] { return !handler.input.empty(); }));
+  const Challenge challenge = *Decode<Challenge>(handler.input.substr(4));
+  stream->Write(
+      MakeFrame(DeriveLinkSecrets({1, kClientId, "key"}, hello, challenge.reply).connector_proof) +
+      MakeVersionUpdate() + MakeFrame("request"));
+  ASSERT_TRUE(RunUntil([&] { return !server_handler.messages.empty(); }));
+  EXPECT_THAT(server_handler.messages, testing::ElementsAre("request"));
+  EXPECT_EQ(GetActiveClusterVersion(), kMaxClusterVersion);
+
+  server->SendBytes("reply");
+  ASSERT_TRUE(RunUntil([&] { return handler.input.find("reply") != std::string::npos; }));
+  EXPECT_LT(handler.input.find(MakeVersionUpdate()), handler.input.find("reply"));
 }
 
 TEST_F(LinkTest, SurvivesIdlenessAndAPauseOfTheOwnProcess) {
