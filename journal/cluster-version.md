@@ -1,6 +1,6 @@
 # The cluster version
 
-**State: a design.** The implementation is on the branch `growth`.
+**State: step U1 is built and tested, but not reviewed.** No production field has a version yet.
 
 ## Problem
 
@@ -23,16 +23,47 @@ The first design: each field has a version, the encoder omits those above the ac
 |---|---|---|
 | What does the encoder omit? | Trailing versioned fields that are zero. The active version only permits: a value that needs a later one is an error | Omitting by the active version (V1, V2); a version per link, which cannot serve logs or forwarded bytes; skippable fields, which cost bytes and are V1 at the receiver |
 | How does a node learn of a raise? | From each link, before the sender's next message, as with time zone rules | Heartbeat replies and a record in each log (V3, V4) |
+| What does the handshake carry? | The active version, where the protocol version was. At 4 all bytes are those of a binary without this mechanism, so the first upgrade needs no stop | A range of versions, which such a binary cannot decode |
 | How many numbers? | One, for the node protocol and the data directory. Both are 4 | Two that must be raised together |
 
 ## Invariants
 
 1. **A value's encoding does not depend on the active version**, and equals that of the earlier release if it uses nothing newer.
-2. **A process stores and sends nothing above its active version.** A client's statement gets 0A000; anything else is a bug and stops the sender.
+2. **A process stores and sends nothing above its active version.** `EncodeAtActiveVersion()` gives a client's statement 0A000; anything else is a bug and stops the sender.
 3. **A node handles no message at a lower active version than its sender had.**
-4. **`node.json` has a version before it is active.** A binary refuses a directory or a peer whose version is outside its range.
+4. **`node.json` has a version before it is active.** A binary refuses a directory or a peer whose version is above its highest.
 5. **Only the command, or the creation of a cluster, introduces a version.** The command first requires that every configured node supports it.
 6. **A state machine's result depends on its log, never on the process's active version.** A changed rule needs a new field or command, which the proposer sets.
+
+The command reads each node's `/status`, and then asks the manager primary to activate the version. Nothing is logged: by invariants 3 and 4, each node that holds a new
+value has recorded its version, and spreads it again after any restart. A node that is rolled back between the check and the raise is refused, as if it were down.
+
+## Tests
+
+The older build is 04bcdc05, which lacks the mechanism. `test_cluster_version.py` needs it in `SNAPSHARD_PREVIOUS_BINARY`, and otherwise skips its two tests of mixed builds.
+These upgrade 11 nodes one at a time under transfers, roll them back, upgrade them again and raise the version, on one address and on three. The older build is then refused, with its directory and with an empty one.
+
+A third, uncommitted build added a field of version 5 to each Raft message and to `RecordHistoryId`. It passed the same tests. It also ran that sequence under
+`bench wallet --rate 5000 --merchant-rate 200`, followed by a crash of two primaries. All 325,781 checks of acknowledged writes, 3,640 reports and `cluster verify` passed. The raise took 0.09 s.
+That run says nothing about latency: it sustained only 4,336/s, with a p99 of 10 s, on four cores of a machine with a load average above 60.
+
+The cost is one atomic load per message, and is not resolved. Closed-loop runs of 5 s on those cores gave 5,135, 5,103 and 4,205/s for the older build, alternating with 3,976, 4,458 and 5,051/s.
+
+The link test fails if `SendBytes()` omits the announcement. The simulator, the fault tests and all unit tests but `codec_test` and `LinkTest` were not built or run.
+
+## Before it is merged
+
+1. Merge the release, and repeat the tests of mixed builds against its binary. Version 4 must mean exactly that release's formats, so each later field needs `AddedIn<5>()`.
+2. Give CI that binary. Nothing else detects an addition without a version, and it detects only those that the transfers use. Pinned encodings of each message would be stricter.
+3. Run the remaining suites, regenerate the optimization profile, and measure on an idle machine.
+
+Known limits:
+
+- Enumerators, function IDs and changed meanings are not checked. Nothing calls `EncodeAtActiveVersion()` yet, so until U2 a versioned plan node or definition would stop the coordinator that uses it too early.
+- `cluster prepare` on an emptied manager directory of an existing cluster raises the version without the check. That command is only for new clusters.
+- The loop that first learns of a raise waits for the flush of `node.json`. If the write fails, the node closes each link that announces the version.
+- Raising `kMinClusterVersion` lets a binary mark an older directory at its start, which is right only after a full stop. It should then ask for a confirmation.
+- There is no metric or dashboard panel. Directories, links and their tests have one process-wide version, so a simulation cannot mix versions.
 
 ## Steps
 
