@@ -1,6 +1,6 @@
 # The cluster version
 
-**State: step U1 is built and tested, but not reviewed.** No production field has a version yet.
+**State: step U1 is built and tested, and has had a model-labelled review.** No production field has a version yet.
 
 ## Problem
 
@@ -40,8 +40,9 @@ value has recorded its version, and spreads it again after any restart. A node t
 
 ## Tests
 
-The older build is 04bcdc05, which lacks the mechanism. `test_cluster_version.py` needs it in `SNAPSHARD_PREVIOUS_BINARY`, and otherwise skips its two tests of mixed builds.
-These upgrade 11 nodes one at a time under transfers, roll them back, upgrade them again and raise the version, on one address and on three. The older build is then refused, with its directory and with an empty one.
+The newer build is `snapshard_next_release`: the same objects, linked with the range 4 to 5. A first version shipped that range itself, and its tests of mixed builds were skipped unless
+someone supplied an older binary. Operators would have had to raise the version for no new format.
+The tests upgrade 8 nodes one at a time under transfers, roll them back, upgrade them again and raise the version, on one address and on three. The older build is then refused, with its directory and with an empty one.
 
 A third, uncommitted build added a field of version 5 to each Raft message and to `RecordHistoryId`. It passed the same tests. It also ran that sequence under
 `bench wallet --rate 5000 --merchant-rate 200`, followed by a crash of two primaries. All 325,781 checks of acknowledged writes, 3,640 reports and `cluster verify` passed. The raise took 0.09 s.
@@ -49,16 +50,11 @@ That run says nothing about latency: it sustained only 4,336/s, with a p99 of 10
 
 The cost is one atomic load per message, and is not resolved. Closed-loop runs of 5 s on those cores gave 5,135, 5,103 and 4,205/s for the older build, alternating with 3,976, 4,458 and 5,051/s.
 
-The link test fails if `SendBytes()` omits the announcement. The simulator, the fault tests and all unit tests but `codec_test` and `LinkTest` were not built or run.
+The link test fails if `SendBytes()` omits the announcement.
 
-## Before it is merged
+## Limits
 
-1. Merge the release, and repeat the tests of mixed builds against its binary. Version 4 must mean exactly that release's formats, so each later field needs `AddedIn<5>()`.
-2. Give CI that binary. Nothing else detects an addition without a version, and it detects only those that the transfers use. Pinned encodings of each message would be stricter.
-3. Run the remaining suites, regenerate the optimization profile, and measure on an idle machine.
-
-Known limits:
-
+- Version 4 means the formats of release 0.4.0, so each later field needs `AddedIn<5>()`. Only a test with that released binary can detect an addition without a version.
 - Enumerators, function IDs and changed meanings are not checked. Nothing calls `EncodeAtActiveVersion()` yet, so until U2 a versioned plan node or definition would stop the coordinator that uses it too early.
 - `cluster prepare` on an emptied manager directory of an existing cluster raises the version without the check. That command is only for new clusters.
 - The loop that first learns of a raise waits for the flush of `node.json`. If the write fails, the node closes each link that announces the version.

@@ -1,10 +1,13 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(snapshard ${sources})
-target_compile_definitions(snapshard PRIVATE SNAPSHARD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(snapshard PRIVATE backup bench cluster coordinator_transaction datanode manager
-                                        routing session sql_executor verify
-                                        external::absl_crash_report)
+add_library(cli OBJECT ${sources})
+target_compile_definitions(cli PRIVATE SNAPSHARD_VERSION="${PROJECT_VERSION}")
+target_link_libraries(cli PUBLIC backup bench cluster coordinator_transaction datanode manager
+                                 routing session sql_executor verify
+                                 external::absl_crash_report)
 # The sanitizers replace malloc themselves.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  target_link_libraries(snapshard PRIVATE external::jemalloc)
+  target_link_libraries(cli PUBLIC external::jemalloc)
 endif()
+
+add_executable(snapshard)
+target_link_libraries(snapshard PRIVATE cli)

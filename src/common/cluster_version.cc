@@ -5,10 +5,6 @@
 #include <utility>
 
 namespace snapshard {
-
-constexpr ClusterVersion kMinClusterVersion = 4;
-constexpr ClusterVersion kMaxClusterVersion = 5;
-
 namespace {
 
 std::atomic<ClusterVersion> active_version = kMinClusterVersion;

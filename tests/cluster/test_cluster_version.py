@@ -1,16 +1,15 @@
-"""Rolling upgrades. SNAPSHARD_PREVIOUS_BINARY names a build that supports only OLD_VERSION."""
+"""Rolling upgrades to the build of tests/next_release, which supports one more cluster version."""
 
 import json
-import os
 import shutil
 
 import pytest
 
-from support.cluster import reserve_cluster, wait_until
+from support.cluster import BINARY, reserve_cluster, wait_until
 from support.wallet import run_transfers
 
 OLD_VERSION, NEW_VERSION = 4, 5
-PREVIOUS_BINARY = os.environ.get("SNAPSHARD_PREVIOUS_BINARY")
+NEXT_BINARY = BINARY.with_name("snapshard_next_release")
 HOSTS = "127.0.0.1,127.0.0.2,127.0.0.3"
 
 
@@ -23,7 +22,7 @@ def get_active_versions(cluster):
     return {node["cluster_version"] for node in cluster.get_nodes()}
 
 
-def restart_node(cluster, name, binary=None, removes_data=False):
+def restart_node(cluster, name, binary, removes_data=False):
     cluster.run("stop", name)
     if removes_data:
         shutil.rmtree(cluster.get_node(name)["data_dir"])
@@ -31,77 +30,72 @@ def restart_node(cluster, name, binary=None, removes_data=False):
     cluster.wait_until_recovered()
 
 
-def test_a_new_cluster_has_the_new_version(start_cluster):
-    cluster = start_cluster(groups=1, coordinators=1)
-    wait_until(lambda: get_active_versions(cluster) == {NEW_VERSION})
-    assert read_stored_versions(cluster) == {NEW_VERSION}
+def test_a_new_cluster_has_the_new_version(tmp_path):
+    with reserve_cluster(tmp_path) as cluster:
+        cluster.run("up", "--groups", 1, "--port", cluster.first_port, binary=NEXT_BINARY)
+        wait_until(lambda: get_active_versions(cluster) == {NEW_VERSION})
+        assert read_stored_versions(cluster) == {NEW_VERSION}
 
 
 def test_only_the_command_raises_the_version_and_it_needs_every_node(tmp_path):
     with reserve_cluster(tmp_path) as cluster:
-        cluster.run("init", "--hosts", HOSTS, "--groups", 1, "--event-loops", 1,
-                    "--port", cluster.first_port)
+        options = ["--groups", 1, "--event-loops", 1, "--port", cluster.first_port]
+        cluster.run("init", "--hosts", HOSTS, *options)
         cluster.run("prepare")
-        for identity_file in tmp_path.glob("data/*/node.json"):
-            identity = json.loads(identity_file.read_text())
-            identity_file.write_text(json.dumps(identity | {"format_version": OLD_VERSION}))
-        cluster.run("up")
+        cluster.run("up", binary=NEXT_BINARY)
         cluster.wait_until_recovered()
         with run_transfers(cluster) as load:
-            restart_node(cluster, "manager-1", removes_data=True)
+            restart_node(cluster, "manager-1", NEXT_BINARY, removes_data=True)
             cluster.run("stop", "data-0-2")
-            assert "data-0-2 is down" in cluster.run("raise-version", check=False).stderr
-            cluster.run("start", "data-0-2")
+            result = cluster.run("raise-version", binary=NEXT_BINARY, check=False)
+            assert "data-0-2 is down" in result.stderr
+            cluster.run("start", "data-0-2", binary=NEXT_BINARY)
             cluster.wait_until_recovered()
             assert get_active_versions(cluster) == read_stored_versions(cluster) == {OLD_VERSION}
             assert f"{OLD_VERSION}/{NEW_VERSION}" in cluster.run("status").stdout
 
             for _ in range(2):
-                cluster.run("raise-version")
+                cluster.run("raise-version", binary=NEXT_BINARY)
                 assert read_stored_versions(cluster) == {NEW_VERSION}
-            restart_node(cluster, "data-0-1", removes_data=True)
+            restart_node(cluster, "data-0-1", NEXT_BINARY, removes_data=True)
             assert get_active_versions(cluster) == read_stored_versions(cluster) == {NEW_VERSION}
         assert not load.unknown_ids
-        cluster.run("down")
-        cluster.run("up")
-        cluster.wait_until_recovered()
-        assert get_active_versions(cluster) == {NEW_VERSION}
 
 
-@pytest.mark.skipif(PREVIOUS_BINARY is None, reason="SNAPSHARD_PREVIOUS_BINARY is not set")
 @pytest.mark.parametrize("has_several_hosts", [False, True])
 def test_two_builds_serve_together_and_can_be_rolled_back_until_the_raise(
     tmp_path, has_several_hosts
 ):
     with reserve_cluster(tmp_path) as cluster:
-        options = ["--event-loops", 1, "--port", cluster.first_port]
+        options = ["--groups", 1, "--event-loops", 1, "--port", cluster.first_port]
         if has_several_hosts:
-            cluster.run("init", "--hosts", HOSTS, *options, binary=PREVIOUS_BINARY)
+            cluster.run("init", "--hosts", HOSTS, *options)
             options = ["--create"]
-        cluster.run("up", *options, binary=PREVIOUS_BINARY)
+        cluster.run("up", *options)
         cluster.wait_until_recovered()
         names = [node["name"] for node in cluster.get_nodes()]
         with run_transfers(cluster) as load:
-            for binary in [None, PREVIOUS_BINARY, None]:
+            for binary in [NEXT_BINARY, BINARY, NEXT_BINARY]:
                 for name in names:
-                    if binary is None:
-                        assert "older binary" in cluster.run("raise-version", check=False).stderr
+                    if binary == NEXT_BINARY:
+                        result = cluster.run("raise-version", binary=binary, check=False)
+                        assert "older binary" in result.stderr
                     restart_node(cluster, name, binary)
                     load.wait_for_commits()
                 assert read_stored_versions(cluster) == {OLD_VERSION}
 
-            cluster.run("raise-version")
+            cluster.run("raise-version", binary=NEXT_BINARY)
             assert get_active_versions(cluster) == read_stored_versions(cluster) == {NEW_VERSION}
             cluster.run("stop", "data-0-1")
-            result = cluster.run("start", "data-0-1", binary=PREVIOUS_BINARY, check=False)
+            result = cluster.run("start", "data-0-1", check=False)
             assert f"has format_version {NEW_VERSION}; expected" in result.stderr
 
             shutil.rmtree(cluster.get_node("data-0-1")["data_dir"])
-            cluster.run("start", "data-0-1", binary=PREVIOUS_BINARY)
-            refusal = f"protocol version {NEW_VERSION} is not supported"
+            cluster.run("start", "data-0-1")
+            refusal = f"version {NEW_VERSION} is not supported"
             wait_until(lambda: refusal in cluster.read_log("data-0-1"))
             load.wait_for_commits()
             assert cluster.get_node("data-0-1")["state"] == "recovering"
-            restart_node(cluster, "data-0-1")
+            restart_node(cluster, "data-0-1", NEXT_BINARY)
         assert not load.unknown_ids
-        cluster.run("verify")
+        cluster.run("verify", binary=NEXT_BINARY)

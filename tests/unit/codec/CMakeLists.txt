@@ -1,1 +1,1 @@
-snapshard_add_test(codec_test common)
+snapshard_add_test(codec_test next_release common)

@@ -1,1 +1,1 @@
-snapshard_add_test(rpc_test rpc)
+snapshard_add_test(rpc_test next_release rpc)

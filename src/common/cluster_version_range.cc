@@ -1,0 +1,10 @@
+// A file of its own, so that tests/next_release can replace it at link time.
+
+#include "common/cluster_version.h"
+
+namespace snapshard {
+
+constexpr ClusterVersion kMinClusterVersion = 4;
+constexpr ClusterVersion kMaxClusterVersion = 4;
+
+}  // namespace snapshard

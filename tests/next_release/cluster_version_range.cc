@@ -1,0 +1,8 @@
+#include "common/cluster_version.h"
+
+namespace snapshard {
+
+constexpr ClusterVersion kMinClusterVersion = 4;
+constexpr ClusterVersion kMaxClusterVersion = 5;
+
+}  // namespace snapshard
