@@ -91,23 +91,6 @@ Status CheckCreationOptions(const ClusterOptions& options, const Config& config)
   return CheckOption("--port", options.first_port, GetFirstPort(config));
 }
 
-// Without `host`, every node must be on loopback.
-Result<std::vector<NodeId>> SelectLocalNodes(const Config& config, const std::string& host) {
-  if (host.empty()) {
-    for (const auto& [node_id, node] : config.nodes) {
-      if (IsLoopbackHost(node.host)) continue;
-      return MakeError(sql_state::kInvalidParameterValue,
-                       "the cluster spans machines: name this one with --host, such as --host {}",
-                       node.host);
-    }
-    return config.GetNodes();
-  }
-  std::vector<NodeId> node_ids = config.GetNodesOfHost(host);
-  if (!node_ids.empty()) return node_ids;
-  return MakeError(sql_state::kUndefinedObject, "{} has no node on host {}", config.file.string(),
-                   host);
-}
-
 Status WaitAndReport(const ClusterOptions& options, const Config& config) {
   RETURN_IF_ERROR(WaitUntilServing(config, std::chrono::seconds(options.timeout_s),
                                    /*needs_all_members=*/false));
@@ -173,6 +156,11 @@ Status PromoteAndReport(const Config& config, NodeId target) {
 }
 
 }  // namespace
+
+Status InitializeLocalCluster(const ClusterOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, BuildConfig(options, {"127.0.0.1"}));
+  return CreateCluster(config, {});
+}
 
 Status InitializeCluster(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, BuildConfig(options, options.hosts));

@@ -35,6 +35,8 @@ struct ClusterOptions {
   int timeout_s = 120;
 };
 
+// Writes the configuration and secrets of a cluster on loopback, without data directories.
+Status InitializeLocalCluster(const ClusterOptions& options);
 Status InitializeCluster(const ClusterOptions& options);
 Status PrepareHost(const ClusterOptions& options);
 Status StartCluster(const ClusterOptions& options);

@@ -67,6 +67,22 @@ Result<NodeId> Config::FindNode(std::string_view name) const {
   return MakeError(sql_state::kUndefinedObject, "{} has no node {}", file.string(), name);
 }
 
+Result<std::vector<NodeId>> SelectLocalNodes(const Config& config, const std::string& host) {
+  if (host.empty()) {
+    for (const auto& [node_id, node] : config.nodes) {
+      if (IsLoopbackHost(node.host)) continue;
+      return MakeError(sql_state::kInvalidParameterValue,
+                       "the cluster spans machines: name this one with --host, such as --host {}",
+                       node.host);
+    }
+    return config.GetNodes();
+  }
+  std::vector<NodeId> node_ids = config.GetNodesOfHost(host);
+  if (!node_ids.empty()) return node_ids;
+  return MakeError(sql_state::kUndefinedObject, "{} has no node on host {}", config.file.string(),
+                   host);
+}
+
 Status CheckName(std::string_view name) {
   const auto is_valid = [](char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '-';

@@ -91,6 +91,9 @@ struct Config {
   Result<NodeId> FindNode(std::string_view name) const;
 };
 
+// Without `host`, every node must be on loopback.
+Result<std::vector<NodeId>> SelectLocalNodes(const Config& config, const std::string& host);
+
 // For a database or a zone. A valid name needs no escapes in a URL.
 Status CheckName(std::string_view name);
 

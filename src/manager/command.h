@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <variant>
+#include <vector>
 
-#include "common/fields.h"
+#include "common/codec.h"
 #include "txn/identifiers.h"
 #include "txn/session_protocol.h"
 
@@ -63,13 +65,30 @@ struct RecordHistoryId {
   SNAPSHARD_FIELDS(history_id)
 };
 
+// Logged only while the log is archived. A restore that includes this step also includes each
+// group's log up to its applied index, on which the step's later commands may rely.
+struct RecordRestoreBounds {
+  int64_t time_us = 0;  // The primary's wall time since the Unix epoch.
+  std::map<GroupId, uint64_t> applied_indexes;
+  SNAPSHARD_FIELDS(time_us, applied_indexes)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
-using Command =
-    std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
-                 ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId>;
+using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
+                             ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
+                             RecordRestoreBounds>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =
     kMaxDeltaBeginCount / session_protocol::kMaxBatchBeginCount;
+
+// Requires: `payload` is an entry that a primary has encoded, and has passed its checksum.
+inline std::vector<Command> DecodeStep(std::string_view payload) {
+  std::vector<Command> commands;
+  Decoder decoder(payload);
+  while (!decoder.IsAtEnd()) decoder.Read(commands.emplace_back());
+  CHECK(!decoder.HasFailed());
+  return commands;
+}
 
 }  // namespace snapshard::manager

@@ -1,20 +1,9 @@
 #include "manager/manager.h"
 
-#include "common/codec.h"
-
 namespace snapshard {
 namespace {
 
 constexpr size_t kMaxSaveBacklogSize = size_t{32} << 20;
-
-std::vector<manager::Command> DecodeStep(std::string_view payload) {
-  std::vector<manager::Command> commands;
-  Decoder decoder(payload);
-  while (!decoder.IsAtEnd()) decoder.Read(commands.emplace_back());
-  // The entry has passed its checksum, and a primary encoded it.
-  CHECK(!decoder.HasFailed());
-  return commands;
-}
 
 }  // namespace
 
@@ -71,7 +60,7 @@ bool Manager::IsBacklogged() const {
 void Manager::Apply(LogIndex index, std::string_view payload) {
   save_backlog_size_ = store_->IsSaving() ? save_backlog_size_ + payload.size() : 0;
   auto commands = primary_ != nullptr ? primary_->TakeProposedCommands(index) : std::nullopt;
-  if (!commands) commands = DecodeStep(payload);
+  if (!commands) commands = manager::DecodeStep(payload);
   const auto opened_session_ids = store_->ApplyStep(index, *commands);
   if (const std::optional<NodeId> reporter = GetState().GetStateLossReporter()) {
     return environment_.stop_node(
@@ -84,8 +73,8 @@ void Manager::Apply(LogIndex index, std::string_view payload) {
 }
 
 void Manager::HandlePromotion(Term /*term*/) {
-  primary_ = std::make_unique<manager::ManagerPrimary>(environment_, *log_, *store_,
-                                                       retained_outcome_count_);
+  primary_ = std::make_unique<manager::ManagerPrimary>(
+      environment_, *log_, *store_, retained_outcome_count_, logs_restore_bounds_);
 }
 
 void Manager::HandleDemotion() { primary_.reset(); }

@@ -23,6 +23,8 @@ class Manager final : private ReplicatedStateMachine {
 
   ReplicatedLog& GetLog() { return *log_; }
   const manager::ManagerState& GetState() const { return store_->GetState(); }
+  // From the next promotion on, each step starts with a RecordRestoreBounds.
+  void EnableRestoreBounds() { logs_restore_bounds_ = true; }
 
  private:
   Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerStore> store,
@@ -48,6 +50,7 @@ class Manager final : private ReplicatedStateMachine {
 
   NodeEnvironment& environment_;
   const uint64_t retained_outcome_count_;
+  bool logs_restore_bounds_ = false;
   std::unique_ptr<manager::ManagerStore> store_;
   size_t save_backlog_size_ = 0;  // The bytes that were applied during the running save.
   std::unique_ptr<ReplicatedLog> log_;

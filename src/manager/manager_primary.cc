@@ -93,10 +93,12 @@ class ManagerPrimary::Connection final : public LinkHandler {
 };
 
 ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
-                               ManagerStore& store, uint64_t retained_outcome_count)
+                               ManagerStore& store, uint64_t retained_outcome_count,
+                               bool logs_restore_bounds)
     : environment_(environment),
       log_(log),
       store_(store),
+      logs_restore_bounds_(logs_restore_bounds),
       outcome_retention_(environment.group_count, retained_outcome_count),
       propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
       announced_routes_version_(store.GetState().GetRoutesVersion()),
@@ -264,6 +266,11 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
   }
   // A standby, which sends term 0, may not have applied its group's log.
   if (heartbeat.term != 0) RecordGroupConfirmation(peer.group);
+  if (logs_restore_bounds_ &&
+      heartbeat.applied_index > store_.GetState().GetRestoreIndex(peer.group)) {
+    LogIndex& index = unlogged_applied_indexes_[peer.group];
+    index = std::max(index, heartbeat.applied_index);
+  }
   SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
   dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
   outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
@@ -282,11 +289,22 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
   return {};
 }
 
-void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
+void ManagerPrimary::AppendToStep(Command command, PendingRequest request) {
   Encoder(next_step_bytes_).Write(command);
   next_step_.commands.push_back(std::move(command));
   next_step_.requests.push_back(std::move(request));
-  if (next_step_.commands.size() == kMaxStepCommandCount ||
+}
+
+void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
+  if (logs_restore_bounds_ && (next_step_.commands.empty() || !unlogged_applied_indexes_.empty())) {
+    const auto time = environment_.loop.GetWallTime().time_since_epoch();
+    AppendToStep(RecordRestoreBounds{time / std::chrono::microseconds(1),
+                                     std::exchange(unlogged_applied_indexes_, {})},
+                 {});
+  }
+  AppendToStep(std::move(command), std::move(request));
+  // The next call may append two commands.
+  if (next_step_.commands.size() + 2 > kMaxStepCommandCount ||
       next_step_bytes_.size() >= kStepSizeThreshold) {
     ProposeStep();
   } else {

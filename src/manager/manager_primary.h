@@ -26,7 +26,7 @@ namespace snapshard::manager {
 class ManagerPrimary {
  public:
   ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log, ManagerStore& store,
-                 uint64_t retained_outcome_count);
+                 uint64_t retained_outcome_count, bool logs_restore_bounds);
   ~ManagerPrimary();
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
@@ -83,6 +83,7 @@ class ManagerPrimary {
   void KeepConnectionAlive(Connection& connection);
 
   void AddCommand(Command command, PendingRequest request);
+  void AppendToStep(Command command, PendingRequest request);
   void ProposeStep();
   void AnnounceStateChanges();
 
@@ -93,6 +94,8 @@ class ManagerPrimary {
   NodeEnvironment& environment_;
   ReplicatedLog& log_;
   ManagerStore& store_;
+  const bool logs_restore_bounds_;
+  std::map<GroupId, LogIndex> unlogged_applied_indexes_;  // For the next RecordRestoreBounds.
   const HistoryId history_id_ = environment_.loop.GenerateRandom() | 1;
   // No coordinator is served before this holds. A new cluster has nothing to confirm.
   bool is_state_confirmed_ = store_.GetState().GetRoutesVersion() == 0;

@@ -145,6 +145,11 @@ void ManagerState::Apply(const RecordHistoryId& command, Step& /*step*/) {
   history_.RecordStart({command.history_id, version_});
 }
 
+void ManagerState::Apply(const RecordRestoreBounds& command, Step& /*step*/) {
+  for (const auto& [group, index] : command.applied_indexes)
+    reported_indexes_[group] = std::max(reported_indexes_[group], index);
+}
+
 void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {
   state_loss_reporter_ = command.reporter;
 }
@@ -293,6 +298,12 @@ const WriteIndexes& ManagerState::GetWriteIndexes(GroupId group) const {
   static const WriteIndexes kNoIndexes;
   const auto entry = write_indexes_.find(group);
   return entry == write_indexes_.end() ? kNoIndexes : entry->second;
+}
+
+uint64_t ManagerState::GetRestoreIndex(GroupId group) const {
+  const auto reported = reported_indexes_.find(group);
+  return std::max(GetWriteIndexes(group).committed_index,
+                  reported == reported_indexes_.end() ? 0 : reported->second);
 }
 
 Term ManagerState::GetRegisteredTerm(GroupId group) const {

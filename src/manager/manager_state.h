@@ -98,6 +98,8 @@ class ManagerState {
   SnapshotVersion GetRoutesVersion() const { return routes_version_; }
 
   const WriteIndexes& GetWriteIndexes(GroupId group) const;
+  // The index up to which a restore of this state needs the log of `group`.
+  uint64_t GetRestoreIndex(GroupId group) const;
   HistoryId GetHistoryId() const { return history_.GetCurrentId(); }
   // As in HistoryIndex.
   std::optional<SnapshotVersion> FindLastVersion(HistoryId history_id) const {
@@ -115,7 +117,7 @@ class ManagerState {
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
   SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_,
-                         skipped_ranges_)
+                         skipped_ranges_, reported_indexes_)
 
  private:
   struct Step;
@@ -135,6 +137,7 @@ class ManagerState {
   void Apply(const ForgetOutcomes& command, Step& step);
   void Apply(const RecordStateLoss& command, Step& step);
   void Apply(const RecordHistoryId& command, Step& step);
+  void Apply(const RecordRestoreBounds& command, Step& step);
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
@@ -164,6 +167,7 @@ class ManagerState {
   std::optional<NodeId> state_loss_reporter_;
   HistoryIndex history_;
   std::map<TransactionId, TransactionId> skipped_ranges_;  // The first ID of each, by its end.
+  std::map<GroupId, uint64_t> reported_indexes_;  // The highest in any RecordRestoreBounds.
 };
 
 }  // namespace snapshard::manager

@@ -30,6 +30,30 @@ Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_vi
   return entries;
 }
 
+Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
+                                                         const SegmentIndex& index,
+                                                         LogIndex first_index, LogIndex last_index,
+                                                         size_t max_size) {
+  std::vector<Extent> extents;
+  size_t size = 0;
+  for (LogIndex next_index = first_index; next_index <= last_index && size < max_size;) {
+    Extent& extent = extents.emplace_back(index.FindExtent(next_index));
+    extent.last_index = std::min(extent.last_index, last_index);
+    next_index = extent.last_index + 1;
+    size += extent.size;
+  }
+  return [directory = std::move(directory), extents = std::move(extents),
+          first_index]() -> Result<std::vector<LogEntry>> {
+    std::vector<LogEntry> entries;
+    for (const Extent& extent : extents) {
+      ASSIGN_OR_RETURN(const std::string bytes, ReadExtent(directory, extent));
+      ASSIGN_OR_RETURN(const auto views, DecodeExtent(extent, bytes, first_index));
+      for (const EntryView& view : views) entries.push_back({view.term, std::string(view.payload)});
+    }
+    return entries;
+  };
+}
+
 LogStore::LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOptions& options,
                    LogTail tail, Function<void(const Status&)> handle_failure)
     : loop_(loop),

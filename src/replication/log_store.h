@@ -15,6 +15,12 @@ Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& exte
 Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_view bytes,
                                             LogIndex first_index);
 
+// As ReplicatedLog::PrepareRead(), for entries up to `last_index`.
+Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
+                                                         const SegmentIndex& index,
+                                                         LogIndex first_index, LogIndex last_index,
+                                                         size_t max_size);
+
 // Writes and reads the log on worker threads. Callbacks run on the event loop.
 class LogStore {
  public:

@@ -67,6 +67,23 @@ class GroupMember final : public ReplicatedLog,
   void TransferPrimary(std::optional<uint16_t> member_index) override;
   void AssignPrimary(uint16_t member_index) override;
   void AdvanceTerm(Term term) override;
+  LogBounds GetBounds() const override {
+    return {raft_.GetLog().GetBase().index, raft_.GetApplicableIndex(), applied_index_,
+            state_machine_.GetDurableIndex()};
+  }
+  Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index,
+                                                        size_t max_size) const override {
+    // A cached read of the last segment could race with the direct writes to it.
+    return PrepareLogRead(LogDirectory(environment_, environment_.file_system.GetUncachedView()),
+                          store_.GetIndex(), first_index, raft_.GetApplicableIndex(), max_size);
+  }
+  void HoldEntries(LogIndex first_index, uint64_t max_size) override {
+    first_held_index_ = first_index;
+    max_held_size_ = max_size;
+  }
+  void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) override {
+    seeding_.CreateLocalCheckpoint(directory, std::move(done));
+  }
 
  private:
   struct HeldMessage {
@@ -150,6 +167,8 @@ class GroupMember final : public ReplicatedLog,
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
   Term min_term_ = 0;
+  LogIndex first_held_index_ = 0;
+  uint64_t max_held_size_ = 0;
   LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
 
   std::string encoding_buffer_;
@@ -470,6 +489,7 @@ void GroupMember::TruncateLog() {
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
     if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
+    if (*end_index >= first_held_index_ && index.GetSizeAfter(0) <= max_held_size_) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

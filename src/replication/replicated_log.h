@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/functional.h"
 #include "common/member_epoch.h"
@@ -114,6 +115,27 @@ struct ReplicationOptions {
   size_t max_batch_size = size_t{1} << 20;
 };
 
+struct LogEntry {
+  Term term = 0;
+  std::string payload;
+
+  SNAPSHARD_FIELDS(term, payload)
+};
+
+struct LogBounds {
+  // The entries after `base_index` up to `committed_index` are committed and on this member's disk.
+  LogIndex base_index = 0;
+  LogIndex committed_index = 0;
+  // Of the state machine.
+  LogIndex applied_index = 0;
+  LogIndex durable_index = 0;
+};
+
+struct Checkpoint {
+  LogIndex index = 0;
+  LogIndex required_index = 0;  // It has no effect of a later entry.
+};
+
 // One member of a replication group.
 class ReplicatedLog {
  public:
@@ -153,6 +175,18 @@ class ReplicatedLog {
   // If `term` is higher than this member's, it steps down at the end of the turn, and the next
   // election has a term above `term`.
   virtual void AdvanceTerm(Term term) = 0;
+
+  virtual LogBounds GetBounds() const = 0;
+  // Returns a blocking call, for any thread, that reads about `max_size` bytes of committed entries
+  // from `first_index` on, and at least one. It fails if they are damaged or have been removed.
+  // Requires: GetBounds() includes `first_index`.
+  virtual Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index,
+                                                                size_t max_size) const = 0;
+  // Keeps the entries from `first_index` on while the log has at most `max_size` bytes. It replaces
+  // the previous hold, and is neither durable nor replicated.
+  virtual void HoldEntries(LogIndex first_index, uint64_t max_size) = 0;
+  // As in ReplicatedStateMachine. Fails while this member installs a checkpoint.
+  virtual void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) = 0;
 };
 
 }  // namespace snapshard

@@ -63,6 +63,23 @@ void Seeding::HandleCheckpointCreated(OutgoingTransfer& transfer, const Result<L
   transfer.sender->Start(raft_.GetLog().GetPosition(*index));
 }
 
+void Seeding::CreateLocalCheckpoint(const Path& directory,
+                                    Function<void(Result<Checkpoint>)> done) {
+  if (is_installing_ || handler_.IsStoreDamaged()) {
+    return done(MakeError(sql_state::kObjectNotInPrerequisiteState,
+                          "the store is damaged or is being replaced"));
+  }
+  ++local_creation_count_;
+  auto finish = [this, done = std::move(done)](const Result<LogIndex>& index) mutable {
+    --local_creation_count_;
+    if (index.GetStatus().HasCode(sql_state::kDataCorrupted))
+      handler_.HandleStoreDamage(index.GetStatus());
+    if (!index.IsOk()) return done(index.GetStatus());
+    done(Checkpoint{*index, std::max(*index, state_machine_.GetRequiredIndex())});
+  };
+  state_machine_.CreateCheckpoint(directory, lifetime_.Guard(std::move(finish)));
+}
+
 void Seeding::EndTransfer(OutgoingTransfer& transfer) {
   transfer.sender.reset();
   if (!transfer.is_creating) RemoveDirectory(transfer.directory);
@@ -96,7 +113,8 @@ void Seeding::HandleDownload(const Status& status) {
       position.index > raft_.GetLog().GetBase().index && !raft_.GetLog().Contains(position);
   const bool is_repair =
       handler_.IsStoreDamaged() && !raft_.IsPrimary() && raft_.GetLog().Contains(position);
-  const bool is_creating = std::ranges::any_of(outgoing_, &OutgoingTransfer::is_creating);
+  const bool is_creating =
+      local_creation_count_ > 0 || std::ranges::any_of(outgoing_, &OutgoingTransfer::is_creating);
   if (!status.IsOk() || !(is_needed || is_repair) || is_creating)
     return RemoveDirectory(transfer.directory);
 

@@ -39,6 +39,8 @@ class Seeding {
   void Serve(std::unique_ptr<Link> link);
   // Has no effect while this member is fetching from `source` or installing.
   void Fetch(MemberIndex source);
+  // As ReplicatedLog::CreateCheckpoint(). No checkpoint is installed until `done`.
+  void CreateLocalCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done);
 
   bool IsServing() const;
   bool IsFetching() const { return incoming_.has_value(); }
@@ -75,6 +77,7 @@ class Seeding {
   std::array<OutgoingTransfer, kMemberCount> outgoing_;
   std::optional<IncomingTransfer> incoming_;
   bool is_installing_ = false;
+  int local_creation_count_ = 0;
   // The state machine outlives this object, and may call `done` afterwards.
   Lifetime lifetime_;
 };
