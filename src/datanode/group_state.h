@@ -88,6 +88,7 @@ class GroupState {
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
   const RowStore& GetRowStore() const { return row_store_; }
+  const std::shared_ptr<const BucketSet>& GetBuckets() const { return buckets_; }
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
   // Commits that precede the job and wait for the horizon do not count: they need a new entry.
   size_t GetBacklogSize() const;
@@ -213,6 +214,8 @@ class GroupState {
   std::unique_ptr<KeyValueStore> store_;
   BulkLoadTable bulk_loads_;
   RowStore row_store_;
+  std::shared_ptr<const BucketSet> buckets_ = std::make_shared<BucketSet>(
+      BucketMap::CreateInitial(environment_.group_count).ListBuckets(environment_.node_id.group));
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;

@@ -43,8 +43,9 @@ Task<Result<bool>> ProvisionalAccess::ProbeLock(std::string_view /*key*/, LockMo
   co_return MakeSnapshotRequiredError();
 }
 
-Task<Result<bool>> ProvisionalAccess::Insert(std::string_view key, std::string_view value) {
-  CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, value));
+Task<Result<bool>> ProvisionalAccess::Insert(std::string_view key, std::string_view value,
+                                             BucketId bucket) {
+  CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, value, bucket));
   if (!is_inserted) co_return MakeSnapshotRequiredError();
   co_return true;
 }

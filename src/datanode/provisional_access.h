@@ -21,12 +21,13 @@ class ProvisionalAccess final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view key, LockMode mode) override { access_.UndoLock(key, mode); }
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value) override {
-    return access_.Write(key, value);
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value,
+               BucketId bucket) override {
+    return access_.Write(key, value, bucket);
   }
-  Status DeleteUnlockedEntry(std::string_view key) override {
-    return access_.DeleteUnlockedEntry(key);
+  Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {
+    return access_.DeleteUnlockedEntry(key, bucket);
   }
 
   // Fails if the result so far may depend on the snapshot.

@@ -96,7 +96,7 @@ Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
   }
   while (true) {
     const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
-        copied_range_, request_.GetSnapshot(), limit, overlay_run_);
+        copied_range_, request_.GetSnapshot(), request_.GetBuckets(), limit, overlay_run_);
     if (request_.HasUnknownWriters()) {
       co_await request_.ResolveUnknownWriters();
     } else if (undecided_id != kInvalidTransactionId) {
@@ -134,8 +134,8 @@ Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, 
   superseded_run_.Clear();
   if (access_.IsBelowHorizon()) {
     limit.key_count = std::max(limit.key_count, stored_slice_.key_count + 1);
-    RETURN_IF_ERROR(
-        store.ScanSuperseded(slice, scan_snapshot_->snapshot, limit, mode, superseded_run_));
+    RETURN_IF_ERROR(store.ScanSuperseded(slice, request_.GetReader(scan_snapshot_->snapshot), limit,
+                                         mode, superseded_run_));
   }
   return undecided_id;
 }

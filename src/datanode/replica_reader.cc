@@ -29,12 +29,14 @@ void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRan
   const SnapshotVersion version = snapshot.GetVersion();
   RunBlockingCall(
       *worker_,
-      [this, snapshot = std::move(snapshot), range = std::move(range),
-       visitor = std::move(visitor)]() mutable { return VisitRows(snapshot, range, visitor); },
+      [this, snapshot = std::move(snapshot), buckets = state_.GetBuckets(),
+       range = std::move(range), visitor = std::move(visitor)]() mutable {
+        return VisitRows({snapshot, *buckets}, range, visitor);
+      },
       [this, version](Result<KeyRange> result) { FinishSlice(version, std::move(result)); });
 }
 
-Result<KeyRange> ReplicaReader::VisitRows(const Snapshot& snapshot, KeyRange range,
+Result<KeyRange> ReplicaReader::VisitRows(const RowReader& reader, KeyRange range,
                                           RowVisitor& visitor) const {
   const RowStore& store = state_.GetRowStore();
   StoredSlice newest;
@@ -43,16 +45,20 @@ Result<KeyRange> ReplicaReader::VisitRows(const Snapshot& snapshot, KeyRange ran
   for (size_t count = 0; count < kChunkCountPerSlice && !IsEmpty(range); ++count) {
     KeyRange chunk = range;
     // The snapshot's commits are stored, so a finished writer that is undecided here has aborted.
-    RETURN_IF_ERROR(store.ScanNewest(chunk, {snapshot}, kChunkLimit, ReadMode::kSequential, newest)
-                        .GetStatus());
-    if (state_.IsBelowHorizon(snapshot.GetVersion())) {
-      RETURN_IF_ERROR(store.ScanSuperseded(chunk, snapshot,
+    RETURN_IF_ERROR(
+        store.ScanNewest(chunk, reader, kChunkLimit, ReadMode::kSequential, newest).GetStatus());
+    if (state_.IsBelowHorizon(reader.snapshot.GetVersion())) {
+      RETURN_IF_ERROR(store.ScanSuperseded(chunk, reader,
                                            {kChunkLimit.key_count + newest.key_count},
                                            ReadMode::kSequential, superseded));
       std::erase_if(newest.rows, [&](const KeyValue& row) { return !Contains(chunk, row.key); });
       superseded.MergeInto(chunk, newest.rows, spare_rows);
     }
-    for (const KeyValue& row : newest.rows) visitor(row);
+    const auto tags = RowStore::ListTags(newest);
+    for (const KeyValue& row : newest.rows) {
+      const auto tag = tags.find(row.key);
+      visitor(row, tag == tags.end() ? kUnknownBucket : tag->second);
+    }
     RemovePrefix(range, chunk);
   }
   return range;

@@ -12,7 +12,7 @@ namespace snapshard::datanode {
 class ReplicaReader {
  public:
   // Called on the worker, with views that are valid only during the call.
-  using RowVisitor = Function<void(const KeyValue&)>;
+  using RowVisitor = Function<void(const KeyValue&, BucketId)>;
   // Receives the rest of the range.
   using Completion = Function<void(Result<KeyRange>)>;
 
@@ -28,7 +28,7 @@ class ReplicaReader {
   void CancelReads();
 
  private:
-  Result<KeyRange> VisitRows(const Snapshot& snapshot, KeyRange range, RowVisitor& visitor) const;
+  Result<KeyRange> VisitRows(const RowReader& reader, KeyRange range, RowVisitor& visitor) const;
   void FinishSlice(SnapshotVersion version, Result<KeyRange> remaining_range);
 
   NodeEnvironment& environment_;

@@ -33,6 +33,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
+  buckets_ = context_.state.GetBuckets();
   RecentWriters& writers = context_.transactions.GetWriters();
   writers.RecordManagerVersion(std::max(message.snapshot.version, message.latest_version));
   context_.max_xmin =

@@ -75,7 +75,12 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   bool IsLargeScan() const { return fragment_->IsLargeScan(); }
 
   RowReader GetReader(const Snapshot& snapshot) const {
-    return {snapshot, message_.transaction_id, message_.GetReadCommandId()};
+    return {snapshot, *buckets_, message_.transaction_id, message_.GetReadCommandId()};
+  }
+  const BucketSet& GetBuckets() const { return *buckets_; }
+  // Returns no version in place of one that the request's map assigns to another group.
+  RowVersion HideForeignVersion(const RowVersion& version) const {
+    return GetBuckets()[version.bucket] ? version : RowVersion();
   }
 
   // Whether a lookup has met a writer of unknown status. It is then repeated after
@@ -163,6 +168,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   std::string argument_copy_;                 // Only if the fragment may start later or again.
   std::shared_ptr<const Fragment> fragment_;  // Null for a Prepare.
   std::optional<GroupSnapshot> snapshot_;
+  std::shared_ptr<const BucketSet> buckets_;
   LocalTransaction* transaction_ = nullptr;
 
   bool is_early_prepare_ = false;

@@ -18,6 +18,11 @@ OptionalValue CopyValue(OptionalValue value, std::string& buffer) {
   return value ? OptionalValue(buffer.assign(*value)) : std::nullopt;
 }
 
+Error MakeForeignBucketError(BucketId bucket, GroupId group) {
+  return MakeError(sql_state::kInternalError, "a row of bucket {} was written to group {}", bucket,
+                   group);
+}
+
 Status CheckRowSize(std::string_view key, std::string_view value, size_t max_size) {
   if (key.size() + value.size() <= max_size) return {};
   return MakeError(sql_state::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
@@ -102,12 +107,14 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
       co_await request_.ResolveUnknownWriters();
       continue;
     }
-    if (lookup.version) co_return CopyValue(lookup.version->value, buffer);
+    if (lookup.version)
+      co_return CopyValue(request_.HideForeignVersion(*lookup.version).value, buffer);
     TransactionId undecided_id = lookup.undecided_id;
     if (undecided_id == kInvalidTransactionId) {
       CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
                             return store.ReadNewest(key, mode, buffer);
                           }));
+      if (!request_.GetBuckets()[newest.bucket]) co_return std::nullopt;
       const RowReader::Visibility visibility = request_.GetReader(snapshot).GetVisibility(newest);
       if (request_.HasUnknownWriters()) {
         co_await request_.ResolveUnknownWriters();
@@ -124,7 +131,7 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
                         return store.ReadHistory(key, mode, buffer);
                       }));
   while (true) {
-    const OptionalValue value = RowStore::FindVisibleValue(history, snapshot);
+    const OptionalValue value = RowStore::FindVisibleValue(history, request_.GetReader(snapshot));
     if (!request_.HasUnknownWriters()) co_return value;
     co_await request_.ResolveUnknownWriters();
   }
@@ -153,7 +160,7 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
       // With `locks_first`, an unknown status only requires a newer snapshot than necessary.
       if (!request_.GetMessage().locks_first && MustResolveWriters(version))
         co_await request_.ResolveUnknownWriters();
-      co_return *version;
+      co_return request_.HideForeignVersion(*version);
     }
   }
   while (true) {
@@ -164,7 +171,7 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
     }
     if (lookup.version) {
       lookup.version->value = CopyValue(lookup.version->value, buffer);
-      co_return *lookup.version;
+      co_return request_.HideForeignVersion(*lookup.version);
     }
     if (lookup.undecided_id == kInvalidTransactionId) break;
     co_await context_.transactions.WaitForDecision(lookup.undecided_id);
@@ -173,6 +180,7 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
   CO_ASSIGN_OR_RETURN(RowVersion newest, co_await ReadStore([&](ReadMode mode) {
                         return store.ReadNewest(key, mode, buffer);
                       }));
+  if (!request_.GetBuckets()[newest.bucket]) co_return RowVersion();
   if (!newest.value && IsBelowHorizon()) {
     CO_ASSIGN_OR_RETURN(newest.writer_id, co_await ReadStore([&](ReadMode mode) {
                           return store.ReadDeleter(key, mode);
@@ -403,7 +411,9 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
   co_return Status();
 }
 
-Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value) {
+Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value,
+                                         BucketId bucket) {
+  if (!request_.GetBuckets()[bucket]) co_return MakeForeignBucketError(bucket, request_.GetGroup());
   CO_RETURN_IF_ERROR(CheckRowSize(key, value, max_row_size_));
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size() + value.size()));
   LocalTransaction& transaction = *request_.GetTransaction();
@@ -429,10 +439,12 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   }
   const CommandId command_id = request_.GetMessage().command_id;
   if (CanSpill(key, *newest)) {
-    context_.transactions.GetSpillQueue(transaction).Add(command_id, key, value);
+    context_.transactions.GetSpillQueue(transaction)
+        .Add(command_id, {.key = key, .value = value, .bucket = bucket});
   } else {
     transaction.writes.Add(
-        {key, value, 0, RowWrite::EncodePredecessor(transaction.GetId(), *newest)}, command_id);
+        {key, value, 0, RowWrite::EncodePredecessor(transaction.GetId(), *newest), bucket},
+        command_id);
   }
   co_return true;
 }
@@ -453,6 +465,9 @@ bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) con
 Status RequestAccess::BufferWrite(RowWrite write) {
   const std::string_view key = write.key;
   const OptionalValue value = write.value;
+  // The deletion of a stale index's entry goes to every group.
+  if (!request_.GetBuckets()[write.bucket])
+    return value ? MakeForeignBucketError(write.bucket, request_.GetGroup()) : Status();
   RETURN_IF_ERROR(CheckRowSize(key, value.value_or(""), max_row_size_));
   RETURN_IF_ERROR(ReserveCapacity(key.size() + value.value_or("").size()));
   LocalTransaction& transaction = *request_.GetTransaction();

@@ -29,12 +29,14 @@ class RequestAccess final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view key, LockMode mode) override;
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value) override {
-    return BufferWrite({key, value});
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value,
+               BucketId bucket) override {
+    return BufferWrite({.key = key, .value = value, .bucket = bucket});
   }
-  Status DeleteUnlockedEntry(std::string_view key) override {
-    return BufferWrite({.key = key, .key_writer_offset = RowWrite::kUnlockedEntryOffset});
+  Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {
+    return BufferWrite(
+        {.key = key, .key_writer_offset = RowWrite::kUnlockedEntryOffset, .bucket = bucket});
   }
   void RaiseRowSizeLimit() override { max_row_size_ = kMaxRestoredRowSize; }
 

@@ -12,7 +12,7 @@ constexpr size_t kMaxSealedSize = size_t{2} << 20;  // A batch can be one wide r
 
 }  // namespace
 
-void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_view value) {
+void SpillQueue::Add(CommandId command_id, const RowWrite& row) {
   if (open_batch_ == nullptr) {
     open_batch_ = std::make_unique<LockOwner>(LockOwner{
         .transaction_id = owner_.transaction_id, .age = owner_.age, .link_id = owner_.link_id});
@@ -20,7 +20,7 @@ void SpillQueue::Add(CommandId command_id, std::string_view key, std::string_vie
   command_id_ = command_id;
   last_command_id_ = std::max(last_command_id_, command_id);
   LockTable::TransferLastLock(owner_, *open_batch_);
-  Encoder(rows_).Write(RowWrite{key, value});
+  Encoder(rows_).Write(row);
   if (rows_.size() >= batch_size_) Seal();
 }
 

@@ -7,6 +7,7 @@
 
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
+#include "storage/write_set.h"
 
 namespace snapshard::datanode {
 
@@ -28,7 +29,7 @@ class SpillQueue {
 
   // Requires: the owner's last acquisition is a new lock on `key`, and the key has no version in
   // the overlay or the row store.
-  void Add(CommandId command_id, std::string_view key, std::string_view value);
+  void Add(CommandId command_id, const RowWrite& row);
   // Logs the rows that have been added.
   void Seal();
   // Discards the rows of `command_id` and later commands, including those that are stored.

@@ -24,7 +24,20 @@ struct SupersededVersion {
   SnapshotVersion successor_commit_version = 0;
   std::optional<std::string_view> value;
 
-  SNAPSHARD_FIELDS(writer_id, successor_id, successor_commit_version, value)
+  BucketId bucket = kUnknownBucket;
+
+  void EncodeTo(Encoder& encoder) const {
+    encoder.Write(writer_id);
+    encoder.Write(successor_id);
+    encoder.Write(successor_commit_version);
+    EncodeTaggedValue(encoder, value, bucket);
+  }
+  void DecodeFrom(Decoder& decoder) {
+    decoder.Read(writer_id);
+    decoder.Read(successor_id);
+    decoder.Read(successor_commit_version);
+    DecodeTaggedValue(decoder, value, bucket);
+  }
 };
 
 bool IsPinned(const SupersededVersion& version, std::span<const PinnedSnapshot> pinned_snapshots) {
@@ -45,11 +58,16 @@ Result<SupersededVersion> ReadDeletion(KeyValueStore& store, std::string_view ke
   return deletion;
 }
 
-// A value in Keyspace::kRows is the writer's ID, a tag, and then the row. The tag is twice the key
-// writer's offset, or for a spilled row twice its command plus one.
-void EncodeStoredRow(TransactionId writer_id, int64_t tag, std::string_view row,
+// A value in Keyspace::kRows is a zero byte and the little-endian bucket, unless that is unknown;
+// the writer's ID; a tag; and the row. The tag is twice the key writer's offset, or for a spilled
+// row twice its command plus one.
+constexpr size_t kBucketPrefixSize = 3;
+
+void EncodeStoredRow(BucketId bucket, TransactionId writer_id, int64_t tag, std::string_view row,
                      std::string& output) {
   output.clear();
+  if (bucket != kUnknownBucket)
+    output = {0, static_cast<char>(bucket), static_cast<char>(bucket >> 8)};
   Encoder encoder(output);
   encoder.Write(writer_id);
   encoder.Write(tag);
@@ -58,6 +76,11 @@ void EncodeStoredRow(TransactionId writer_id, int64_t tag, std::string_view row,
 
 struct StoredRow {
   [[gnu::always_inline]] explicit StoredRow(std::string_view bytes) {
+    if (bytes.size() >= kBucketPrefixSize && bytes[0] == 0) [[likely]] {
+      bucket = boost::endian::load_little_u16(reinterpret_cast<const unsigned char*>(&bytes[1]));
+      CHECK(bucket < kUnknownBucket);
+      bytes.remove_prefix(kBucketPrefixSize);
+    }
     Decoder decoder(bytes);
     decoder.Read(writer_id);
     decoder.Read(tag);
@@ -69,17 +92,18 @@ struct StoredRow {
 
   // Returns a version without a writer and a value for a spilled row that was discarded.
   RowVersion Resolve(const BulkLoadTable& bulk_loads) const {
-    if (!IsSpilled()) return {writer_id, writer_id - tag / 2, value};
+    if (!IsSpilled()) return {writer_id, writer_id - tag / 2, value, std::nullopt, bucket};
     const auto command_id = static_cast<CommandId>(tag / 2);
     const TransactionOutcome outcome = bulk_loads.GetRowOutcome(writer_id, command_id);
     if (outcome == TransactionOutcome::kAborted) return {};
-    RowVersion version{writer_id, writer_id, value};
+    RowVersion version{writer_id, writer_id, value, std::nullopt, bucket};
     if (outcome == TransactionOutcome::kInProgress) version.undecided_command_id = command_id;
     return version;
   }
 
   TransactionId writer_id = kInvalidTransactionId;
   int64_t tag = 0;
+  BucketId bucket = kUnknownBucket;
   std::string_view value;
 };
 
@@ -90,6 +114,8 @@ class VisibilityFilter {
       : reader_(reader), bulk_loads_(bulk_loads) {}
 
   [[gnu::always_inline]] bool IsVisible(const StoredRow& row) {
+    if (!reader_.buckets[row.bucket]) [[unlikely]]
+      return false;
     if (!row.IsSpilled()) return reader_.snapshot.IsVisible(row.writer_id);
     if (row.writer_id != last_writer_id_ || row.tag != last_tag_) ResolveSpilledRowVisibility(row);
     return is_last_visible_;
@@ -150,11 +176,12 @@ Result<RowVersion> RowStore::ReadNewest(std::string_view key, ReadMode mode,
 }
 
 std::optional<std::string_view> RowStore::FindVisibleValue(std::string_view history,
-                                                           const Snapshot& snapshot) {
+                                                           const RowReader& reader) {
   std::optional<std::string_view> value;
   VisitRecords<SupersededVersion>(history, [&](const SupersededVersion& version) {
-    if (version.value && snapshot.IsVisible(version.writer_id) &&
-        !snapshot.IsVisible(version.successor_id)) {
+    if (version.value && reader.buckets[version.bucket] &&
+        reader.snapshot.IsVisible(version.writer_id) &&
+        !reader.snapshot.IsVisible(version.successor_id)) {
       value = version.value;
     }
   });
@@ -206,13 +233,13 @@ Result<TransactionId> RowStore::ScanNewest(KeyRange& range, const RowReader& rea
   return filter.GetUndecidedId();
 }
 
-Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
+Status RowStore::ScanSuperseded(KeyRange& range, const RowReader& reader, SliceLimit limit,
                                 ReadMode mode, RowRun& run) const {
   run.Clear();
   std::optional<std::string> last_key;
   RETURN_IF_ERROR(store_.Scan(Keyspace::kHistory, range, mode,
                               [&](std::string_view key, std::string_view history) {
-                                if (const auto value = FindVisibleValue(history, snapshot))
+                                if (const auto value = FindVisibleValue(history, reader))
                                   run.Append(key, value);
                                 if (run.CountKey(limit)) return true;
                                 last_key = key;
@@ -220,6 +247,15 @@ Status RowStore::ScanSuperseded(KeyRange& range, const Snapshot& snapshot, Slice
                               }));
   if (last_key) TruncateAfter(range, *last_key);
   return {};
+}
+
+HashMap<std::string_view, BucketId> RowStore::ListTags(const StoredSlice& slice) {
+  HashMap<std::string_view, BucketId> tags;
+  for (std::string_view rest = slice.records; !rest.empty();) {
+    const CacheRecord record = CacheRecord::TakeFrom(rest);
+    if (record.value) tags.emplace(record.key, StoredRow(*record.value).bucket);
+  }
+  return tags;
 }
 
 Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
@@ -251,8 +287,8 @@ Status RowStore::AddCommits(std::span<const WriteSet* const> write_sets,
       RETURN_IF_ERROR(AddSupersededVersions({first, last}, pinned_snapshots, batch));
     }
     if (const CommittedWrite& newest = *std::prev(last); newest.write.value) {
-      EncodeStoredRow(newest.GetWriteSet().transaction_id, 2 * newest.write.key_writer_offset,
-                      *newest.write.value, stored_row);
+      EncodeStoredRow(newest.write.bucket, newest.GetWriteSet().transaction_id,
+                      2 * newest.write.key_writer_offset, *newest.write.value, stored_row);
       batch.Put(Keyspace::kRows, key, stored_row);
     } else {
       batch.Delete(Keyspace::kRows, key);
@@ -295,7 +331,7 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
     const WriteSet& write_set = write.GetWriteSet();
     if (previous.value) {
       const SupersededVersion version{previous.writer_id, write_set.transaction_id,
-                                      write_set.commit_version, previous.value};
+                                      write_set.commit_version, previous.value, previous.bucket};
       if (IsPinned(version, pinned_snapshots)) Encoder(history).Write(version);
     }
     previous = write.write.GetVersion(write_set.transaction_id);
@@ -318,7 +354,8 @@ void RowStore::AddSpilledRows(TransactionId transaction_id, CommandId command_id
                               std::string_view rows, WriteBatch& batch) {
   std::string stored_row;
   VisitRecords<RowWrite>(rows, [&](const RowWrite& write) {
-    EncodeStoredRow(transaction_id, 2 * int64_t{command_id} + 1, *write.value, stored_row);
+    EncodeStoredRow(write.bucket, transaction_id, 2 * int64_t{command_id} + 1, *write.value,
+                    stored_row);
     batch.Put(Keyspace::kRows, write.key, stored_row);
   });
 }

@@ -5,11 +5,13 @@
 #include <string>
 #include <string_view>
 
+#include "common/hash_map.h"
 #include "storage/bulk_load_table.h"
 #include "storage/change_sample.h"
 #include "storage/key_value_store.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
+#include "txn/bucket_map.h"
 #include "txn/retention.h"
 #include "txn/snapshot.h"
 
@@ -31,6 +33,7 @@ struct RowReader {
   }
 
   const Snapshot& snapshot;
+  const BucketSet& buckets;  // It sees no other rows.
   TransactionId transaction_id = kInvalidTransactionId;
   CommandId command_id = 0;
 };
@@ -58,9 +61,9 @@ class RowStore {
   // visible version: write-back moves a version from the newest to the superseded ones.
   Result<std::string_view> ReadHistory(std::string_view key, ReadMode mode,
                                        std::string& buffer) const;
-  // Returns the version in `history` that `snapshot` sees.
+  // Returns the version in `history` that `reader` sees.
   static std::optional<std::string_view> FindVisibleValue(std::string_view history,
-                                                          const Snapshot& snapshot);
+                                                          const RowReader& reader);
 
   // For a key without a row: returns the transaction that deleted it last, or
   // kInvalidTransactionId if every retained snapshot sees that deletion.
@@ -68,13 +71,16 @@ class RowStore {
   // Returns the highest commit version of a lock marker, or 0 if every retained snapshot sees it.
   Result<SnapshotVersion> ReadLockMarker(std::string_view key, ReadMode mode) const;
 
-  // These replace their output by the versions of `range` that `snapshot` sees, and truncate
+  // These replace their output by the versions of `range` that `reader` sees, and truncate
   // `range` to about `limit`. As with point reads, ScanSuperseded() comes second. ScanNewest()
   // returns the writer whose decision must be awaited before it is repeated, if there is one.
   Result<TransactionId> ScanNewest(KeyRange& range, const RowReader& reader, SliceLimit limit,
                                    ReadMode mode, StoredSlice& slice) const;
-  Status ScanSuperseded(KeyRange& range, const Snapshot& snapshot, SliceLimit limit, ReadMode mode,
+  Status ScanSuperseded(KeyRange& range, const RowReader& reader, SliceLimit limit, ReadMode mode,
                         RowRun& run) const;
+
+  // Returns the tag of each key that ScanNewest() has examined for `slice`.
+  static HashMap<std::string_view, BucketId> ListTags(const StoredSlice& slice);
 
   uint64_t EstimateSupersededRowCount() const {
     return store_.EstimateKeyCount(Keyspace::kHistory);

@@ -12,7 +12,7 @@ VersionOverlay::Key::Key(std::string_view key)
 RowVersion VersionOverlay::Entry::GetVersion() const {
   Decoder decoder({key.data + key.size, key.record_size - key.size});
   RowWrite write;
-  decoder.Read(write.value);
+  DecodeTaggedValue(decoder, write.value, write.bucket);
   decoder.Read(write.key_writer_offset);
   return write.GetVersion(write_set->transaction_id);
 }
@@ -191,7 +191,8 @@ std::vector<RowVersion> VersionOverlay::ListUndecided(std::string_view key) cons
 }
 
 TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snapshot,
-                                          SliceLimit limit, RowRun& run) const {
+                                          const BucketSet& buckets, SliceLimit limit,
+                                          RowRun& run) const {
   run.Clear();
   IndexRangePrefix(range);
   auto boundary = entries_.lower_bound(Key(range.is_reverse ? range.end : range.begin));
@@ -204,7 +205,9 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
     }
     const Lookup lookup = FindVersion(boundary, key, snapshot, /*requires_visibility=*/true);
     if (lookup.undecided_id != kInvalidTransactionId) return lookup.undecided_id;
-    if (lookup.version) run.Append(key.GetBytes(), lookup.version->value);
+    if (lookup.version)
+      run.Append(key.GetBytes(),
+                 buckets[lookup.version->bucket] ? lookup.version->value : std::nullopt);
     if (!run.CountKey(limit)) {
       TruncateAfter(range, key.GetBytes());
       break;

@@ -12,6 +12,7 @@
 #include "storage/key_range.h"
 #include "storage/row_run.h"
 #include "storage/write_set.h"
+#include "txn/bucket_map.h"
 #include "txn/snapshot.h"
 
 namespace snapshard {
@@ -56,9 +57,9 @@ class VersionOverlay {
 
   // Replaces `run` by the visible versions of `range`, and truncates `range` if `limit` or a
   // deferred chunk is reached. Returns an ID as in Lookup::undecided_id, or kInvalidTransactionId
-  // if `run` is complete.
-  TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, SliceLimit limit,
-                            RowRun& run) const;
+  // if `run` is complete. A version outside `buckets` counts as a deletion.
+  TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, const BucketSet& buckets,
+                            SliceLimit limit, RowRun& run) const;
 
   // Samples the prepared or committed versions among the first indexed ones of `range`.
   ChangeSample SampleVersions(const KeyRange& range) const;

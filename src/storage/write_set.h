@@ -11,6 +11,22 @@
 
 namespace snapshard {
 
+// The encoding of an optional row with its bucket starts with a varint. Bit 0 is set if the row
+// follows, and the next 13 bits hold the bucket plus one, or 0 for kUnknownBucket.
+inline void EncodeTaggedValue(Encoder& encoder, std::optional<std::string_view> value,
+                              BucketId bucket) {
+  encoder.WriteVarint((bucket == kUnknownBucket ? 0 : 2 * (bucket + 1)) + (value ? 1 : 0));
+  if (value) encoder.Write(*value);
+}
+
+inline void DecodeTaggedValue(Decoder& decoder, std::optional<std::string_view>& value,
+                              BucketId& bucket) {
+  const uint64_t header = decoder.ReadVarint();
+  if (header / 2 > kUnknownBucket) decoder.Fail();
+  bucket = header < 2 ? kUnknownBucket : header / 2 - 1;
+  value = header % 2 == 0 ? std::nullopt : std::optional(decoder.Read<std::string_view>());
+}
+
 // A version of a row. Its key writer is the last transaction that inserted the row or wrote it
 // under LockMode::kUpdate, which is all that a LockMode::kKeyShare request conflicts with.
 struct RowVersion {
@@ -19,6 +35,7 @@ struct RowVersion {
   std::optional<std::string_view> value;  // Nothing for a deletion.
   // The command that wrote it, if it is buffered or spilled and has no logged outcome yet.
   std::optional<CommandId> undecided_command_id;
+  BucketId bucket = kUnknownBucket;
 };
 
 // A transaction's final write to one key, as it is logged.
@@ -28,6 +45,7 @@ struct RowWrite {
   int64_t key_writer_offset = 0;  // The writer's ID minus the key writer's.
   // What the writer knew of the row that it replaced. It spares write-back a read of that row.
   uint64_t predecessor = kUnknownPredecessor;
+  BucketId bucket = kUnknownBucket;  // A lock marker has none.
 
   static constexpr uint64_t kUnknownPredecessor = 0;
   static constexpr uint64_t kNoPredecessor = 1;  // Higher values are this plus the distance of IDs.
@@ -52,10 +70,21 @@ struct RowWrite {
   }
 
   RowVersion GetVersion(TransactionId writer_id) const {
-    return {writer_id, writer_id - key_writer_offset, value};
+    return {writer_id, writer_id - key_writer_offset, value, std::nullopt, bucket};
   }
 
-  SNAPSHARD_FIELDS(key, value, key_writer_offset, predecessor)
+  void EncodeTo(Encoder& encoder) const {
+    encoder.Write(key);
+    EncodeTaggedValue(encoder, value, bucket);
+    encoder.Write(key_writer_offset);
+    encoder.Write(predecessor);
+  }
+  void DecodeFrom(Decoder& decoder) {
+    decoder.Read(key);
+    DecodeTaggedValue(decoder, value, bucket);
+    decoder.Read(key_writer_offset);
+    decoder.Read(predecessor);
+  }
 };
 
 // The writes of one transaction to one group, from their prepare until they are in the row store.

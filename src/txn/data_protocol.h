@@ -100,6 +100,7 @@ struct Execute {
   // snapshot's.
   SnapshotVersion latest_version = 0;
   CommandId read_command_offset = 0;  // As in FragmentRequest.
+  SnapshotVersion map_version = 0;    // Of the snapshot's BucketMap.
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
@@ -107,7 +108,7 @@ struct Execute {
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
                    skipped_row_count, fragment_id, arguments, history_position, latest_version,
-                   read_command_offset)
+                   read_command_offset, map_version)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from

@@ -25,6 +25,9 @@ using StorageId = uint32_t;
 // Rows hash to buckets, and buckets map to groups.
 using BucketId = uint16_t;
 inline constexpr BucketId kBucketCount = 4096;
+// Each row and index entry is tagged with its bucket, or with one of these.
+inline constexpr BucketId kReplicatedBucket = kBucketCount;
+inline constexpr BucketId kUnknownBucket = kBucketCount + 1;  // Written in data formats 1 to 3.
 
 enum class TransactionOutcome : uint8_t {
   kInProgress,

@@ -78,9 +78,12 @@ struct Commit {
   TableIds read_table_ids;
   // For each participant that has logged something.
   boost::container::small_vector<WritePosition, 2> write_positions;
+  // Of the BucketMap that routed its locking requests, if it has sent any.
+  std::optional<SnapshotVersion> map_version;
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions,
+                         map_version)
 };
 
 // Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
@@ -170,6 +173,7 @@ enum class RejectionReason : uint8_t {
   kPredecessorAborted,
   kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
   kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
+  kBucketsMoved,   // Aborted: the BucketMap of its map_version has been replaced.
 };
 
 struct Rejection {

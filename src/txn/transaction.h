@@ -13,6 +13,7 @@
 #include "common/node_id.h"
 #include "common/status.h"
 #include "common/task.h"
+#include "txn/bucket_map.h"
 #include "txn/catalog_image.h"
 #include "txn/global_lock.h"
 #include "txn/group_activity.h"
@@ -61,6 +62,8 @@ struct FragmentRequest {
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
   // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
+  // Of the map that chose `group`. The request fails with 40001 unless its snapshot has that map.
+  SnapshotVersion map_version = 0;
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -134,10 +137,12 @@ class Transaction {
   // even without writes, and CanRetry() is false. Requires: the transaction is not whole.
   virtual void ExposeId() = 0;
 
-  virtual GroupId GetGroupCount() const = 0;
-  virtual GroupId GetGroupOfBucket(BucketId bucket) const = 0;
+  // Returns the map of `retained_snapshot`, or for null that of the transaction's snapshot.
+  virtual std::shared_ptr<const BucketMap> GetBucketMap(
+      const RetainedSnapshot* retained_snapshot) const = 0;
+  GroupId GetGroupCount() const { return GetBucketMap(nullptr)->group_count; }
   // Returns the group for a request that any replica of a replicated table can serve.
-  virtual GroupId ChooseReplicaGroup() const { return GetId() % GetGroupCount(); }
+  virtual GroupId ChooseReplicaGroup(GroupId group_count) const { return GetId() % group_count; }
 
   // Returns a command ID above all earlier ones, for a statement or a step of one.
   virtual CommandId StartCommand() = 0;

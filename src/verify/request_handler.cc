@@ -22,7 +22,7 @@ class DigestBuilder {
  public:
   DigestBuilder(const NodeEnvironment& environment, const ScanRequest& request)
       : group_(environment.node_id.group),
-        group_count_(environment.group_count),
+        bucket_map_(BucketMap::CreateInitial(environment.group_count)),
         table_(request.table),
         storage_id_(request.storage_id),
         filter_(request.filter),
@@ -32,7 +32,7 @@ class DigestBuilder {
               return index.is_global && index.storage_id == storage_id_;
             })) {}
 
-  void AddStoredRecord(const KeyValue& record) {
+  void AddStoredRecord(const KeyValue& record, BucketId tag) {
     if (storage_id_ != table_.GetDefinition().storage_id) {
       const std::string value = is_global_index_ ? NormalizeGlobalEntry(record.value, group_) : "";
       return AddRecord({RecordKind::kStored, storage_id_}, record.key,
@@ -42,7 +42,7 @@ class DigestBuilder {
     const Status decoding = table_.DecodeRow(record.value, row_);
     const auto describe = [&] { return decoding.IsOk() ? DescribeRow() : DescribeKey(record.key); };
     AddRecord({RecordKind::kStored, storage_id_}, record.key, record.value, describe);
-    const Status status = decoding.IsOk() ? AddDecodedRow(record.key) : decoding;
+    const Status status = decoding.IsOk() ? AddDecodedRow(record.key, tag) : decoding;
     if (status.IsOk()) return;
     AddRecord({RecordKind::kInvalidRow, storage_id_}, record.key, record.value,
               [&] { return fmt::format("{} [{}]", describe(), status.GetError().message); });
@@ -57,7 +57,7 @@ class DigestBuilder {
   }
 
   GroupId GetGroup(const sql::Value& value) const {
-    return GetGroupOfBucket(sql::GetBucket(value), group_count_);
+    return bucket_map_.GetGroup(sql::GetBucket(value));
   }
 
   // Includes the entry's group, and gives equal distribution values (1.5 and 1.50) equal bytes.
@@ -69,7 +69,7 @@ class DigestBuilder {
     return bytes;
   }
 
-  Status AddDecodedRow(std::string_view key) {
+  Status AddDecodedRow(std::string_view key, BucketId tag) {
     const sql::TableDefinition& definition = table_.GetDefinition();
     for (const sql::IndexDefinition& index : definition.indexes) {
       if (!index.is_clustered) RETURN_IF_ERROR(AddExpectedEntry(index, key));
@@ -82,6 +82,10 @@ class DigestBuilder {
         definition.IsReplicated() ? group_ : GetGroup(row_[*definition.distribution_column]);
     if (group != group_)
       return MakeError(sql_state::kDataCorrupted, "it belongs to group {}", group);
+    const BucketId bucket = table_.ComputeBucket(row_);
+    if (tag != bucket && tag != kUnknownBucket)
+      return MakeError(sql_state::kDataCorrupted, "its bucket is {}, but its tag is {}", bucket,
+                       tag);
     return {};
   }
 
@@ -115,7 +119,7 @@ class DigestBuilder {
   }
 
   const GroupId group_;
-  const GroupId group_count_;
+  const BucketMap bucket_map_;
   const sql::StoredTable table_;
   const StorageId storage_id_;
   const RecordFilter filter_;
@@ -145,7 +149,7 @@ void HandleRequest(const NodeEnvironment& environment, DataNode& node, std::stri
   const auto builder = std::make_shared<DigestBuilder>(environment, *scan);
   node.GetReplicaReader().ReadSlice(
       scan->snapshot, scan->prepared_index, scan->range,
-      [builder](const KeyValue& record) { builder->AddStoredRecord(record); },
+      [builder](const KeyValue& record, BucketId tag) { builder->AddStoredRecord(record, tag); },
       [builder, done = std::move(done)](Result<KeyRange> remaining_range) mutable {
         if (!remaining_range.IsOk()) return done(remaining_range.GetStatus());
         done(Encode(ScanReply{builder->TakeDigests(), *std::move(remaining_range)}));

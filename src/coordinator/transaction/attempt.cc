@@ -4,12 +4,14 @@
 
 namespace snapshard::coordinator {
 
-Status Attempt::CheckAlive(const Snapshot& latest_snapshot) {
-  if (fatal_status.IsOk() && latest_snapshot.IsVisible(id)) {
+Status Attempt::CheckAlive(const SnapshotCache& snapshots) {
+  if (fatal_status.IsOk() && snapshots.GetLatest().IsVisible(id)) {
     fatal_status =
         MakeError(sql_state::kSerializationFailure,
                   "transaction {} was aborted when the coordinator's manager session expired", id);
   }
+  if (fatal_status.IsOk() && map_version && *map_version != snapshots.GetBucketMap().version)
+    fatal_status = MakeOutdatedMapError();
   const auto lost = std::ranges::find_if(participants, &Participant::HasLostState);
   if (fatal_status.IsOk() && lost != participants.end()) {
     fatal_status = lost->MakeLostStateError();

@@ -69,6 +69,7 @@ struct Attempt {
   TransactionId age = kInvalidTransactionId;
   SnapshotValidity snapshot;
   boost::container::small_vector<Participant, 2> participants;
+  std::optional<SnapshotVersion> map_version;  // Of its first locking request.
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
@@ -88,8 +89,8 @@ struct Attempt {
     return status;
   }
   // Returns `fatal_status`, after it has set that if the attempt has lost a participant, or if
-  // `latest_snapshot` shows that the manager has aborted it.
-  Status CheckAlive(const Snapshot& latest_snapshot);
+  // `snapshots` shows that the manager has aborted it or replaced the map of its locks.
+  Status CheckAlive(const SnapshotCache& snapshots);
   bool HasOutstandingLockingRequest() const {
     return unsent_request_count > 0 ||
            std::ranges::any_of(participants, &Participant::outstanding_request_count);

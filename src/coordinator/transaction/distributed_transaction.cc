@@ -41,13 +41,23 @@ DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster,
   for (const ContendedRow& row : history.rows) reservations_.AddRow(row);
 }
 
-GroupId DistributedTransaction::ChooseReplicaGroup() const {
+std::shared_ptr<const BucketMap> DistributedTransaction::GetBucketMap(
+    const RetainedSnapshot* retained_snapshot) const {
+  return retained_snapshot == nullptr
+             ? attempt_.snapshot.GetShared().bucket_map
+             : static_cast<const SharedSnapshot*>(retained_snapshot)->bucket_map;
+}
+
+GroupId DistributedTransaction::ChooseReplicaGroup(GroupId group_count) const {
   // The attempt depends on its participants anyway. The first one also has all the locks that
   // earlier requests took on a single replica.
-  if (!attempt_.participants.empty()) return attempt_.participants[0].client->GetRoute().group;
-  const GroupId default_group = Transaction::ChooseReplicaGroup();
-  for (GroupId offset = 0; offset < GetGroupCount(); ++offset) {
-    const GroupId group = (default_group + offset) % GetGroupCount();
+  for (const Participant& participant : attempt_.participants) {
+    const GroupId group = participant.client->GetRoute().group;
+    if (group < group_count) return group;
+  }
+  const GroupId default_group = Transaction::ChooseReplicaGroup(group_count);
+  for (GroupId offset = 0; offset < group_count; ++offset) {
+    const GroupId group = (default_group + offset) % group_count;
     if (cluster_.groups[group]->IsOpen()) return group;
   }
   return default_group;
@@ -66,13 +76,15 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
   commit_.WithdrawEarlyPrepare(client);
   request.is_final &= !attempt_.is_dry_run;
   const bool may_prepare = request.acquires_locks && !attempt_.is_dry_run;
-  const bool accepts_any_replica = request.accepts_any_replica;
+  const GroupId replica_count =
+      request.accepts_any_replica ? GetBucketMap(request.retained_snapshot.get())->group_count : 0;
   const uint64_t fragment_id = request.code->id;
   auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
                                                  cluster_.proxy);
-  if (accepts_any_replica) {
-    stream->SetReplicaChooser(
-        [this]() -> GroupClient& { return *cluster_.groups[ChooseReplicaGroup()]; });
+  if (replica_count > 0) {
+    stream->SetReplicaChooser([this, replica_count]() -> GroupClient& {
+      return *cluster_.groups[ChooseReplicaGroup(replica_count)];
+    });
   }
   if (may_prepare) commit_.PrepareEarly(client, fragment_id);
   return stream;

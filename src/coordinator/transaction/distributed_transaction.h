@@ -33,11 +33,9 @@ class DistributedTransaction final : public Transaction {
     context_.retry_policy.ExposeId();
   }
 
-  GroupId GetGroupCount() const override { return cluster_.groups.size(); }
-  GroupId GetGroupOfBucket(BucketId bucket) const override {
-    return snapshard::GetGroupOfBucket(bucket, GetGroupCount());
-  }
-  GroupId ChooseReplicaGroup() const override;
+  std::shared_ptr<const BucketMap> GetBucketMap(
+      const RetainedSnapshot* retained_snapshot) const override;
+  GroupId ChooseReplicaGroup(GroupId group_count) const override;
 
   CommandId StartCommand() override { return ++last_command_id_; }
   std::unique_ptr<ResultStream> Execute(FragmentRequest request) override;
@@ -108,7 +106,7 @@ class DistributedTransaction final : public Transaction {
  private:
   DistributedTransaction(const ClusterAccess& cluster, TransactionId age);
 
-  Status CheckAlive() { return attempt_.CheckAlive(cluster_.snapshots.GetLatest()); }
+  Status CheckAlive() { return attempt_.CheckAlive(cluster_.snapshots); }
   Status CheckReads() { return attempt_.FailOnError(attempt_.snapshot.CheckReads()); }
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);

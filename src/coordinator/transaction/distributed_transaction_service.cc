@@ -8,7 +8,8 @@ namespace snapshard {
 
 DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
                                                              ProcessIdentity identity)
-    : locks_(environment.loop, *this,
+    : snapshots_(environment.group_count),
+      locks_(environment.loop, *this,
              [this](auto operation) { proxy_.SendLockOperation(std::move(operation)); }),
       proxy_(environment,
              {environment.node_id.index, identity.loop_index, identity.process_incarnation},

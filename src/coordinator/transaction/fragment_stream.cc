@@ -22,6 +22,11 @@ FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Att
       attempt_(attempt),
       context_(context),
       proxy_(proxy) {
+  if (request_.map_version != read_mode_.shared_snapshot->bucket_map->version) {
+    status_ = MakeOutdatedMapError();
+    return;
+  }
+  if (request_.acquires_locks && !attempt_.map_version) attempt_.map_version = request_.map_version;
   const size_t size = request_.code->bytes.size() + request_.arguments.size();
   memory_charge_.SetSize(std::ssize(request_.arguments));
   if (size <= kMaxRequestSize) {
@@ -89,7 +94,8 @@ void FragmentStream::SendRequest() {
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
       .arguments = request_.arguments,
-      .read_command_offset = request_.read_command_offset};
+      .read_command_offset = request_.read_command_offset,
+      .map_version = request_.map_version};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();

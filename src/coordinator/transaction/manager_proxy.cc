@@ -192,6 +192,7 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     if (rejection->reason == RejectionReason::kWritesLost) {
       co_return MakeConflictError("the loss of the transaction's prepared writes on a data group");
     }
+    if (rejection->reason == RejectionReason::kBucketsMoved) co_return MakeOutdatedMapError();
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
     Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;

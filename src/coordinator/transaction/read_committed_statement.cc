@@ -106,11 +106,13 @@ Task<> ReadCommittedStatement::ReceiveConfirmation() {
 Task<Status> ReadCommittedStatement::WaitForConfirmation() {
   while (!confirmation_status_ && context_.interrupt.IsOk()) co_await context_.progress.Wait();
   CO_RETURN_IF_ERROR(confirmation_status_.value_or(context_.interrupt));
-  co_return attempt_.CheckAlive(cluster_.snapshots.GetLatest());
+  co_return attempt_.CheckAlive(cluster_.snapshots);
 }
 
 bool ReadCommittedStatement::HasCatalogChanged() const {
-  return cluster_.snapshots.GetCatalog()->version != attempt_.snapshot.GetCatalogVersion();
+  return cluster_.snapshots.GetCatalog()->version != attempt_.snapshot.GetCatalogVersion() ||
+         cluster_.snapshots.GetBucketMap().version !=
+             attempt_.snapshot.GetShared().bucket_map->version;
 }
 
 }  // namespace snapshard::coordinator

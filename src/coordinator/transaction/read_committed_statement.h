@@ -29,6 +29,7 @@ class ReadCommittedStatement final : public RepeatableStatement {
   void RequestConfirmation();
   Task<> ReceiveConfirmation();
   Task<Status> WaitForConfirmation();
+  // Also true after a change of the BucketMap.
   bool HasCatalogChanged() const;
 
   const ClusterAccess& cluster_;

@@ -29,6 +29,7 @@ std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) 
   auto shared = std::make_shared<SharedSnapshot>();
   shared->snapshot = GetLatest();
   shared->catalog = catalog_;
+  shared->bucket_map = bucket_map_;
   shared->creation_time = now;
   in_use_.push_back(*shared);
   return shared;

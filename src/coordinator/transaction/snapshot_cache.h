@@ -26,6 +26,7 @@ struct SharedSnapshot
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   Snapshot snapshot;
   std::shared_ptr<const CatalogImage> catalog;
+  std::shared_ptr<const BucketMap> bucket_map;
   TimePoint creation_time;
 };
 
@@ -33,6 +34,10 @@ struct SharedSnapshot
 // are in use.
 class SnapshotCache {
  public:
+  explicit SnapshotCache(GroupId initial_group_count)
+      : bucket_map_(std::make_shared<BucketMap>(BucketMap::CreateInitial(initial_group_count))) {}
+
+  const BucketMap& GetBucketMap() const { return *bucket_map_; }
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
   // Returns nothing unless the transaction has finished recently.
@@ -49,6 +54,7 @@ class SnapshotCache {
 
  private:
   SnapshotMirror mirror_;
+  std::shared_ptr<const BucketMap> bucket_map_;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;

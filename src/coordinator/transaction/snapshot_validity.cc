@@ -35,6 +35,7 @@ void SnapshotValidity::ImportSnapshot(Snapshot snapshot) {
   auto imported = std::make_shared<SharedSnapshot>();
   imported->snapshot = std::move(snapshot);
   imported->catalog = shared_snapshot_->catalog;
+  imported->bucket_map = shared_snapshot_->bucket_map;
   shared_snapshot_ = std::move(imported);
 }
 

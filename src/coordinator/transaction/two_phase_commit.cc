@@ -45,7 +45,7 @@ void TwoPhaseCommit::PrepareEarly(const GroupClient& client, uint64_t fragment_i
 // A withdrawal is lost with its link, and then only an abort removes the prepare.
 void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
   early_prepares_.WithdrawAll();
-  if (!attempt_.CheckAlive(cluster_.snapshots.GetLatest()).IsOk()) {
+  if (!attempt_.CheckAlive(cluster_.snapshots).IsOk()) {
     if (!locks_.HasExplicitLocks()) return Abort();
     // An abort at the manager would release locks on which the client relies until its next error.
     for (const Participant& participant : attempt_.participants) {
@@ -111,6 +111,7 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
   session_protocol::Commit request = BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(),
                                                         locks_.GetTableAccesses(), catalog_change);
   attempt_.snapshot.AddCommitConditions(request);
+  request.map_version = attempt_.map_version;
   for (Participant& participant : attempt_.participants) {
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)
@@ -133,7 +134,7 @@ void TwoPhaseCommit::HandleOutcome(const Status& outcome) {
 }
 
 Task<Status> TwoPhaseCommit::PrepareParticipants() {
-  CO_RETURN_IF_ERROR(attempt_.CheckAlive(cluster_.snapshots.GetLatest()));
+  CO_RETURN_IF_ERROR(attempt_.CheckAlive(cluster_.snapshots));
   early_prepare_timer_.reset();
   early_prepares_.RecordCommit();
   PassContendedLocksOn(attempt_);

@@ -48,6 +48,8 @@ struct CoordinatorState {
   std::optional<CommandId> lock_command_id;
   bool uses_latest_snapshot = false;
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
+  // Routes all requests of the execution.
+  std::shared_ptr<const BucketMap> bucket_map = transaction.GetBucketMap(retained_snapshot.get());
   Function<void()> handle_last_request;  // May be null.
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.

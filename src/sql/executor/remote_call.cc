@@ -31,26 +31,26 @@ void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t r
 
 }  // namespace
 
-GroupId GetGroupOfKey(const Value& key, const Transaction& transaction) {
-  return transaction.GetGroupOfBucket(GetBucket(key));
+GroupId GetGroupOfKey(const Value& key, const CoordinatorState& coordinator) {
+  return coordinator.bucket_map->GetGroup(GetBucket(key));
 }
 
 Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state) {
-  const Transaction& transaction = state.coordinator->transaction;
+  const CoordinatorState& coordinator = *state.coordinator;
   GroupId group = 0;
   switch (route.kind) {
     case RouteKind::kAllGroups:
     case RouteKind::kKeyArray:
     case RouteKind::kEveryReplica:
-      return GroupRange{0, transaction.GetGroupCount()};
+      return GroupRange{0, coordinator.bucket_map->group_count};
     case RouteKind::kKey: {
       Value key;
       RETURN_IF_ERROR(EvaluateInto(**route.key, {}, state.context, key));
-      group = GetGroupOfKey(key, transaction);
+      group = GetGroupOfKey(key, coordinator);
       break;
     }
     case RouteKind::kAnyReplica:
-      group = transaction.ChooseReplicaGroup();
+      group = coordinator.transaction.ChooseReplicaGroup(coordinator.bucket_map->group_count);
       break;
     case RouteKind::kFirstReplica:
       break;
@@ -59,13 +59,13 @@ Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state
 }
 
 Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionState& state) {
-  const Transaction& transaction = state.coordinator->transaction;
-  std::vector<Row> keys_by_group(transaction.GetGroupCount());
+  const CoordinatorState& coordinator = *state.coordinator;
+  std::vector<Row> keys_by_group(coordinator.bucket_map->group_count);
   ASSIGN_OR_RETURN(const Value array, Evaluate(**route.key, {}, state.context));
   if (array.IsNull()) return keys_by_group;
   for (const Value& key : array.AsArray().elements) {
     AddWork(key.GetMemorySize());
-    if (!key.IsNull()) keys_by_group[GetGroupOfKey(key, transaction)].push_back(key);
+    if (!key.IsNull()) keys_by_group[GetGroupOfKey(key, coordinator)].push_back(key);
   }
   return keys_by_group;
 }
@@ -110,7 +110,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
        .accepts_any_replica = call.route.kind == RouteKind::kAnyReplica && !call.acquires_locks,
        .is_statement_locking = coordinator.plan->acquires_locks,
        .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan),
-       .retained_snapshot = coordinator.retained_snapshot});
+       .retained_snapshot = coordinator.retained_snapshot,
+       .map_version = coordinator.bucket_map->version});
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {

@@ -20,7 +20,7 @@ struct GroupRange {
   GroupId end = 0;
 };
 
-GroupId GetGroupOfKey(const Value& key, const Transaction& transaction);
+GroupId GetGroupOfKey(const Value& key, const CoordinatorState& coordinator);
 // Evaluates `route` for the current parameters. A kKeyArray route gives all groups.
 Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state);
 // Returns the non-null elements of a kKeyArray route by group.

@@ -173,7 +173,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
   // The outcomes are read later, so that the next rounds and the operators above overlap them.
   Task<Status> ProduceEffects(RowBatch& batch) {
     CoordinatorState& coordinator = *state_.coordinator;
-    const size_t group_count = coordinator.transaction.GetGroupCount();
+    const size_t group_count = coordinator.bucket_map->group_count;
     const size_t row_count = std::min(kMaxEffectRowCount, kEffectRowCountPerGroup * group_count);
     if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch(row_count));
     while (coordinator.pending_writes.size() > kPendingWriteCountPerGroup * group_count ||
@@ -255,7 +255,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
       const RowView row = input_.PeekRow(ordinal);
       GroupRange groups;
       if (key_position) {
-        groups.begin = GetGroupOfKey(row[*key_position], state_.coordinator->transaction);
+        groups.begin = GetGroupOfKey(row[*key_position], *state_.coordinator);
         groups.end = groups.begin + 1;
       } else {
         ASSIGN_OR_RETURN(groups, RouteRow(row));

@@ -339,7 +339,7 @@ class RaiseErrorOperator final : public ReadingOperator<physical::RaiseError> {
     Transaction& transaction = state_.coordinator->transaction;
     const std::optional<Position> shard_key = operation_.conflict_shard_key;
     transaction.RecordContendedRow(
-        {.group = shard_key ? GetGroupOfKey(row[*shard_key], transaction) : GroupId{0},
+        {.group = shard_key ? GetGroupOfKey(row[*shard_key], *state_.coordinator) : GroupId{0},
          .key = std::string(row[*operation_.conflict_key].AsString()),
          .excludes_key_share = true});
   }

@@ -7,6 +7,7 @@
 
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
+#include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -61,6 +62,9 @@ StoredTable::StoredTable(TableDefinition definition) {
   std::iota(positions.begin(), positions.end(), 0);
   auto state = std::make_shared<State>();
   state->reader = ColumnReader::ForTable(definition, positions);
+  if (!definition.IsReplicated())
+    state->distribution_reader =
+        ColumnReader::ForTable(definition, {&*definition.distribution_column, 1});
   state->definition = std::move(definition);
   state->clustered_index = state->definition.FindClusteredIndex();
   state_ = std::move(state);
@@ -87,6 +91,12 @@ bool StoredTable::UsesSettings() const {
 Status StoredTable::DecodeRow(std::string_view bytes, Row& row) const {
   row.resize(state_->reader.GetColumnCount());
   return state_->reader.Decode(bytes, row);
+}
+
+Status StoredTable::DecodeDistributionColumn(std::string_view bytes, Row& row) const {
+  if (GetDefinition().IsReplicated()) return {};
+  row.resize(state_->reader.GetColumnCount());
+  return state_->distribution_reader.Decode(bytes, {&row[*GetDefinition().distribution_column], 1});
 }
 
 std::string StoredTable::DescribeFailingRow(RowView row, const EvaluationContext& context) const {
@@ -148,6 +158,11 @@ void StoredTable::ComputeRowKey(RowView row, std::string& key) const {
   }
 }
 
+BucketId StoredTable::ComputeBucket(RowView row) const {
+  const TableDefinition& table = GetDefinition();
+  return table.IsReplicated() ? kReplicatedBucket : GetBucket(row[*table.distribution_column]);
+}
+
 Result<std::optional<IndexEntry>> StoredTable::ComputeEntry(
     const IndexDefinition& index, RowView row, std::string_view row_key,
     const EvaluationContext& context) const {
@@ -155,11 +170,12 @@ Result<std::optional<IndexEntry>> StoredTable::ComputeEntry(
     ASSIGN_OR_RETURN(const bool is_included, EvaluatePredicate(*index.predicate, row, context));
     if (!is_included) return std::optional<IndexEntry>();
   }
-  IndexEntry entry{.is_unique = index.is_unique};
+  IndexEntry entry{.is_unique = index.is_unique, .bucket = ComputeBucket(row)};
   StartKey(index.storage_id, entry.key);
   for (const IndexKey& part : index.keys) {
     ASSIGN_OR_RETURN(const Value value, Evaluate(*part.expression, row, context));
     if (value.IsNull() && !index.is_nulls_not_distinct) entry.is_unique = false;
+    if (index.is_global && &part == index.keys.data()) entry.bucket = GetBucket(value);
     AppendKey(value, part.order, entry.key);
   }
   // Without its StorageId, the row key starts with a byte below kKeyUpperBound.

@@ -53,6 +53,7 @@ struct IndexEntry {
   std::string key;
   std::string value;
   bool is_unique = false;  // `key` does not include the row key.
+  BucketId bucket = 0;
 
   bool operator==(const IndexEntry&) const = default;
 };
@@ -74,12 +75,15 @@ class StoredTable {
   bool UsesSettings() const;
 
   Status DecodeRow(std::string_view bytes, Row& row) const;
+  // Sets only the column of `row` that ComputeBucket() reads.
+  Status DecodeDistributionColumn(std::string_view bytes, Row& row) const;
   // Enforces NOT NULL and CHECK.
   // A domain constrains only the columns for which `is_assigned` holds.
   Status CheckRow(RowView row, const EvaluationContext& context,
                   absl::FunctionRef<bool(ColumnPosition)> is_assigned) const;
   // Leaves `key` unchanged if the table has no clustered index.
   void ComputeRowKey(RowView row, std::string& key) const;
+  BucketId ComputeBucket(RowView row) const;
   // Returns nothing if a partial index excludes the row.
   Result<std::optional<IndexEntry>> ComputeEntry(const IndexDefinition& index, RowView row,
                                                  std::string_view row_key,
@@ -99,6 +103,7 @@ class StoredTable {
   struct State {
     TableDefinition definition;
     ColumnReader reader;
+    ColumnReader distribution_reader;
     const IndexDefinition* clustered_index = nullptr;
   };
 

@@ -36,25 +36,26 @@ class EntryWriter {
 
   Task<Status> Insert(const IndexEntry& entry, RowView row) const {
     CO_RETURN_IF_ERROR(index_.CheckAcceptsKeys());
-    CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
+    CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                        co_await shard_.Insert(entry.key, entry.value, entry.bucket));
     if (is_inserted) co_return {};
     if (entry.is_unique) co_return table_.MakeDuplicateError(index_, row, false, state_.context);
     // The entry belongs to the row that had this row key before the current command. Its deletion
     // is in a later batch, and skips the entry once it is written here.
     CO_ASSIGN_OR_RETURN(std::ignore, co_await LockEntry(entry, LockWaitPolicy::kWait));
-    co_return shard_.Write(entry.key, entry.value);
+    co_return shard_.Write(entry.key, entry.value, entry.bucket);
   }
 
   Task<Status> Delete(const IndexEntry& entry) const {
     // A backfill does not lock rows, and the lock of a global entry's row is on another group.
     if (!entry.is_unique && !index_.is_global && index_.state == BuildState::kValid)
-      co_return shard_.DeleteUnlockedEntry(entry.key);
+      co_return shard_.DeleteUnlockedEntry(entry.key, entry.bucket);
     CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
     // A command changes no row that it has written, so this entry belongs to another row.
     if (locked.is_written_by_current_command) co_return {};
     // During a build, the key can belong to a duplicate of a row that has no entry yet.
     if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
-    co_return shard_.Write(entry.key, std::nullopt);
+    co_return shard_.Write(entry.key, std::nullopt, entry.bucket);
   }
 
   Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
@@ -76,7 +77,8 @@ class EntryWriter {
 
  private:
   Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row) const {
-    CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard_.Insert(entry.key, entry.value));
+    CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                        co_await shard_.Insert(entry.key, entry.value, entry.bucket));
     if (is_inserted || !entry.is_unique) co_return {};
     CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
     if (locked.value && HaveSameRowKey(*locked.value, entry.value)) co_return {};
@@ -271,6 +273,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     const bool has_old_row = operation_.kind != WriteKind::kInsert;
     bool has_new_row = operation_.kind != WriteKind::kDelete;
 
+    BucketId old_bucket = 0;
     if (has_old_row) {
       const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
       Task<Result<LockedRow>> lock = has_new_row && AssignsUniqueColumn()
@@ -278,7 +281,10 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                                          : shard.Lock(old_key, mode, LockWaitPolicy::kWait);
       CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await lock);
       if (!locked.value || locked.is_written_by_current_command) co_return false;
-      if (has_new_row || has_entries) CO_RETURN_IF_ERROR(table.DecodeRow(*locked.value, row_));
+      CO_RETURN_IF_ERROR(has_new_row || has_entries
+                             ? table.DecodeRow(*locked.value, row_)
+                             : table.DecodeDistributionColumn(*locked.value, row_));
+      old_bucket = table.ComputeBucket(row_);
       if (has_entries) old_row_ = row_;
     }
     if (has_new_row) {
@@ -293,11 +299,12 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                           co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
     }
     if (keeps_row_key) {
-      CO_RETURN_IF_ERROR(shard.Write(key_, value_));
+      CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket));
     } else {
-      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt));
+      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket));
       if (has_new_row) {
-        CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await shard.Insert(key_, value_));
+        CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                            co_await shard.Insert(key_, value_, table.ComputeBucket(row_)));
         if (!is_inserted) co_return MakeDuplicateRowError();
       }
     }

@@ -115,6 +115,19 @@ void AddNewKeys(PlanBuilder& builder, Subplan& plan, RowChange change, bool is_d
   }
 }
 
+// Gives a row a new ID if its distribution value changes, because a key never changes its bucket.
+void AddMovedRowId(PlanBuilder& builder, Subplan& plan, RowChange& change) {
+  const StatementAnalysis& analysis = builder.GetAnalysis();
+  RowImage& row = *change.new_row;
+  const ExpressionPtr unchanged_key = analysis.MakeReference(*row.key);
+  AddRowKey(builder, plan, *change.table, row);
+  const ExpressionPtr is_moved = MakeGuard(
+      {change.is_update, MakeDifference(builder, change, *change.table->distribution_column)});
+  const ExpressionPtr key =
+      MakeConditional(is_moved, analysis.MakeReference(*row.key), unchanged_key);
+  row.key = builder.ComputeColumns(plan, {&key, 1}).front();
+}
+
 // Queues the rows of `plan` for an InsertionStep.
 void AddInsertionStep(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   const std::optional<ColumnSet> column_set = GetFollowUpColumns(change);
@@ -323,8 +336,10 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   return columns;
 }
 
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
+  if (table.FindClusteredIndex() == nullptr && !ListMovingPositions(change).empty())
+    AddMovedRowId(builder, plan, change);
   for (const IndexDefinition& index : table.indexes) {
     if (change.old_row && NeedsEntryWrites(change, index))
       AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);

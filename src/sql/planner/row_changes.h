@@ -68,7 +68,7 @@ void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change
 std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change);
 // Inserts the rows of a plain INSERT and those that an update moves, maintains global indexes and
 // delayed unique keys, and queues the work of foreign keys.
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change);
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change);
 
 // Whether the update of `change` can alter one of `positions`. True for an insertion or deletion.
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions);

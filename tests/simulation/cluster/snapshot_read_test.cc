@@ -85,7 +85,7 @@ class SnapshotReaderTest : public testing::Test {
 
   Simulation simulation_{{}};
   RecordingHandler handler_;
-  coordinator::SnapshotCache snapshots_;
+  coordinator::SnapshotCache snapshots_{/*initial_group_count=*/1};
   std::optional<PrimaryLink> primary_link_;
   std::optional<coordinator::SnapshotReader> reader_;
 };

@@ -169,7 +169,8 @@ TEST_F(GroupStateTest, ReplayDoesNotRepeatAStoredCommit) {
   std::string buffer;
   // A repeated write-back would record 2 as the successor of 3, and so keep 3 as superseded.
   const auto history = GetState().GetRowStore().ReadHistory("a", ReadMode::kBlocking, buffer);
-  EXPECT_EQ(RowStore::FindVisibleValue(*history, Snapshot(0, 4, {1, 2})), std::nullopt);
+  EXPECT_EQ(RowStore::FindVisibleValue(*history, {Snapshot(0, 4, {1, 2}), ~BucketSet()}),
+            std::nullopt);
   EXPECT_EQ(GetStoredWriter("a"), 3);
 }
 

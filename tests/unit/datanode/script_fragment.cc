@@ -47,11 +47,12 @@ class ScriptExecution final : public FragmentExecution {
       co_return FormatValue(value);
     }
     if (name == "insert") {
-      CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, words[2]));
+      CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                          co_await access_.Insert(key, words[2], /*bucket=*/0));
       co_return is_inserted ? "ok" : "exists";
     }
     if (name == "erase") {
-      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt));
+      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0));
       co_return "ok";
     }
     co_return co_await LockRow(key, words);
@@ -67,8 +68,10 @@ class ScriptExecution final : public FragmentExecution {
                                                            : LockWaitPolicy::kWait;
     CO_ASSIGN_OR_RETURN(const LockedRow row, co_await access_.Lock(key, mode, policy));
     if (row.is_skipped) co_return "skipped";
-    if (row.value && name == "update") CO_RETURN_IF_ERROR(access_.Write(key, words[2]));
-    if (row.value && name == "delete") CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt));
+    if (row.value && name == "update")
+      CO_RETURN_IF_ERROR(access_.Write(key, words[2], /*bucket=*/0));
+    if (row.value && name == "delete")
+      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0));
     co_return FormatValue(row.value);
   }
 
@@ -76,7 +79,8 @@ class ScriptExecution final : public FragmentExecution {
     int inserted_count = 0;
     for (int index = 0, count = std::stoi(words[2]); index < count; ++index) {
       const std::string key = EncodeScriptKey(fmt::format("{}{:05}", words[1], index));
-      CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, words[3]));
+      CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                          co_await access_.Insert(key, words[3], /*bucket=*/0));
       inserted_count += is_inserted ? 1 : 0;
     }
     co_return std::to_string(inserted_count);

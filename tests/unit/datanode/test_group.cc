@@ -151,7 +151,7 @@ Result<std::map<std::string, std::string>> TestGroup::ReadReplica(int member_ind
         ->GetReplicaReader()
         .ReadSlice(
             snapshot, prepared_index, range,
-            [&](const KeyValue& row) {
+            [&](const KeyValue& row, BucketId) {
               CHECK(rows.emplace(row.key.substr(sizeof(StorageId)), row.value).second);
             },
             [&](Result<KeyRange> result) { remaining_range = std::move(result); });

@@ -74,14 +74,19 @@ Task<Result<LockedRow>> MemoryShard::ProbeRow(std::string_view key) {
                           entry != group_.writes.end() && entry->second.contains(command_id_)};
 }
 
-Task<Result<bool>> MemoryShard::Insert(std::string_view key, std::string_view value) {
+Task<Result<bool>> MemoryShard::Insert(std::string_view key, std::string_view value,
+                                       BucketId bucket) {
   cluster_.locked_key_count += group_.locked_keys.emplace(key).second;
   if (Find(key, UINT32_MAX)) co_return false;
-  CO_RETURN_IF_ERROR(Write(key, value));
+  CO_RETURN_IF_ERROR(Write(key, value, bucket));
   co_return true;
 }
 
-Status MemoryShard::Write(std::string_view key, std::optional<std::string_view> value) {
+Status MemoryShard::Write(std::string_view key, std::optional<std::string_view> value,
+                          BucketId bucket) {
+  CHECK_EQ(cluster_.key_buckets_.emplace(key, bucket).first->second, bucket);
+  CHECK(!value || bucket == kReplicatedBucket ||
+        &cluster_.groups[bucket % cluster_.groups.size()] == &group_);
   group_.writes[std::string(key)][command_id_] = value;
   return {};
 }
@@ -151,8 +156,9 @@ class MemoryTransaction final : public Transaction {
     return cluster_.catalog_;
   }
   TransactionId GetId() const override { return id_; }
-  GroupId GetGroupCount() const override { return cluster_.groups.size(); }
-  GroupId GetGroupOfBucket(BucketId bucket) const override { return bucket % GetGroupCount(); }
+  std::shared_ptr<const BucketMap> GetBucketMap(const RetainedSnapshot*) const override {
+    return std::make_shared<BucketMap>(BucketMap::CreateInitial(cluster_.groups.size()));
+  }
   CommandId StartCommand() override { return ++last_command_id_; }
   void SetCatalogChange(CatalogChange change) override { change_ = std::move(change); }
 

@@ -61,8 +61,10 @@ class MemoryCluster final : public TransactionService {
   size_t locked_key_count = 0;
 
  private:
+  friend class MemoryShard;
   friend class MemoryTransaction;
 
+  std::map<std::string, BucketId, std::less<>> key_buckets_;
   TransactionId last_transaction_id_ = 0;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   std::map<ObjectId, uint64_t> counters_;
@@ -80,8 +82,10 @@ class MemoryShard final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view /*key*/, LockMode /*mode*/) override {}
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
+  // Aborts if `key` has had another bucket, or if a row is written to the wrong group.
+  Status Write(std::string_view key, std::optional<std::string_view> value,
+               BucketId bucket) override;
 
  private:
   friend class MemoryCursor;
