@@ -49,6 +49,11 @@ The next step is to send such a condition with the write.
 
 ## Triggers
 
-They are not built yet. The design: the table's definition holds them, so the manager validates writers against them. The binder puts BEFORE row triggers below the write.
-The planner queues AFTER events where it queues foreign keys, which COPY, upserts and referential actions all pass. The execution fires them after its last response, so they may write its table.
-Deferred events join the pending checks.
+The table's definition holds them, so the manager validates writers against them. The planner queues AFTER events where it queues foreign keys, which COPY, upserts and referential actions all pass.
+The execution fires them after its last response, so they may write its table. Deferred events join the pending checks.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| BEFORE row triggers | Projections that the planner adds between the row's lock and its write | The first draft added them in the binder. It could not reach an upsert's update or a referential action, and ran before the lock |
+| Columns that a trigger assigns | Derived from the body, and stored with the trigger | All columns, as in that draft: each `updated_at` trigger made its UPDATE a change of keys, during which a function may not read the table |
+| Transition tables | An array parameter of each query, so no operator changed. They cannot spill | A buffer shared between executions |

@@ -171,6 +171,7 @@ ExpressionPtr StatementBinder::UseColumn(const NamedExpression& column) {
 }
 
 ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
+  if (range.whole_row != nullptr) return range.whole_row;
   if (record_ != nullptr)
     recorded_expression_->column = {range.id, range.is_scalar ? 0 : ast::RangeColumn::kWholeRow};
   Expressions fields;

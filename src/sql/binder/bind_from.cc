@@ -127,7 +127,7 @@ Status StatementBinder::BindFromItem(Scope& scope, const ast::FromItem& item, Pl
 Status StatementBinder::BindRelationName(Scope& scope, const ast::FromItem& item, PlanNode& plan) {
   const auto& name = std::get<ast::QualifiedName>(item.node);
   ASSIGN_OR_RETURN(const bool is_common_table, ScanCommonTable(scope, name, plan));
-  if (is_common_table) return {};
+  if (is_common_table || ScanTransitionTable(scope, name, plan)) return {};
   const Result<Relation> relation = ResolveRelation(catalog_, *access_, name);
   if (relation.IsOk()) return BindRelation(scope, item, *relation, name, plan);
   if (!IsMissingSystemRelation(name.schema, name.name)) return relation.GetStatus();

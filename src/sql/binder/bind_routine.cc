@@ -110,6 +110,9 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
   if (overload == overloads.end()) return RoutineCall();
 
   const RoutineDefinition& routine = *overload->routine;
+  if (routine.IsTrigger())
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "trigger functions can only be called as triggers");
   if (routine.is_procedure != is_procedure || node.is_star || node.is_distinct || node.window ||
       node.filter || !node.order_by.empty()) {
     return MakeError(sql_state::kWrongObjectType,

@@ -24,6 +24,11 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
                                            StoredExpressionKind kind, const TableDefinition& table,
                                            const BindContext& context);
 
+// Returns a TriggerDefinition::condition.
+Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
+                                           const TableDefinition& table,
+                                           const BindContext& context);
+
 // Converts `value` as an assignment to `column` does. `description` names `value` in an error.
 Result<ExpressionPtr> CoerceToColumn(ExpressionResolver& resolver, ExpressionPtr value,
                                      const ColumnDefinition& column,

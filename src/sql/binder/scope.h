@@ -82,6 +82,7 @@ struct Range {
   // For a table or a view, the fields of a whole-row reference: its current columns under their own
   // names, whatever the column aliases are and whenever an enclosing view was created.
   std::optional<NamedExpressions> row_fields;
+  ExpressionPtr whole_row;  // If it is set, it is the result of a whole-row reference.
   std::optional<NamedExpression> system_column;  // Only its name finds it.
   bool are_columns_visible = true;  // False for the inputs of a join, which need their name.
   bool is_scalar = false;           // A function of one column, which its bare name denotes.

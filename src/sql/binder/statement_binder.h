@@ -31,6 +31,8 @@ class StatementBinder {
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
+  Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
+                                             const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
@@ -212,6 +214,10 @@ class StatementBinder {
   ExpressionResult FindVariable(const Scope& scope, const ast::NameList& names) const;
   bool ExpandVariable(const Scope& scope, const ast::NameList& names,
                       NamedExpressions& output) const;
+
+  // bind_trigger.cc
+  // Returns false if `name` denotes none.
+  bool ScanTransitionTable(Scope& scope, const ast::QualifiedName& name, PlanNode& plan);
 
   // bind_window.cc
   ExpressionResult BindWindowCall(Scope& scope, const ast::FunctionCall& node, ResolvedCall call);

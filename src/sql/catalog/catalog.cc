@@ -10,6 +10,7 @@
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/system_view_ids.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 
@@ -41,6 +42,8 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
+    for (const TriggerDefinition& trigger : table->triggers)
+      std::ranges::copy(ListTriggerRoutines(trigger), std::back_inserter(ids));
     for (const ColumnDefinition& column : table->columns) {
       std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
       std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));

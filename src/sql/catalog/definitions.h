@@ -229,6 +229,48 @@ auto& GetConstraintComment(auto& constraint) {
   }
 }
 
+struct TriggerDefinition {
+  // The bits of pg_trigger.tgtype.
+  enum Flag : uint8_t {
+    kRow = 1,
+    kBefore = 2,
+    kInsert = 4,
+    kDelete = 8,
+    kUpdate = 16,
+    kTruncate = 32
+  };
+  static constexpr ColumnPosition kWholeRow = kMaxColumnCount;
+
+  ObjectId id = 0;
+  std::string name;
+  ObjectId routine_id = 0;
+  std::vector<std::string> arguments;
+  uint8_t flags = 0;
+  std::vector<ColumnPosition> columns;  // UPDATE OF.
+  // WHEN, or null. A column reference holds twice the position or kWholeRow, plus 1 for NEW.
+  ExpressionPtr condition;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  std::string old_table_name;  // REFERENCING, or empty.
+  std::string new_table_name;
+  uint8_t firing_mode = 'O';  // As pg_trigger.tgenabled.
+  std::string comment;
+  // Derived from the function: its result differs from NEW and OLD only in these columns. Nothing
+  // if it can differ in any.
+  std::optional<std::set<std::string>> assigned_columns;
+
+  bool IsEnabled() const { return firing_mode == 'O' || firing_mode == 'A'; }
+  bool HasTransitionTable() const { return !old_table_name.empty() || !new_table_name.empty(); }
+  bool CanAssign(const ColumnDefinition& column) const {
+    return !assigned_columns || assigned_columns->contains(column.name);
+  }
+  bool Has(Flag flag) const { return (flags & flag) != 0; }
+
+  SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint,
+                   is_deferrable, is_initially_deferred, old_table_name, new_table_name, firing_mode, comment, assigned_columns)
+};
+
 struct TableDefinition : OwnedObject {
   StorageId storage_id = 0;
   std::vector<ColumnDefinition> columns;
@@ -243,6 +285,7 @@ struct TableDefinition : OwnedObject {
   std::vector<ForeignKeyDefinition> incoming_foreign_keys;
   // For each column whose domain has constraints: an expression that fails on a violation.
   std::vector<ExpressionPtr> domain_checks;
+  std::vector<TriggerDefinition> triggers;  // In order of name, in which they fire.
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
@@ -256,7 +299,7 @@ struct TableDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
-  SNAPSHARD_ADDED_FIELDS(domain_checks)
+  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers)
 };
 
 struct NamedColumn {

@@ -19,6 +19,11 @@ Task<Result<Value>> CallRoutine(const FunctionCall& call) {
                       "a user-defined function cannot run in this context");
 }
 
+int64_t GetTriggerDepth(const FunctionCall& call) {
+  auto* host = dynamic_cast<RoutineHost*>(call.context.host);
+  return host == nullptr ? 0 : host->GetTriggerDepth();
+}
+
 Result<std::unique_ptr<RowGenerator>> ScanSet(const FunctionCall& call) {
   return MakeListGenerator(call[0].AsArray().elements);
 }
@@ -47,9 +52,14 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
 }
 
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type) {
-  return {FindOverloads(routine.returns_set ? kSetScanName : kValueScanName).front(),
+  if (routine.returns_set) return MakeSetScan(result_type);
+  return {FindOverloads(kValueScanName).front(),
           {TypeId::kInternal},
           result_type};
+}
+
+BoundFunction MakeSetScan(Type element_type) {
+  return {FindOverloads(kSetScanName).front(), {TypeId::kInternal}, element_type};
 }
 
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
@@ -88,6 +98,7 @@ void RegisterRoutineCalls() {
     function.is_strict = false;
     function.is_variadic = !function.IsSetReturning();
   }
+  functions.push_back({"pg_trigger_depth", {}, kInt4, CallScalar<GetTriggerDepth>, Volatility::kStable});
   RegisterFunctions(std::move(functions));
 }
 

@@ -15,6 +15,7 @@ inline constexpr ObjectId kInlineRoutineId = 0;
 class RoutineHost {
  public:
   virtual Task<Result<Value>> CallRoutine(const FunctionCall& call) = 0;
+  virtual int64_t GetTriggerDepth() const = 0;
 
  protected:
   ~RoutineHost() = default;
@@ -25,6 +26,8 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
                               std::vector<ExpressionPtr> inputs);
 // Returns a set-returning function that takes the value of such a call, and yields each result.
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type);
+// The same for any array.
+BoundFunction MakeSetScan(Type element_type);
 
 // `expression` may be null.
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression);

@@ -11,6 +11,8 @@
 
 namespace snapshard::sql {
 
+inline constexpr ObjectId kTriggerTypeId = 2279;
+
 struct RoutineParameter {
   std::string name;
   ast::ParameterMode mode = ast::ParameterMode::kIn;
@@ -44,6 +46,7 @@ struct RoutineDefinition : OwnedObject {
   std::string cost;
   std::string row_count;
 
+  bool IsTrigger() const { return result_type_id == kTriggerTypeId; }
   const char* GetKindName() const { return is_procedure ? "procedure" : "function"; }
   // With the schema and the name, these identify the routine.
   std::vector<ObjectId> ListInputTypeIds() const {

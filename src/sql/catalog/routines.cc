@@ -68,6 +68,7 @@ DataType DataType::FromRow(Type type, const Value& row) {
 }
 
 DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
+  if (type_id == kTriggerTypeId) return {TypeId::kRecord};
   if (type_id >= kFirstUserObjectId && catalog.FindRelation(type_id).Exists())
     return {.type = TypeId::kRecord, .fields = ListColumnTypes(catalog.FindRelation(type_id))};
   const auto* user_type = catalog.Find<UserTypeDefinition>(type_id);

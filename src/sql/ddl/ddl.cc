@@ -2,6 +2,7 @@
 
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
+#include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
 namespace {
@@ -35,7 +36,7 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
   TableAccessSet reads;
   reads.Add({table_id, TableAccess::kRead});
   const auto table = context.catalog->GetTable(table_id);
-  if (!table->indexes.empty() || !table->foreign_keys.empty() ||
+  if (!table->indexes.empty() || !table->foreign_keys.empty() || !table->triggers.empty() ||
       !context.transaction.CanAccessTables(reads)) {
     co_return false;
   }
@@ -52,6 +53,17 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
   const Result<DdlEditor> editor =
       co_await EditCatalog(statement, context, catalog, kInvalidTransactionId);
   co_return editor.IsOk() && editor->GetAffectedTableIds() == trial.GetAffectedTableIds();
+}
+
+Task<Status> CallTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
+  for (const ExpressionPtr& call : calls)
+    CO_RETURN_IF_ERROR((co_await EvaluateAsync(*call, {}, context.evaluation)).GetStatus());
+  co_return Status();
+}
+
+Task<Status> FireTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
+  if (calls.empty()) co_return Status();
+  co_return co_await context.transaction.RunComputation(CallTriggers(std::move(calls), context));
 }
 
 Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
@@ -71,8 +83,11 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
     co_return co_await LockTables(table_ids, mode, context.transaction, context,
                                   /*has_deadlock_priority=*/false, /*protects_all_reads=*/true);
   }
+  CO_RETURN_IF_ERROR(co_await FireTriggers(trial.GetTriggerCalls(/*is_before=*/true), context));
+  std::vector<ExpressionPtr> after_calls = trial.GetTriggerCalls(/*is_before=*/false);
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));
+  CO_RETURN_IF_ERROR(co_await FireTriggers(std::move(after_calls), context));
   // The commit follows at once, and would otherwise abort the running writers.
   co_return context.is_only_statement
       ? co_await LockTables(table_ids, kAccessExclusive, context.transaction, context)

@@ -47,6 +47,10 @@ class DdlEditor {
   std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }
   uint32_t GetUsedIdCount() const { return next_id_ - options_.first_id; }
   std::vector<RowWork>& GetRowWork() { return row_work_; }
+  // The calls of the triggers that the statement fires before, or after, its change.
+  const std::vector<ExpressionPtr>& GetTriggerCalls(bool is_before) const {
+    return is_before ? before_trigger_calls_ : after_trigger_calls_;
+  }
   // The committed tables whose definitions the statement changes, or whose rows it scans.
   const std::set<ObjectId>& GetAffectedTableIds() const { return affected_table_ids_; }
   // The committed tables that the statement names as its target, even if it leaves them unchanged.
@@ -281,6 +285,16 @@ class DdlEditor {
   void RemoveRoutine(ObjectId id);
   void RemoveDependentRoutines(ObjectId id);
 
+  // triggers.cc
+  Status Apply(const ast::CreateTrigger& statement);
+  Status Apply(const ast::AlterTrigger& statement);
+  Status SetTriggerMode(TableDefinition table, const ast::AlterTableAction& action);
+  // Updates what the triggers of `routine` derive from its body.
+  void UpdateTriggers(const RoutineDefinition& routine);
+  void AddTruncateTriggers(const TableDefinition& table);
+  void RemoveTriggersIf(ObjectId table_id,
+                        absl::FunctionRef<bool(const TriggerDefinition&)> predicate);
+
   // roles.cc
   Status Apply(const ast::DefineRole& statement);
   Status Apply(const ast::DropRole& statement);
@@ -306,6 +320,8 @@ class DdlEditor {
   Options options_;
   ObjectId next_id_;
   std::vector<RowWork> row_work_;
+  std::vector<ExpressionPtr> before_trigger_calls_;
+  std::vector<ExpressionPtr> after_trigger_calls_;
   std::vector<Error> notices_;
   ObjectId new_table_id_ = 0;  // The table being created, which has no rows.
   // A new column that has `value` in every row.

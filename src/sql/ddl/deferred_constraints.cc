@@ -55,13 +55,17 @@ Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
     size_t match_count = 0;
     for (const TableDefinition* table : catalog.List<TableDefinition>()) {
       if (table->schema_id != schema->id) continue;
-      VisitConstraints(*table, [&](const auto& member) {
+      const auto add_member = [&](const auto& member) {
         if (member.name != name.name) return;
         ++match_count;
         if constexpr (requires { member.is_deferrable; }) {
           if (member.is_deferrable) key_ids.push_back(member.id);
         }
-      });
+      };
+      VisitConstraints(*table, add_member);
+      for (const TriggerDefinition& trigger : table->triggers) {
+        if (trigger.is_constraint) add_member(trigger);
+      }
     }
     if (must_be_deferrable && match_count > key_ids.size() - previous_id_count) {
       return MakeError(sql_state::kWrongObjectType, R"(constraint "{}" is not deferrable)",

@@ -6,6 +6,7 @@
 
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 
@@ -256,6 +257,7 @@ Status DdlEditor::DropColumn(ObjectId table_id, ColumnPosition position, bool is
 }
 
 void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
+  RemoveTriggersIf(table_id, [&](const auto& trigger) { return UsesColumn(trigger, position); });
   for (const ObjectId view_id : ListDependentViews(table_id, position)) RemoveDependent(view_id);
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition other = 0; other < original->columns.size(); ++other) {

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
+#include "sql/catalog/triggers.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/routine/validation.h"
 
@@ -144,6 +145,13 @@ Status DdlEditor::AddParameter(const ast::RoutineParameter& node,
 Status DdlEditor::SetResultType(const ast::CreateRoutine& statement,
                                 RoutineDefinition& routine) const {
   ObjectId& id = routine.result_type_id;
+  if (statement.result_type && statement.result_type->type.name.name == "trigger") {
+    id = kTriggerTypeId;
+    if (routine.language == "plpgsql" && routine.parameters.empty() && !routine.returns_set)
+      return {};
+    return MakeDefinitionError(
+        "a trigger function must be in PL/pgSQL, have no parameters and return no set");
+  }
   for (const RoutineParameter& parameter : routine.parameters) {
     if (parameter.IsOutput())
       id = id != 0 || routine.is_procedure ? Type(TypeId::kRecord).GetOid() : parameter.type_id;
@@ -205,6 +213,7 @@ Status DdlEditor::StoreRoutine(const RoutineDefinition& routine) {
     return MakeError(sql_state::kDuplicateFunction,
                      R"(function "{}" already exists with same argument types)", routine.name);
   Store(routine.id, routine);
+  if (routine.IsTrigger()) UpdateTriggers(routine);
   return {};
 }
 
@@ -282,6 +291,8 @@ void DdlEditor::RemoveRoutine(ObjectId id) {
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   RemoveDefaultsThatUse(id, ListCalledRoutines);
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
+    RemoveTriggersIf(table->id, [&](const auto& trigger) { return std::ranges::count(ListTriggerRoutines(trigger), id) > 0; });
 }
 
 void DdlEditor::RemoveDependentRoutines(ObjectId id) {

@@ -186,6 +186,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   // Foreign keys are validated separately where a value changes, and existing rows may violate a
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
+  target->triggers.clear();
   target->foreign_keys.clear();
   target->incoming_foreign_keys.clear();
   std::erase_if(target->checks,

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/portable_definitions.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
@@ -92,6 +93,7 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kValidateConstraint:
     case kDistributeByHash:
     case kDistributeByReplication:
+    case kSetTriggerMode:
     case kSetOwner:
       return Pass::kOther;
   }
@@ -154,6 +156,7 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
     return SetOwner(catalog_->FindRelation(table_id), action.name);
   TableDefinition table = CopyTable(table_id);
   if (action.kind == ActionKind::kAddColumn) return AddColumn(std::move(table), action);
+  if (action.kind == ActionKind::kSetTriggerMode) return SetTriggerMode(std::move(table), action);
   if (action.kind == ActionKind::kAddConstraint)
     return AddConstraints(table_id, action.constraints);
   if (action.kind == ActionKind::kDropConstraint) return DropConstraint(table_id, action);
@@ -354,6 +357,10 @@ Status DdlEditor::ApplyDropsAndTypeChanges(ObjectId table_id,
 
 Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                                 const ast::AlterTableAction& action) {
+  if (std::ranges::any_of(table.triggers,
+                          [&](const auto& trigger) { return UsesColumn(trigger, position); }))
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "cannot alter type of a column used in a trigger definition");
   const bool is_generation_input = std::ranges::any_of(
       table.columns, [&](const auto& other) { return UsesColumn(other.default_value, position); });
   if (is_generation_input || !ListDependentViews(table.id, position).empty()) {

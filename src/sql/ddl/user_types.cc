@@ -215,6 +215,7 @@ void DdlEditor::RemoveTypeUses(ObjectId table_id, ObjectId type_id) {
   const auto uses_type = [&](const ExpressionPtr& expression) {
     return UsesType(expression, type_id);
   };
+  RemoveTriggersIf(table_id, [&](const auto& trigger) { return uses_type(trigger.condition); });
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition position = 0; position < original->columns.size(); ++position) {
     const ColumnDefinition& column = original->columns[position];

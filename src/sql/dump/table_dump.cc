@@ -1,6 +1,7 @@
 #include "sql/dump/table_dump.h"
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/dump/violation_queries.h"
@@ -31,6 +32,7 @@ class TableDumper {
     for (const CheckDefinition& check : table_.checks)
       AddConstraint(check, statements_.expressions);
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
+    for (const TriggerDefinition& trigger : table_.triggers) AddTrigger(trigger);
     statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
                                                fmt::join(elements_, ", "), FormatDistribution()));
     if (const IndexDefinition* key = table_.FindPrimaryKey())
@@ -119,6 +121,16 @@ class TableDumper {
     if (key.state != BuildState::kValid) return;
     violation_queries_[FormatAddConstraint(key)] =
         FormatViolationQuery(catalog_, table_, key, KeySelection::kPartition);
+  }
+
+  void AddTrigger(const TriggerDefinition& trigger) {
+    std::vector<std::string>& statements = statements_.after_data;
+    const std::string name = QuoteIdentifier(trigger.name);
+    statements.push_back(FormatTrigger(catalog_, access_, table_, trigger));
+    AddComment("TRIGGER", name + " ON " + name_, trigger.comment, statements);
+    for (const auto& [mode, clause] : {std::pair('D', "DISABLE"), std::pair('A', "ENABLE ALWAYS"), std::pair('R', "ENABLE REPLICA")}) {
+      if (trigger.firing_mode == static_cast<uint8_t>(mode)) statements.push_back(fmt::format("ALTER TABLE {} {} TRIGGER {}", name_, clause, name));
+    }
   }
 
   void AddViolationQuery(const std::string& statement, const IndexDefinition& index) {

@@ -44,6 +44,7 @@ bool IsStatementError(SqlState code) {
 }
 
 RoutineUse GetRoutineUse(const ExecutablePlan& plan) {
+  if (!plan.triggers.calls.empty()) return RoutineUse::kOther;
   size_t count = CountCalls(plan.root);
   for (const InitialStep& step : plan.initial_steps) count += CountCalls(step.node);
   for (const InsertionStep& step : plan.insertion_steps) count += CountCalls(step.node);

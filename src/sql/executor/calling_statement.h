@@ -21,6 +21,8 @@ class CallingStatement {
   // As in ExecutionArguments.
   virtual bool IsLastStatement() const = 0;
   virtual bool IsPartOfDdl() const = 0;
+  // Whether it has no request left, and only fires AFTER triggers.
+  virtual bool HasFinishedRequests() const = 0;
   // Reads the outcomes of all writes that it has sent.
   virtual Task<Status> AwaitWrites() = 0;
 

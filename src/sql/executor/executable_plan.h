@@ -7,6 +7,7 @@
 
 #include "sql/executor/pending_checks.h"
 #include "sql/executor/physical_plan.h"
+#include "sql/executor/triggers.h"
 #include "txn/table_access.h"
 
 namespace snapshard::sql {
@@ -59,6 +60,7 @@ struct ExecutablePlan {
   std::vector<InsertionStep> insertion_steps;
   std::vector<DeferredStep> deferred_steps;
   std::vector<BufferPlan> buffers;
+  TriggerPlan triggers;
   // The statement's parameters, followed by those that the plan sets.
   std::vector<std::string> parameter_names;
   size_t statement_parameter_count = 0;

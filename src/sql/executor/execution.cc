@@ -37,6 +37,7 @@ class StatementExecution final : public Execution, private CallingStatement {
         is_part_of_ddl_(arguments.is_part_of_ddl),
         has_current_snapshot_(arguments.has_current_snapshot) {
     if (arguments.pending_checks != nullptr) {
+      transaction_checks_ = arguments.pending_checks;
       const auto is_deferrable = [](const DeferredStep& step) {
         return step.deferrable_check.has_value();
       };
@@ -117,6 +118,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   }
   bool IsLastStatement() const override { return coordinator_.is_last_statement; }
   bool IsPartOfDdl() const override { return is_part_of_ddl_; }
+  bool HasFinishedRequests() const override { return has_finished_requests_; }
   Task<Status> AwaitWrites() override { return AwaitPendingWrites(state_, 0); }
 
   // A commit can be acknowledged before a data node has its decision. NOWAIT and SKIP LOCKED must
@@ -156,6 +158,10 @@ class StatementExecution final : public Execution, private CallingStatement {
     if (!has_current_snapshot && NeedsFinishedHolders())
       CO_RETURN_IF_ERROR(co_await coordinator_.transaction.TakeLatestSnapshot());
     if (!root_) {
+      if (!plan_->triggers.calls.empty()) {
+        triggers_ = std::make_unique<TriggerRunner>(plan_->triggers, state_);
+        CO_RETURN_IF_ERROR(co_await triggers_->FireBeforeTriggers(std::nullopt));
+      }
       if (!plan_->initial_steps.empty()) CO_RETURN_IF_ERROR(co_await RunInitialSteps());
       root_ = CreateOperator(plan_->root, state_);
     }
@@ -177,6 +183,9 @@ class StatementExecution final : public Execution, private CallingStatement {
     coordinator_.ReportLastRequest();
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
+    has_finished_requests_ = true;
+    if (triggers_ != nullptr)
+      CO_RETURN_IF_ERROR(co_await triggers_->FireAfterTriggers(transaction_checks_));
     state_.ClearBuffers();
     if (stored_rows_) co_return ReadStoredRows(batch);
     is_finished_ = true;
@@ -262,6 +271,7 @@ class StatementExecution final : public Execution, private CallingStatement {
         CO_RETURN_IF_ERROR(pending_checks_->AddRows(*check, rows, state_.memory_budget_bytes));
         continue;
       }
+      if (triggers_ != nullptr) CO_RETURN_IF_ERROR(co_await triggers_->FireBeforeTriggers(step->queue_buffer));
       CO_RETURN_IF_ERROR(co_await StartStepCommand(*step));
       state_.GetBuffer(step->input_buffer).rows = std::move(rows);
       const ScopedValue is_last_statement(coordinator_.is_last_statement,
@@ -307,6 +317,8 @@ class StatementExecution final : public Execution, private CallingStatement {
   CoordinatorState coordinator_;
   ExecutionState state_;
   OperatorPtr root_;
+  std::unique_ptr<TriggerRunner> triggers_;
+  std::unique_ptr<PendingChecks>* transaction_checks_ = nullptr;
   PendingChecks* pending_checks_ = nullptr;
   uint32_t remaining_ordered_lock_count_ = 0;
   SnapshotVersion catalog_version_ = 0;  // Of the retained snapshot.
@@ -315,6 +327,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;
+  bool has_finished_requests_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;
   size_t next_stored_row_ = 0;

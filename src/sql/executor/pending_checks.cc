@@ -49,12 +49,32 @@ void PendingChecks::MarkAsChecked(ObjectId key_id) {
   state_.checked_segment_counts[key_id] = state_.segment_count = segments_.size();
 }
 
+void PendingChecks::AddEvent(TriggerEvent event) {
+  events_.push_back(std::move(event));
+  state_.event_count = events_.size();
+  event_charge_.SetSize(static_cast<int64_t>(events_.capacity() * sizeof(TriggerEvent)));
+}
+
+std::optional<TriggerEvent> PendingChecks::TakeEventIfDue(size_t index, bool is_commit) {
+  TriggerEvent& event = events_[index];
+  if (event.firing_number != 0 || (!is_commit && IsDeferred(*event.trigger.check)))
+    return std::nullopt;
+  event.firing_number = ++state_.fired_event_count;
+  return event;
+}
+
 PendingChecks::State PendingChecks::SaveState() {
   state_.segment_count = segments_.size();
   return state_;
 }
 
 void PendingChecks::RestoreState(State state) {
+  events_.resize(state.event_count);
+  if (state.fired_event_count < state_.fired_event_count) {
+    for (TriggerEvent& event : events_) {
+      if (event.firing_number > state.fired_event_count) event.firing_number = 0;
+    }
+  }
   state_ = std::move(state);
   segments_.resize(state_.segment_count);
 }

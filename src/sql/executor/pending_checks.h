@@ -5,7 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "common/query_memory.h"
 #include "sql/executor/row_buffer.h"
+#include "sql/expression/expression.h"
 #include "txn/identifiers.h"
 
 namespace snapshard::sql {
@@ -21,7 +23,20 @@ struct DeferrableCheck {
   auto operator<=>(const DeferrableCheck&) const = default;
 };
 
-// One transaction's SET CONSTRAINTS modes, and the key values whose checks it has deferred.
+struct TriggerCall {
+  ExpressionPtr expression;  // Over a row in the order of TriggerInput.
+  std::optional<DeferrableCheck> check;  // If it is deferrable. `key_id` is the trigger's ID.
+  std::optional<uint32_t> transition_buffer;
+};
+
+struct TriggerEvent {
+  TriggerCall trigger;
+  std::array<Value, 2> rows;  // OLD and NEW.
+  size_t firing_number = 0;  // 0 until it has fired.
+};
+
+// One transaction's SET CONSTRAINTS modes, and the key values and trigger events that it has
+// deferred.
 class PendingChecks {
  public:
   struct Segment {
@@ -34,6 +49,8 @@ class PendingChecks {
     std::optional<bool> defers_all;
     std::map<ObjectId, bool> defers_key;
     size_t segment_count = 0;
+    size_t event_count = 0;
+    size_t fired_event_count = 0;
     std::map<ObjectId, size_t> checked_segment_counts;  // By key ID.
   };
 
@@ -47,11 +64,18 @@ class PendingChecks {
   std::map<DeferrableCheck, std::vector<RowBuffer*>> ListUncheckedRows();
   void MarkAsChecked(ObjectId key_id);
 
+  void AddEvent(TriggerEvent event);
+  size_t GetEventCount() const { return events_.size(); }
+  // Returns nothing if the event has fired or stays deferred. Otherwise it counts as fired.
+  std::optional<TriggerEvent> TakeEventIfDue(size_t index, bool is_commit);
+
   State SaveState();
   void RestoreState(State state);
 
  private:
   State state_;
+  std::vector<TriggerEvent> events_;
+  MemoryCharge event_charge_;
   std::vector<Segment> segments_;  // Those below `state_.segment_count` take no more rows.
 };
 

@@ -54,6 +54,7 @@ StoredTable::StoredTable(TableDefinition definition) {
     if (!is_kept) column.default_value = nullptr;
   }
   definition.grants.clear();
+  definition.triggers.clear();
   definition.foreign_keys.clear();
   definition.incoming_foreign_keys.clear();
 

@@ -191,15 +191,18 @@ struct AlterTableAction {
     kDropConstraint,
     kDistributeByHash,
     kDistributeByReplication,
+    kSetTriggerMode,
     kSetOwner
   };
   Kind kind = Kind::kAddColumn;
-  std::string name;  // Of the column, the constraint or the new owner.
+  std::string name;  // Of the column, the constraint, the trigger or the new owner.
   ColumnDefinition column;
   std::vector<Constraint> constraints;
   ExpressionPointer conversion;  // The USING expression of kSetType.
   bool is_conditional = false;   // IF EXISTS or IF NOT EXISTS.
   bool is_cascade = false;
+  char trigger_mode = 'O';  // As pg_trigger.tgenabled. An empty `name` denotes all triggers.
+  bool includes_foreign_keys = false;  // TRIGGER ALL.
 };
 
 struct AlterTable {
@@ -324,7 +327,7 @@ struct Ddl {
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
-               GrantExecution, DoBlock, AlterSetting>
+               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

@@ -75,6 +75,31 @@ struct DropRoutines {
   bool is_cascade = false;
 };
 
+struct CreateTrigger {
+  std::string name;
+  QualifiedName table;
+  QualifiedName function;
+  std::vector<std::string> arguments;
+  uint8_t flags = 0;  // As in pg_trigger.tgtype.
+  NameList columns;
+  ExpressionPointer condition;
+  bool has_or_replace = false;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  std::string old_table_name;
+  std::string new_table_name;
+};
+
+// DROP TRIGGER, unless it has a new name or a comment.
+struct AlterTrigger {
+  std::string name;
+  QualifiedName table;
+  bool has_if_exists = false;
+  std::optional<std::string> new_name;
+  std::optional<std::string> comment;
+};
+
 // GRANT and REVOKE of EXECUTE.
 struct GrantExecution {
   bool is_grant = true;

@@ -11,6 +11,7 @@ namespace snapshard::sql {
 
 ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
   if (auto statement = ConvertRoutineDdl(node)) return *std::move(statement);
+  if (auto statement = ConvertTriggerDdl(node)) return *std::move(statement);
   switch (node->type) {
     case T_CreateStmt:
       return ConvertCreateTable(CastNode<CreateStmt>(node));

@@ -34,7 +34,6 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_SetAccessMethod, "SET ACCESS METHOD"},
       {AT_SetTableSpace, "SET TABLESPACE"},
       {AT_ReplaceRelOptions, "with storage parameters"},
-      {AT_DisableTrigUser, "ENABLE or DISABLE TRIGGER"},
       {AT_DisableRule, "ENABLE or DISABLE RULE"},
       {AT_DropInherit, "INHERIT"},
       {AT_DropOf, "OF"},
@@ -178,6 +177,22 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       break;
     case AT_DropConstraint:
       action.kind = kDropConstraint;
+      break;
+    case AT_DisableTrig:
+    case AT_DisableTrigAll:
+    case AT_DisableTrigUser:
+      action.kind = kSetTriggerMode;
+      action.trigger_mode = 'D';
+      action.includes_foreign_keys = node.subtype == AT_DisableTrigAll;
+      break;
+    case AT_EnableAlwaysTrig:
+    case AT_EnableReplicaTrig:
+      action.trigger_mode = node.subtype == AT_EnableAlwaysTrig ? 'A' : 'R';
+      [[fallthrough]];
+    case AT_EnableTrig:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
+      action.kind = kSetTriggerMode;
       break;
     case AT_ChangeOwner:
       action.kind = kSetOwner;

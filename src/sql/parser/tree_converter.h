@@ -150,6 +150,13 @@ class TreeConverter {
   ast::Query ConvertCall(const CallStmt& node);
   StatementNode ConvertDo(const DoStmt& node);
 
+  // convert_trigger.cc
+  ast::Ddl ConvertCreateTrigger(const CreateTrigStmt& node);
+  // Returns nothing unless `node` is a statement on a trigger.
+  std::optional<ast::Ddl> ConvertTriggerDdl(const Node* node);
+  // Splits `[schema.]table.member`.
+  std::pair<ast::QualifiedName, std::string> ConvertMemberName(const Node* node);
+
   // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   static std::optional<ast::Ddl> ConvertConditionalDdl(const std::string& body);

@@ -35,6 +35,11 @@ class ForeignKeyPlanner {
   PhysicalNode BuildPendingCheckRoot(ForeignKeyDefinition key, bool is_removal);
   // Plans a step for each queue, including the queues that referential actions fill.
   void BuildSteps();
+  // The DeferredStep::queue_buffer of the referential action that is being built.
+  std::optional<uint32_t> FindCurrentActionQueue() const {
+    if (current_action_ == nullptr) return std::nullopt;
+    return current_action_->result.queue_buffer;
+  }
   bool IsBuildingSteps() const { return is_building_steps_; }
 
  private:

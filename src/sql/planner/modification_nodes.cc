@@ -4,6 +4,7 @@
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/on_demand_locks.h"
 #include "sql/planner/row_changes.h"
+#include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -41,10 +42,33 @@ const Join* FindTargetLookup(PlanBuilder& builder, const PlanNode& input,
   return is_lookup && builder.IsSelfContained(MakeAnd(std::move(conjuncts))) ? join : nullptr;
 }
 
+void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const physical::LockKey& lock,
+             ApplyKind kind = ApplyKind::kSemi, const ExpressionPtr& guard = nullptr) {
+  RunOnGroups(builder, plan, route, guard, kind, [&](Subplan& row) { builder.AddNode(row, lock); });
+}
+
+void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, const RowImage& row, const physical::LockKey& lock) {
+    // One replica decides between competing lockers, and the others exclude foreign key checks.
+    if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
+    AddLock(builder, plan, GetRowRoute(builder, table, row), lock);
+}
+
+// Locks the old rows of `change`, and removes the repetitions that a join can yield.
+void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  const TableDefinition& table = *change.table;
+  const bool removes_key = !change.new_row || std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
+    return IsReferenceable(index) && std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) != change.written_positions.end();
+  });
+  const physical::LockKey lock{.key = *change.old_row->key, .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate, .table_name = table.name};
+  AddRowLock(builder, plan, table, *change.old_row, lock);
+  builder.Gather(plan);
+  if (!YieldsAtMostOneRow(plan.node)) builder.AddNode(plan, physical::Distinct{{*change.old_row->key}});
+}
+
 // Applies `change` to the rows of the node's child. `new_values` computes the assigned columns.
 Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference& target,
                           RowChange& change, const std::vector<ComputedColumn>& new_values,
-                          ColumnSet columns) {
+                          ColumnSet columns, const TriggerChain& triggers) {
   const auto& [builder, node, request] = arguments;
   builder.RecordTableAccess(*target.table, TableAccess::kWrite);
   const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
@@ -52,9 +76,12 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   const bool needs_rows = !request.discards_rows || follow_up_columns;
   ColumnSet write_columns = columns;
   RequestTargetRow(builder, target, write_columns);
-  const ColumnSet input_columns = builder.AddReferences(node, write_columns);
+  ColumnSet input_columns = builder.AddReferences(node, write_columns);
+  if (!triggers.empty()) AddColumns(target.columns, input_columns);
   const auto add_write = [&](Subplan& plan) {
     plan.ForgetOrder();
+    if (!triggers.empty()) AddOldRowLock(builder, plan, change);
+    AddTriggerChain(builder, plan, triggers);
     builder.AddProjection(plan, new_values, &write_columns);
     // Every replica finds the same rows, so each can change its own.
     if (target.table->IsReplicated() && plan.IsAvailableEverywhere()) {
@@ -71,7 +98,7 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
 
   // Where it can, one request both finds and changes a row.
   const PlanNode& child = node.children[0];
-  const bool is_self_contained = std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
+  const bool is_self_contained = triggers.empty() && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
     return builder.IsSelfContained(value.expression);
   });
   const ApplyKind kind = needs_rows ? ApplyKind::kInner : ApplyKind::kEffect;
@@ -114,8 +141,9 @@ class ConflictHandler {
       change_.new_row->columns[position] = builder.AddColumn(column.name, column.type);
     }
     if (proposed_row_.key) change_.new_row->key = builder.AddColumn("row_key", TypeId::kBytea);
-    for (const Assignment& assignment : conflict_.assignments)
-      change_.assigned_positions.push_back(assignment.position);
+    change_.written_positions = ListPositions(assignments_);
+    triggers_ = PlanBeforeUpdateTriggers(builder, table_, conflict_.existing_columns, assignments_, change_.is_update);
+    change_.assigned_positions = ListPositions(assignments_);
   }
 
   const RowChange& GetChange() const { return change_; }
@@ -293,6 +321,7 @@ class ConflictHandler {
       builder_.AddFilter(
           plan, {MakeConditional(change_.is_update, conflict_.condition, MakeBoolConstant(true))});
     }
+    AddTriggerChain(builder_, plan, triggers_);
     builder_.AddProjection(plan, MakeNewValues(), nullptr);
     AddOldRowWrite(builder_, plan, change_, ApplyKind::kSemi);
   }
@@ -305,9 +334,9 @@ class ConflictHandler {
     };
     for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
       const auto assignment =
-          std::ranges::find(conflict_.assignments, position, &Assignment::position);
+          std::ranges::find(assignments_, position, &Assignment::position);
       add(change_.new_row->columns[position],
-          assignment == conflict_.assignments.end()
+          assignment == assignments_.end()
               ? analysis_.MakeReference(change_.old_row->columns[position])
               : assignment->value,
           proposed_row_.columns[position]);
@@ -322,6 +351,8 @@ class ConflictHandler {
   StatementAnalysis& analysis_;
   const TableDefinition& table_;
   const OnConflict& conflict_;
+  std::vector<Assignment> assignments_ = conflict_.assignments;  // With those of `triggers_`.
+  TriggerChain triggers_;
   RowImage proposed_row_;
   RowChange change_;
 };
@@ -356,11 +387,6 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
       [&](Subplan& row) { handler.AddWrites(row); }, added_columns);
   AddFollowUps(builder, plan, change);
   return *change.new_row;
-}
-
-void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const physical::LockKey& lock,
-             ApplyKind kind = ApplyKind::kSemi, const ExpressionPtr& guard = nullptr) {
-  RunOnGroups(builder, plan, route, guard, kind, [&](Subplan& row) { builder.AddNode(row, lock); });
 }
 
 // Plans SKIP LOCKED on a replicated table. The first replica decides between competing lockers.
@@ -400,6 +426,8 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
   const TableDefinition& table = *operation.target.table;
   builder.RecordTableAccess(table, TableAccess::kWrite);
   Subplan plan = builder.Build(node.children[0], {.columns = builder.AddReferences(node, {})});
+  std::vector<ExpressionPtr> row_values = operation.values;
+  AddTriggerChain(builder, plan, PlanBeforeInsertTriggers(builder, table, row_values));
   RowImage row;
   std::vector<ComputedColumn> values;
   for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
@@ -408,7 +436,7 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
         operation.on_conflict && !operation.on_conflict->excluded_columns.empty();
     row.columns.push_back(has_excluded_row ? operation.on_conflict->excluded_columns[position]
                                            : builder.AddColumn(column.name, column.type));
-    values.push_back({row.columns.back(), operation.values[position]});
+    values.push_back({row.columns.back(), row_values[position]});
   }
   // The order decides which row takes which sequence value, row ID or contested key.
   if (plan.is_order_required) builder.Gather(plan);
@@ -437,7 +465,10 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
   if (table.FindClusteredIndex() != nullptr) change.new_row->key.reset();
   change.insertion_time = ChooseInsertionTime(builder, node, table);
   std::vector<ComputedColumn> new_values;
-  for (const Assignment& assignment : operation.assignments) {
+  std::vector<Assignment> assignments = operation.assignments;
+  change.written_positions = ListPositions(assignments);
+  const TriggerChain triggers = PlanBeforeUpdateTriggers(builder, table, old_row.columns, assignments);
+  for (const Assignment& assignment : assignments) {
     const ColumnDefinition& column = table.columns[assignment.position];
     new_values.push_back({builder.AddColumn(column.name, column.type), assignment.value});
     change.new_row->columns[assignment.position] = new_values.back().column;
@@ -449,7 +480,7 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
       columns.insert(change.new_row->columns[position]);
   }
   Subplan plan =
-      BuildOldRowChange(arguments, operation.target, change, new_values, std::move(columns));
+      BuildOldRowChange(arguments, operation.target, change, new_values, std::move(columns), triggers);
   YieldColumns(builder, plan, operation.new_columns, change.new_row->columns, request);
   return plan;
 }
@@ -458,7 +489,7 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
   RowChange change{.table = operation.target.table,
                    .old_row = RowImage{operation.target.columns,
                                        arguments.builder.GetRowKeyColumn(operation.target)}};
-  return BuildOldRowChange(arguments, operation.target, change, {}, arguments.request.columns);
+  return BuildOldRowChange(arguments, operation.target, change, {}, arguments.request.columns, PlanBeforeDeleteTriggers(arguments.builder, operation.target));
 }
 
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
@@ -498,9 +529,7 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
       AddSkippingReplicaLocks(builder, plan, lock);
       continue;
     }
-    // One replica decides between competing lockers, and the others exclude foreign key checks.
-    if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
-    AddLock(builder, plan, GetRowRoute(builder, table, rows[index]), lock);
+    AddRowLock(builder, plan, table, rows[index], lock);
   }
   return plan;
 }

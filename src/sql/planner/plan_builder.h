@@ -38,6 +38,7 @@ class PlanBuilder final : public PlanAssembler {
   ColumnId GetRowKeyColumn(const TableReference& reference);
   std::optional<ColumnId> FindRowKeyColumn(const TableReference& reference) const;
   ForeignKeyPlanner& GetForeignKeyPlanner();
+  const Catalog& GetCatalog() const { return catalog_; }
   void RecordTableAccess(const TableDefinition& table, TableAccess::Kind kind) {
     GetPlan().table_accesses.Add({table.id, kind, catalog_.GetVersion()});
   }

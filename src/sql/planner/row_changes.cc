@@ -4,6 +4,7 @@
 
 #include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
+#include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -300,7 +301,8 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
     if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty())
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() ||
+      HasTriggerEvents(change))
     positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
@@ -335,6 +337,7 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) 
       std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
   }
+  if (!table.triggers.empty()) AddTriggerEvents(builder, plan, change);
 }
 
 }  // namespace snapshard::sql

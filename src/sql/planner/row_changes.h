@@ -22,6 +22,7 @@ struct RowChange {
   std::optional<RowImage> old_row;
   std::optional<RowImage> new_row;
   std::vector<ColumnPosition> assigned_positions;  // Of an update.
+  std::vector<ColumnPosition> written_positions;   // The same, without those of triggers.
   // For ON CONFLICT DO UPDATE: whether the old row exists. Otherwise null.
   ExpressionPtr is_update;
   // Set for ON CONFLICT. Later rows must find the entries of these indexes and their rows, so

@@ -1,16 +1,18 @@
 #include "sql/planner/unique_keys.h"
 
 #include "common/planning_work.h"
-#include "sql/planner/row_changes.h"
+#include "sql/catalog/triggers.h"
+#include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
 namespace {
 
 bool AssignsUniqueKey(const TableDefinition& table, std::span<const Assignment> assignments) {
+  std::vector<ColumnPosition> positions = ListPositions(assignments);
+  std::ranges::copy(ListTriggerAssignedPositions(table, positions), std::back_inserter(positions));
   return std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
     return index.is_unique &&
-           std::ranges::find_first_of(assignments, ListKeyPositions(index), {},
-                                      &Assignment::position) != assignments.end();
+           std::ranges::find_first_of(positions, ListKeyPositions(index)) != positions.end();
   });
 }
 

@@ -1,6 +1,7 @@
 #include "sql/routine/interpreter.h"
 
 #include "common/query_memory.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routine/lookahead.h"
 #include "sql/routine/validation.h"
@@ -88,13 +89,18 @@ class Interpreter {
         variables_(program) {}
 
   Task<Result<Value>> RunCall(RowView inputs) {
-    if (routine_.is_strict && std::ranges::any_of(inputs, &Value::IsNull))
+    if (routine_.is_strict && !routine_.IsTrigger() && std::ranges::any_of(inputs, &Value::IsNull))
       co_return routine_.returns_set ? Value::FromArray({}) : Value();
-    for (size_t index = 0, input_index = 0; index < routine_.parameters.size(); ++index) {
-      const RoutineParameter& parameter = routine_.parameters[index];
-      variables_.Declare(index, GetDataType(host_.GetCatalog(), parameter.type_id));
+    const auto& parameters = routine_.IsTrigger() ? GetTriggerParameters() : routine_.parameters;
+    for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
+      const RoutineParameter& parameter = parameters[index];
+      const DataType type = GetDataType(host_.GetCatalog(), parameter.type_id);
+      variables_.Declare(
+          index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? result_type_ : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
     }
+    for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size(); index += 2)
+      variables_.AddTransitionTable(std::string(inputs[index].AsString()), inputs[index + 1], result_type_);
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));

@@ -294,6 +294,7 @@ class Parser {
         variable.is_constant)
       return MakeError(sql_state::kErrorInAssignment, R"(variable "{}" is declared CONSTANT)",
                        variable.name);
+    builder_.GetProgram().assigned_targets.push_back(*target);
     return *std::move(target);
   }
 
@@ -487,6 +488,7 @@ class Parser {
     if (!signature_.has_outputs && !signature_.returns_void &&
         signature_.returns_set == statement.is_next) {
       ASSIGN_OR_RETURN(statement.value, ParseExpression());
+      builder_.GetProgram().returned_values.push_back(*statement.value);
     } else if (!IsAt({";"})) {
       return MakeError(sql_state::kDatatypeMismatch,
                        "RETURN cannot have a parameter in a function that returns void or a set, "

@@ -171,6 +171,8 @@ struct Program {
   std::vector<Variable> variables;  // The routine's parameters come first.
   VariableIndex found_variable = 0;
   std::vector<Query> queries;
+  std::vector<Target> assigned_targets;  // Of all statements but CALL.
+  std::vector<QueryIndex> returned_values;
   Statements body;
 };
 

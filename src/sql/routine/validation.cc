@@ -1,7 +1,9 @@
 #include "sql/routine/validation.h"
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expression/resolver.h"
+#include "sql/parser/tokens.h"
 #include "sql/routine/variables.h"
 
 namespace snapshard::sql::program {
@@ -35,7 +37,8 @@ Signature GetSignature(const RoutineDefinition& routine) {
       .has_outputs = std::ranges::any_of(routine.parameters, &RoutineParameter::IsOutput),
       .returns_void = routine.result_type_id == Type(TypeId::kVoid).GetOid(),
       .returns_set = routine.returns_set};
-  for (const RoutineParameter& parameter : routine.parameters)
+  for (const RoutineParameter& parameter :
+       routine.IsTrigger() ? GetTriggerParameters() : routine.parameters)
     signature.parameters.push_back({parameter.name, parameter.IsInput()});
   return signature;
 }
@@ -78,6 +81,33 @@ Status ValidateBody(const Catalog& catalog, const AccessContext& access,
       RETURN_IF_ERROR(CheckResult(*bound, GetResultType(catalog, routine)));
   }
   return {};
+}
+
+std::optional<std::set<std::string>> ListAssignedColumns(const RoutineDefinition& routine) {
+  const Result<Program> program = ParseProgram(routine.body, GetSignature(routine));
+  if (!program.IsOk()) return std::nullopt;
+  const auto is_new_or_old = [](const Target& target) { return target.variable < 2; };
+  for (const Query& query : program->queries) {
+    const auto* node = query.node->GetIf<ast::Query>();
+    if (node != nullptr && node->invocation == ast::Query::Invocation::kCall) return std::nullopt;
+  }
+  for (const QueryIndex index : program->returned_values) {
+    const Query& query = program->queries[index];
+    const auto selects_row = [](const Token& token) {
+      constexpr std::string_view kWords[] = {"select", "new", "old", "null", "coalesce", "(", ",", ")"};
+      return std::ranges::any_of(kWords, [&](std::string_view word) { return token.Is(word); });
+    };
+    if (!std::ranges::all_of(ScanTokens(*query.text), selects_row) ||
+        !std::ranges::all_of(query.references, is_new_or_old, &Reference::target))
+      return std::nullopt;
+  }
+  std::set<std::string> names;
+  for (const Target& target : program->assigned_targets) {
+    if (!is_new_or_old(target)) continue;
+    if (target.field.empty()) return std::nullopt;
+    names.insert(target.field);
+  }
+  return names;
 }
 
 }  // namespace snapshard::sql::program

@@ -16,4 +16,7 @@ bool IsWholeResult(std::span<const Type> column_types, const DataType& result);
 Status ValidateBody(const Catalog& catalog, const AccessContext& access,
                     const RoutineDefinition& routine);
 
+// Returns the TriggerDefinition::assigned_columns of a trigger function.
+std::optional<std::set<std::string>> ListAssignedColumns(const RoutineDefinition& routine);
+
 }  // namespace snapshard::sql::program

@@ -140,7 +140,22 @@ QueryInputs Variables::GetInputs(const Query& query) const {
       inputs.expanded_names.emplace_back(reference.names).push_back(record.names[field_index]);
     }
   }
+  if (!transition_tables_.values.empty()) {
+    std::ranges::copy(transition_tables_.values, std::back_inserter(inputs.values));
+    std::ranges::copy(transition_tables_.types, std::back_inserter(inputs.types));
+    std::ranges::copy(transition_tables_.expanded_names, std::back_inserter(inputs.expanded_names));
+  }
   return inputs;
+}
+
+void Variables::AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type) {
+  const auto add_input = [&](ast::NameList names, Value value, Type type) {
+    transition_tables_.expanded_names.push_back(std::move(names));
+    transition_tables_.values.push_back(std::move(value));
+    transition_tables_.types.push_back(type);
+  };
+  add_input({"", name}, rows, Type::ArrayOf(TypeId::kRecord));
+  for (const DataType& field : row_type.fields) add_input({"", name, field.name}, {}, field.type);
 }
 
 }  // namespace snapshard::sql::program

@@ -40,6 +40,7 @@ class Variables {
   Status Assign(const Target& target, const TypedValue& value, const Catalog& catalog,
                 const EvaluationContext& context);
 
+  void AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type);
   QueryInputs GetInputs(const Query& query) const;
 
  private:
@@ -53,6 +54,7 @@ class Variables {
 
   const Program& program_;
   std::vector<Slot> slots_;
+  QueryInputs transition_tables_;
 };
 
 }  // namespace snapshard::sql::program

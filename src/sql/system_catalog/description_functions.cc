@@ -336,9 +336,8 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
        {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody", "pg_get_partkeydef"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
-  for (const char* name : {"pg_get_triggerdef", "pg_get_ruledef"}) {
-    set.AddDefinition(name, {kOid, kBool}, kText, CallScalar<ReturnNull>, /*optional_count=*/1);
-  }
+  set.AddDefinition("pg_get_ruledef", {kOid, kBool}, kText, CallScalar<ReturnNull>,
+                    /*optional_count=*/1);
   for (const char* name :
        {"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"}) {
     set.Add<ReturnNull>(name, {kRegclass}, kInt8);

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/routines.h"
+#include "sql/catalog/triggers.h"
 #include "sql/functions/function_set.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
@@ -95,6 +96,18 @@ std::optional<std::string> DescribeRoutine(int64_t id, const FunctionCall& call)
   return kFormat(host.GetCatalog(), host.GetAccessContext(), *routine);
 }
 
+std::optional<std::string> DescribeTrigger(int64_t id, std::optional<bool> is_pretty,
+                                           const FunctionCall& call) {
+  auto& host = call.GetHost<SystemCatalogHost>();
+  for (const auto* table : host.GetCatalog().List<TableDefinition>()) {
+    for (const TriggerDefinition& trigger : table->triggers) {
+      if (trigger.id == id)
+        return FormatTrigger(host.GetCatalog(), host.GetAccessContext(), *table, trigger, is_pretty.value_or(false));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
   const RoutineDefinition* routine = FindRoutine(call, id);
@@ -107,6 +120,32 @@ std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
 void WriteRoutines(RowWriter& writer) {
   for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
     WriteRoutine(writer, *routine);
+}
+
+void WriteTriggers(RowWriter& writer) {
+  const auto make_name = [](const std::string& name) { return name.empty() ? Value() : Value::FromString(name); };
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    for (const TriggerDefinition& trigger : table->triggers) {
+      Row column_numbers;
+      for (const ColumnPosition position : trigger.columns)
+        column_numbers.push_back(Value::FromInteger(position + 1));
+      std::string arguments;
+      for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back(0);
+      writer.AddRow({{"oid", trigger.id},
+                     {"tgrelid", table->id},
+                     {"tgname", trigger.name},
+                     {"tgfoid", trigger.routine_id},
+                     {"tgtype", trigger.flags},
+                     {"tgenabled", std::string(1, static_cast<char>(trigger.firing_mode))},
+{"tgoldtable", make_name(trigger.old_table_name)}, {"tgnewtable", make_name(trigger.new_table_name)},
+                     {"tgconstraint", trigger.is_constraint ? trigger.id : 0},
+                     {"tgdeferrable", trigger.is_deferrable},
+                     {"tginitdeferred", trigger.is_initially_deferred},
+                     {"tgnargs", trigger.arguments.size()},
+                     {"tgattr", Value::FromArray(column_numbers, /*lower_bound=*/0)},
+                     {"tgargs", arguments}});
+    }
+  }
 }
 
 void WriteLanguages(RowWriter& writer) {
@@ -143,6 +182,7 @@ Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall
 }
 
 void AddRoutineReaders(FunctionSet& set) {
+  set.Add<DescribeTrigger>("pg_get_triggerdef", {kOid, kBool}, kText);
   set.Add<DescribeRoutine<FormatRoutineDefinition>>("pg_get_functiondef", {kOid}, kText);
   set.Add<DescribeRoutine<FormatRoutineParameters>>("pg_get_function_arguments", {kOid}, kText);
   set.Add<DescribeRoutine<FormatIdentityParameters>>("pg_get_function_identity_arguments", {kOid},

@@ -147,7 +147,7 @@ std::span<const SystemTable> GetSystemTables() {
        "oid:oid spcname:name spcowner:oid=10 spcacl:_aclitem spcoptions:_text"},
       {3576, "pg_transform", nullptr,
        "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
-      {2620, "pg_trigger", nullptr,
+      {2620, "pg_trigger", WriteTriggers,
        "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
        "tgisinternal:bool tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool "
        "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:pg_node_tree "

@@ -18,6 +18,7 @@ inline constexpr ObjectId kDefaultTableId = 2604;
 inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
+inline constexpr ObjectId kTriggerTableId = 2620;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline constexpr ObjectId kBtreeMethodId = 403;
 inline constexpr ObjectId kArrayInputFunctionId = 750;
@@ -126,6 +127,7 @@ void WriteTablespaces(RowWriter& writer);
 // In routine_catalog.cc.
 void WriteLanguages(RowWriter& writer);
 void WriteRoutines(RowWriter& writer);
+void WriteTriggers(RowWriter& writer);
 void AddRoutineReaders(FunctionSet& set);
 // These convert a regproc or a regprocedure, whichever `call` returns.
 std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call);

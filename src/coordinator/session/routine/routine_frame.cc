@@ -41,12 +41,14 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
     is_within_run_ = parent_->is_within_run_;
   }
   if (caller != nullptr) {
-    for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses())
-      enclosing_accesses_.Add(access);
     is_within_ddl_ |= caller->IsPartOfDdl();
-    has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
     is_within_run_ |=
         block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
+  }
+  if (caller != nullptr && !caller->HasFinishedRequests()) {
+    for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses())
+      enclosing_accesses_.Add(access);
+    has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
     own_read_view_ = caller->GetReadView();
   }
   block_.SetSnapshotShared(is_within_run_);
@@ -157,7 +159,8 @@ Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) con
     context = "a function";
   } else if (read_view_ != nullptr) {
     context = "a non-volatile function";
-  } else if (needs_idle_tables && (is_within_ddl_ || !enclosing_accesses_.GetAccesses().empty())) {
+  } else if (needs_idle_tables && (is_within_ddl_ || is_within_run_ || block_.IsCommitRequested() ||
+                                   !enclosing_accesses_.GetAccesses().empty())) {
     context = "a function whose calling statement uses a table";
   }
   if (context.empty()) return {};

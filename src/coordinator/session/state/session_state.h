@@ -54,6 +54,7 @@ class SessionState final : public sql::FunctionHost,
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override {
     return ReadView(block.GetCatalog(), name);
   }
+  int64_t GetTriggerDepth() const override { return trigger_depth; }
   Task<Result<sql::Value>> CallRoutine(const sql::FunctionCall& call) override {
     return run_routine_(*this, call);
   }
@@ -131,6 +132,7 @@ class SessionState final : public sql::FunctionHost,
   TransactionBlock block;
   // Statements are being started before their turn, so planning fails instead of waiting.
   bool is_starting_early = false;
+  int64_t trigger_depth = 0;
   RoutineFrame* routine_frame = nullptr;      // Of the innermost running call.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
   // In a whole transaction, the statement whose last request lets the next one start early.

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "sql/ddl/deferred_constraints.h"
+#include "sql/executor/triggers.h"
 
 namespace snapshard {
 namespace {
@@ -297,6 +298,10 @@ Status TransactionBlock::UndoToLastSavepoint() {
 }
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
+  if (pending_checks_->GetEventCount() > 0) {
+    CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(
+        sql::FirePendingTriggers(*pending_checks_, is_commit, catalog_, get_context_())));
+  }
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
   transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);
   const auto run = [&] {

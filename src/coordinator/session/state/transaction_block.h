@@ -164,6 +164,10 @@ class TransactionBlock {
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
   // Null unless the transaction has used a deferrable constraint.
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
+  // For deferred triggers.
+  void SetContextSource(Function<sql::EvaluationContext()> get_context) {
+    get_context_ = std::move(get_context);
+  }
   // As sql::RunPendingChecks(). Requires: HasSnapshot(), and GetPendingChecks() != nullptr.
   Task<Status> RunPendingChecks(bool is_commit);
   // Null before the first snapshot and after the end.
@@ -275,6 +279,7 @@ class TransactionBlock {
   std::unique_ptr<Conflict> conflict_;                // Of the previous transaction.
   std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
   Function<bool()> test_is_whole_;
+  Function<sql::EvaluationContext()> get_context_;
   Status pending_error_;
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.

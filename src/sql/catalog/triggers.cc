@@ -1,0 +1,197 @@
+#include "sql/catalog/triggers.h"
+
+#include <fmt/ranges.h>
+
+#include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/format.h"
+#include "sql/catalog/routine_calls.h"
+#include "sql/catalog/routine_format.h"
+#include "sql/catalog/user_types.h"
+#include "sql/functions/string_functions.h"
+#include "sql/parser/parser.h"
+
+namespace snapshard::sql {
+namespace {
+
+using enum TriggerDefinition::Flag;
+
+std::string_view GetEventName(TriggerDefinition::Flag event) {
+  if (event == kInsert) return "INSERT";
+  if (event == kDelete) return "DELETE";
+  return event == kUpdate ? "UPDATE" : "TRUNCATE";
+}
+
+std::string FormatCondition(const Catalog& catalog, const AccessContext& access,
+                            const TableDefinition& table, const ExpressionPtr& condition) {
+  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(condition));
+  return FormatExpression(
+      *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
+      [&](uint32_t index) {
+        const ColumnPosition position = index / 2;
+        return (index % 2 == 0 ? "old." : "new.") + (position == TriggerDefinition::kWholeRow ? "*" : QuoteIdentifier(table.columns[position].name));
+      });
+}
+
+}  // namespace
+
+const std::vector<RoutineParameter>& GetTriggerParameters() {
+  static const std::vector<RoutineParameter> kParameters = [] {
+    using enum TypeId;
+    const std::pair<const char*, Type> variables[] = {
+        {"new", kRecord},           {"old", kRecord},      {"tg_name", kName},
+        {"tg_when", kText},         {"tg_level", kText},   {"tg_op", kText},
+        {"tg_relid", kOid},         {"tg_relname", kName}, {"tg_table_name", kName},
+        {"tg_table_schema", kName}, {"tg_nargs", kInt4},   {"tg_argv", Type::ArrayOf(kText)}};
+    std::vector<RoutineParameter> parameters;
+    for (const auto& [name, type] : variables)
+      parameters.push_back({.name = name, .type_id = type.GetOid()});
+    return parameters;
+  }();
+  return kParameters;
+}
+
+std::vector<const TriggerDefinition*> ListTriggers(
+    const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
+    std::span<const ColumnPosition> written_positions) {
+  std::vector<const TriggerDefinition*> triggers;
+  for (const TriggerDefinition& trigger : table.triggers) {
+    if ((trigger.flags & (kBefore | kRow)) != timing || !trigger.Has(event) || !trigger.IsEnabled()) continue;
+    if (event != kUpdate || trigger.columns.empty() ||
+        std::ranges::find_first_of(trigger.columns, written_positions) != trigger.columns.end())
+      triggers.push_back(&trigger);
+  }
+  return triggers;
+}
+
+std::vector<ColumnPosition> ListTriggerAssignedPositions(const TableDefinition& table, std::span<const ColumnPosition> written_positions) {
+  const auto triggers = ListTriggers(table, kBefore | kRow, kUpdate, written_positions);
+  const auto is_assigned = [&](ColumnPosition position) {
+    return std::ranges::count(written_positions, position) > 0 ||
+           std::ranges::any_of(triggers, [&](const TriggerDefinition* trigger) {
+             return trigger->CanAssign(table.columns[position]);
+           });
+  };
+  std::vector<ColumnPosition> positions;
+  for (ColumnPosition position = 0; !triggers.empty() && position < table.columns.size(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (column.is_dropped) continue;
+    if (is_assigned(position) || (column.is_generated && UsesAnyColumn(column.default_value, is_assigned)))
+      positions.push_back(position);
+  }
+  return positions;
+}
+
+ExpressionPtr MakeTriggerRow(const TableDefinition& table, std::span<const ExpressionPtr> values) {
+  std::vector<ExpressionPtr> fields;
+  std::vector<std::string> names;
+  for (ColumnPosition position = 0; position < values.size(); ++position) {
+    if (table.columns[position].is_dropped) continue;
+    fields.push_back(values[position]);
+    names.push_back(table.columns[position].name);
+  }
+  return MakeRow(std::move(fields), names);
+}
+
+std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table,
+                                                const ExpressionPtr& row) {
+  std::vector<ExpressionPtr> values;
+  values.reserve(table.columns.size());
+  size_t field_index = 0;
+  for (const ColumnDefinition& column : table.columns)
+    values.push_back(column.is_dropped ? MakeConstant({}, column.type)
+ : row->kind == ExpressionKind::kRow ? row->arguments[field_index++]
+                                       : MakeRecordField(row, field_index++, column.type));
+  return values;
+}
+
+ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table,
+                              const TriggerDefinition& trigger, TriggerDefinition::Flag event,
+                              const ExpressionPtr& old_row, const ExpressionPtr& new_row) {
+  Row arguments;
+  for (const std::string& argument : trigger.arguments)
+    arguments.push_back(Value::FromString(argument));
+  const Value values[] = {
+      {},
+      {},
+      Value::FromString(trigger.name),
+      Value::FromString(trigger.Has(kBefore) ? "BEFORE" : "AFTER"),
+      Value::FromString(trigger.Has(kRow) ? "ROW" : "STATEMENT"),
+      Value::FromString(GetEventName(event)),
+      Value::FromInteger(table.id),
+      Value::FromString(table.name),
+      Value::FromString(table.name),
+      Value::FromString(catalog.Find<SchemaDefinition>(table.schema_id)->name),
+      Value::FromInteger(std::ssize(arguments)),
+      arguments.empty() ? Value() : Value::FromArray(arguments, /*lower_bound=*/0)};
+  std::vector<ExpressionPtr> inputs;
+  for (const Value& value : values)
+    inputs.push_back(
+        MakeConstant(value, *Type::FromOid(GetTriggerParameters()[inputs.size()].type_id)));
+  if (new_row != nullptr) inputs[0] = new_row;
+  if (old_row != nullptr) inputs[1] = old_row;
+  for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput), std::pair(trigger.new_table_name, kNewTableInput)}) {
+    if (name.empty()) continue;
+    inputs.push_back(MakeConstant(Value::FromString(name), TypeId::kText));
+    inputs.push_back(MakeColumn(input, TypeId::kInternal));
+  }
+  RoutineDefinition header;  // Volatile, so that the planner keeps each call.
+  static_cast<OwnedObject&>(header) = *catalog.Find<RoutineDefinition>(trigger.routine_id);
+  ExpressionPtr call = MakeRoutineCall(header, GetDataType(catalog, table.id), std::move(inputs));
+  if (trigger.Has(kRow) || trigger.condition == nullptr) return call;
+  return MakeExpression({.kind = ExpressionKind::kCase, .type = call->type, .arguments = {trigger.condition, call, MakeConstant({}, call->type)}});
+}
+
+ExpressionPtr MakeTriggerCondition(const TableDefinition& table, const TriggerDefinition& trigger,
+                                   const ExpressionPtr& old_row, const ExpressionPtr& new_row) {
+  if (trigger.condition == nullptr) return MakeBoolConstant(true);
+  return RewriteExpression(trigger.condition, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->kind != ExpressionKind::kColumn) return nullptr;
+    const ExpressionPtr& row = node->index % 2 == 0 ? old_row : new_row;
+    const ColumnPosition position = node->index / 2;
+    return position == TriggerDefinition::kWholeRow ? row : ListTriggerRowValues(table, row)[position];
+  });
+}
+
+std::vector<ObjectId> ListTriggerRoutines(const TriggerDefinition& trigger) {
+  std::vector<ObjectId> ids = ListCalledRoutines(trigger.condition);
+  ids.push_back(trigger.routine_id);
+  return ids;
+}
+
+bool UsesColumn(const TriggerDefinition& trigger, ColumnPosition position) {
+  return std::ranges::count(trigger.columns, position) > 0 ||
+         UsesAnyColumn(trigger.condition, [&](uint32_t index) { return index / 2 == position; });
+}
+
+std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
+                          const TableDefinition& table, const TriggerDefinition& trigger, bool is_pretty) {
+  std::vector<std::string> events;
+  for (const TriggerDefinition::Flag event : {kInsert, kDelete, kUpdate, kTruncate}) {
+    if (!trigger.Has(event)) continue;
+    std::string& text = events.emplace_back(GetEventName(event));
+    for (size_t index = 0; event == kUpdate && index < trigger.columns.size(); ++index)
+      text += (index == 0 ? " OF " : ", ") +
+              QuoteIdentifier(table.columns[trigger.columns[index]].name);
+  }
+  std::string text = fmt::format(
+      "CREATE {}TRIGGER {} {} {} ON {} ", trigger.is_constraint ? "CONSTRAINT " : "",
+      QuoteIdentifier(trigger.name), trigger.Has(kBefore) ? "BEFORE" : "AFTER",
+      fmt::join(events, " OR "), FormatRelationName(catalog, is_pretty ? access : AccessContext{.search_path = {}}, {&table}));
+  if (trigger.is_constraint)
+    text += fmt::format("{}DEFERRABLE INITIALLY {} ", trigger.is_deferrable ? "" : "NOT ",
+                        trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
+  if (trigger.HasTransitionTable()) text += "REFERENCING ";
+  if (!trigger.old_table_name.empty()) text += fmt::format("OLD TABLE AS {} ", QuoteIdentifier(trigger.old_table_name));
+  if (!trigger.new_table_name.empty()) text += fmt::format("NEW TABLE AS {} ", QuoteIdentifier(trigger.new_table_name));
+  text += trigger.Has(kRow) ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
+  if (trigger.condition != nullptr)
+    text += fmt::format("WHEN ({}) ", FormatCondition(catalog, access, table, trigger.condition));
+  std::vector<std::string> arguments = trigger.arguments;
+  for (std::string& argument : arguments) argument = QuoteLiteral(argument);
+  return text + fmt::format("EXECUTE FUNCTION {}({})",
+                            FormatRoutineName(catalog, access,
+                                              *catalog.Find<RoutineDefinition>(trigger.routine_id)),
+                            fmt::join(arguments, ", "));
+}
+
+}  // namespace snapshard::sql
