@@ -44,7 +44,7 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"CREATE INDEX ON t USING gin (a)", "index method \"gin\""},
       {"CREATE RECURSIVE VIEW v (a) AS SELECT 1", "CREATE RECURSIVE VIEW"},
       {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ROW LEVEL SECURITY"},
-      {"ALTER TABLE t DISABLE TRIGGER ALL", "ALTER TABLE ENABLE or DISABLE TRIGGER"},
+      {"ALTER TABLE t DISABLE RULE r", "ALTER TABLE ENABLE or DISABLE RULE"},
       {"CREATE ROLE r VALID UNTIL '2030-01-01'", "role option \"validUntil\""},
       {"GRANT SELECT (a) ON t TO r", "a privilege on a column"},
       {"REVOKE CONNECT ON DATABASE d FROM r", "a change of privileges on a database"},
