@@ -34,19 +34,23 @@ Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
   return StatementBinder(context).BindTriggerCondition(expression, table);
 }
 
-bool StatementBinder::ScanTransitionTable(Scope& scope, const ast::QualifiedName& name, PlanNode& plan) {
+bool StatementBinder::ScanTransitionTable(Scope& scope, const ast::QualifiedName& name,
+                                          PlanNode& plan) {
   if (variables_ == nullptr || !name.schema.empty()) return false;
   const std::vector<ast::NameList>& names = variables_->names;
   size_t index = std::ranges::find(names, ast::NameList{"", name.name}) - names.begin();
   if (index == names.size()) return false;
   const ExpressionPtr row = AddColumn(scope, name.name, TypeId::kRecord);
   plan = MakeSingleRow();
-  AddParent(plan, FunctionScan{{{MakeSetScan(TypeId::kRecord), {MakeParameter(index, statement_.parameter_types[index])}, {row->index}}}});
+  AddParent(plan, FunctionScan{{{MakeSetScan(TypeId::kRecord),
+                                 {MakeParameter(index, statement_.parameter_types[index])},
+                                 {row->index}}}});
   Range range{name.name};
   Project fields;
   while (++index < names.size() && names[index].size() == 3) {
     const std::string& column_name = names[index].back();
-    const ExpressionPtr field = MakeRecordField(row, range.columns.size(), statement_.parameter_types[index]);
+    const ExpressionPtr field =
+        MakeRecordField(row, range.columns.size(), statement_.parameter_types[index]);
     range.columns.push_back({column_name, AddProjection(scope, column_name, field, fields)});
   }
   AddParent(plan, std::move(fields));

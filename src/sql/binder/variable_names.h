@@ -14,8 +14,9 @@ struct VariableNames {
   static constexpr TypeId kMissingField = TypeId::kInternal;
   static constexpr TypeId kFieldOfUnassignedRecord = TypeId::kAny;
 
-  // By parameter index: {"$1"}, {"label", "account", "id"}. Transition tables come last: {"", table}
-  // is the array of its rows, and each following {"", table, column} has the type of a column.
+  // By parameter index: {"$1"}, {"label", "account", "id"}. Transition tables come last: {"",
+  // table} is the array of its rows, and each following {"", table, column} has the type of a
+  // column.
   std::vector<ast::NameList> names;
   // `name.*` stands for those of the parameters from this index on that extend `name`.
   size_t first_expanded_index = 0;

@@ -268,7 +268,8 @@ struct TriggerDefinition {
   bool Has(Flag flag) const { return (flags & flag) != 0; }
 
   SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint,
-                   is_deferrable, is_initially_deferred, old_table_name, new_table_name, firing_mode, comment, assigned_columns)
+                   is_deferrable, is_initially_deferred, old_table_name, new_table_name,
+                   firing_mode, comment, assigned_columns)
 };
 
 struct TableDefinition : OwnedObject {

@@ -53,9 +53,7 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
 
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type) {
   if (routine.returns_set) return MakeSetScan(result_type);
-  return {FindOverloads(kValueScanName).front(),
-          {TypeId::kInternal},
-          result_type};
+  return {FindOverloads(kValueScanName).front(), {TypeId::kInternal}, result_type};
 }
 
 BoundFunction MakeSetScan(Type element_type) {
@@ -98,7 +96,8 @@ void RegisterRoutineCalls() {
     function.is_strict = false;
     function.is_variadic = !function.IsSetReturning();
   }
-  functions.push_back({"pg_trigger_depth", {}, kInt4, CallScalar<GetTriggerDepth>, Volatility::kStable});
+  functions.push_back(
+      {"pg_trigger_depth", {}, kInt4, CallScalar<GetTriggerDepth>, Volatility::kStable});
   RegisterFunctions(std::move(functions));
 }
 

@@ -28,7 +28,10 @@ std::string FormatCondition(const Catalog& catalog, const AccessContext& access,
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t index) {
         const ColumnPosition position = index / 2;
-        return (index % 2 == 0 ? "old." : "new.") + (position == TriggerDefinition::kWholeRow ? "*" : QuoteIdentifier(table.columns[position].name));
+        return (index % 2 == 0 ? "old." : "new.") +
+               (position == TriggerDefinition::kWholeRow
+                    ? "*"
+                    : QuoteIdentifier(table.columns[position].name));
       });
 }
 
@@ -55,7 +58,8 @@ std::vector<const TriggerDefinition*> ListTriggers(
     std::span<const ColumnPosition> written_positions) {
   std::vector<const TriggerDefinition*> triggers;
   for (const TriggerDefinition& trigger : table.triggers) {
-    if ((trigger.flags & (kBefore | kRow)) != timing || !trigger.Has(event) || !trigger.IsEnabled()) continue;
+    if ((trigger.flags & (kBefore | kRow)) != timing || !trigger.Has(event) || !trigger.IsEnabled())
+      continue;
     if (event != kUpdate || trigger.columns.empty() ||
         std::ranges::find_first_of(trigger.columns, written_positions) != trigger.columns.end())
       triggers.push_back(&trigger);
@@ -63,7 +67,8 @@ std::vector<const TriggerDefinition*> ListTriggers(
   return triggers;
 }
 
-std::vector<ColumnPosition> ListTriggerAssignedPositions(const TableDefinition& table, std::span<const ColumnPosition> written_positions) {
+std::vector<ColumnPosition> ListTriggerAssignedPositions(
+    const TableDefinition& table, std::span<const ColumnPosition> written_positions) {
   const auto triggers = ListTriggers(table, kBefore | kRow, kUpdate, written_positions);
   const auto is_assigned = [&](ColumnPosition position) {
     return std::ranges::count(written_positions, position) > 0 ||
@@ -72,10 +77,12 @@ std::vector<ColumnPosition> ListTriggerAssignedPositions(const TableDefinition& 
            });
   };
   std::vector<ColumnPosition> positions;
-  for (ColumnPosition position = 0; !triggers.empty() && position < table.columns.size(); ++position) {
+  for (ColumnPosition position = 0; !triggers.empty() && position < table.columns.size();
+       ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (column.is_dropped) continue;
-    if (is_assigned(position) || (column.is_generated && UsesAnyColumn(column.default_value, is_assigned)))
+    if (is_assigned(position) ||
+        (column.is_generated && UsesAnyColumn(column.default_value, is_assigned)))
       positions.push_back(position);
   }
   return positions;
@@ -99,8 +106,9 @@ std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table,
   size_t field_index = 0;
   for (const ColumnDefinition& column : table.columns)
     values.push_back(column.is_dropped ? MakeConstant({}, column.type)
- : row->kind == ExpressionKind::kRow ? row->arguments[field_index++]
-                                       : MakeRecordField(row, field_index++, column.type));
+                     : row->kind == ExpressionKind::kRow
+                         ? row->arguments[field_index++]
+                         : MakeRecordField(row, field_index++, column.type));
   return values;
 }
 
@@ -129,7 +137,8 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
         MakeConstant(value, *Type::FromOid(GetTriggerParameters()[inputs.size()].type_id)));
   if (new_row != nullptr) inputs[0] = new_row;
   if (old_row != nullptr) inputs[1] = old_row;
-  for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput), std::pair(trigger.new_table_name, kNewTableInput)}) {
+  for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput),
+                                    std::pair(trigger.new_table_name, kNewTableInput)}) {
     if (name.empty()) continue;
     inputs.push_back(MakeConstant(Value::FromString(name), TypeId::kText));
     inputs.push_back(MakeColumn(input, TypeId::kInternal));
@@ -138,7 +147,9 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
   static_cast<OwnedObject&>(header) = *catalog.Find<RoutineDefinition>(trigger.routine_id);
   ExpressionPtr call = MakeRoutineCall(header, GetDataType(catalog, table.id), std::move(inputs));
   if (trigger.Has(kRow) || trigger.condition == nullptr) return call;
-  return MakeExpression({.kind = ExpressionKind::kCase, .type = call->type, .arguments = {trigger.condition, call, MakeConstant({}, call->type)}});
+  return MakeExpression({.kind = ExpressionKind::kCase,
+                         .type = call->type,
+                         .arguments = {trigger.condition, call, MakeConstant({}, call->type)}});
 }
 
 ExpressionPtr MakeTriggerCondition(const TableDefinition& table, const TriggerDefinition& trigger,
@@ -148,7 +159,8 @@ ExpressionPtr MakeTriggerCondition(const TableDefinition& table, const TriggerDe
     if (node->kind != ExpressionKind::kColumn) return nullptr;
     const ExpressionPtr& row = node->index % 2 == 0 ? old_row : new_row;
     const ColumnPosition position = node->index / 2;
-    return position == TriggerDefinition::kWholeRow ? row : ListTriggerRowValues(table, row)[position];
+    return position == TriggerDefinition::kWholeRow ? row
+                                                    : ListTriggerRowValues(table, row)[position];
   });
 }
 
@@ -164,7 +176,8 @@ bool UsesColumn(const TriggerDefinition& trigger, ColumnPosition position) {
 }
 
 std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
-                          const TableDefinition& table, const TriggerDefinition& trigger, bool is_pretty) {
+                          const TableDefinition& table, const TriggerDefinition& trigger,
+                          bool is_pretty) {
   std::vector<std::string> events;
   for (const TriggerDefinition::Flag event : {kInsert, kDelete, kUpdate, kTruncate}) {
     if (!trigger.Has(event)) continue;
@@ -176,13 +189,16 @@ std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
   std::string text = fmt::format(
       "CREATE {}TRIGGER {} {} {} ON {} ", trigger.is_constraint ? "CONSTRAINT " : "",
       QuoteIdentifier(trigger.name), trigger.Has(kBefore) ? "BEFORE" : "AFTER",
-      fmt::join(events, " OR "), FormatRelationName(catalog, is_pretty ? access : AccessContext{.search_path = {}}, {&table}));
+      fmt::join(events, " OR "),
+      FormatRelationName(catalog, is_pretty ? access : AccessContext{.search_path = {}}, {&table}));
   if (trigger.is_constraint)
     text += fmt::format("{}DEFERRABLE INITIALLY {} ", trigger.is_deferrable ? "" : "NOT ",
                         trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
   if (trigger.HasTransitionTable()) text += "REFERENCING ";
-  if (!trigger.old_table_name.empty()) text += fmt::format("OLD TABLE AS {} ", QuoteIdentifier(trigger.old_table_name));
-  if (!trigger.new_table_name.empty()) text += fmt::format("NEW TABLE AS {} ", QuoteIdentifier(trigger.new_table_name));
+  if (!trigger.old_table_name.empty())
+    text += fmt::format("OLD TABLE AS {} ", QuoteIdentifier(trigger.old_table_name));
+  if (!trigger.new_table_name.empty())
+    text += fmt::format("NEW TABLE AS {} ", QuoteIdentifier(trigger.new_table_name));
   text += trigger.Has(kRow) ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
   if (trigger.condition != nullptr)
     text += fmt::format("WHEN ({}) ", FormatCondition(catalog, access, table, trigger.condition));

@@ -22,14 +22,22 @@ ExpressionPtr MakeTriggerRow(const TableDefinition& table, std::span<const Expre
 std::vector<ExpressionPtr> ListTriggerRowValues(const TableDefinition& table,
                                                 const ExpressionPtr& row);
 
-// The columns that the BEFORE row triggers of an update of `written_positions` can change, in order,
-// with the generated columns that read them. Empty without such a trigger.
-std::vector<ColumnPosition> ListTriggerAssignedPositions(const TableDefinition& table, std::span<const ColumnPosition> written_positions);
+// The columns that the BEFORE row triggers of an update of `written_positions` can change, in
+// order, with the generated columns that read them. Empty without such a trigger.
+std::vector<ColumnPosition> ListTriggerAssignedPositions(
+    const TableDefinition& table, std::span<const ColumnPosition> written_positions);
 
 // The row over which an execution evaluates the call of an AFTER trigger.
-enum TriggerInput : uint8_t { kOldRowInput, kNewRowInput, kOldTableInput, kNewTableInput, kTriggerInputCount };
+enum TriggerInput : uint8_t {
+  kOldRowInput,
+  kNewRowInput,
+  kOldTableInput,
+  kNewTableInput,
+  kTriggerInputCount
+};
 
-// In these two, a row is a result of MakeTriggerRow(), or null. The call of a statement trigger includes its condition.
+// In these two, a row is a result of MakeTriggerRow(), or null. The call of a statement trigger
+// includes its condition.
 ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& table,
                               const TriggerDefinition& trigger, TriggerDefinition::Flag event,
                               const ExpressionPtr& old_row, const ExpressionPtr& new_row);
@@ -42,6 +50,7 @@ bool UsesColumn(const TriggerDefinition& trigger, ColumnPosition position);
 
 // As pg_get_triggerdef().
 std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
-                          const TableDefinition& table, const TriggerDefinition& trigger, bool is_pretty = false);
+                          const TableDefinition& table, const TriggerDefinition& trigger,
+                          bool is_pretty = false);
 
 }  // namespace snapshard::sql

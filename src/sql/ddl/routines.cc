@@ -292,7 +292,9 @@ void DdlEditor::RemoveRoutine(ObjectId id) {
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   RemoveDefaultsThatUse(id, ListCalledRoutines);
   for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
-    RemoveTriggersIf(table->id, [&](const auto& trigger) { return std::ranges::count(ListTriggerRoutines(trigger), id) > 0; });
+    RemoveTriggersIf(table->id, [&](const auto& trigger) {
+      return std::ranges::count(ListTriggerRoutines(trigger), id) > 0;
+    });
 }
 
 void DdlEditor::RemoveDependentRoutines(ObjectId id) {

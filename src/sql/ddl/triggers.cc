@@ -13,16 +13,21 @@ using enum TriggerDefinition::Flag;
 
 Status CheckCondition(const TriggerDefinition& trigger, const TableDefinition& table) {
   if (!ListNamedRelations(trigger.condition).empty())
-    return MakeError(sql_state::kFeatureNotSupported, "the name of a relation is not supported in the condition of a trigger");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "the name of a relation is not supported in the condition of a trigger");
   Status status;
   VisitExpression(*trigger.condition, [&](const Expression& node) {
     if (node.kind != ExpressionKind::kColumn) return;
     const bool is_new = node.index % 2 == 1;
     const ColumnPosition position = node.index / 2;
     const bool is_whole_row = position == TriggerDefinition::kWholeRow;
-    const bool is_generated = is_whole_row ? std::ranges::any_of(table.columns, &ColumnDefinition::is_generated) : table.columns[position].is_generated;
-    if (!trigger.Has(kRow) || trigger.Has(is_new ? kDelete : kInsert) || (is_new && trigger.Has(kBefore) && is_generated)) {
-      status = MakeError(sql_state::kInvalidObjectDefinition, "the condition of this trigger cannot reference {}.{}",
+    const bool is_generated =
+        is_whole_row ? std::ranges::any_of(table.columns, &ColumnDefinition::is_generated)
+                     : table.columns[position].is_generated;
+    if (!trigger.Has(kRow) || trigger.Has(is_new ? kDelete : kInsert) ||
+        (is_new && trigger.Has(kBefore) && is_generated)) {
+      status = MakeError(sql_state::kInvalidObjectDefinition,
+                         "the condition of this trigger cannot reference {}.{}",
                          is_new ? "NEW" : "OLD", is_whole_row ? "*" : table.columns[position].name);
     }
   });
@@ -31,36 +36,48 @@ Status CheckCondition(const TriggerDefinition& trigger, const TableDefinition& t
 
 Status CheckTransitionTables(const TriggerDefinition& trigger) {
   if (trigger.Has(kBefore))
-    return MakeError(sql_state::kInvalidObjectDefinition, "transition table name can only be specified for an AFTER trigger");
-  if (trigger.Has(kTruncate) || !trigger.columns.empty() || !std::has_single_bit<unsigned>(trigger.flags & ~kRow))
-    return MakeError(sql_state::kFeatureNotSupported, "a trigger with transition tables must have one event, other than TRUNCATE, and no column list");
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "transition table name can only be specified for an AFTER trigger");
+  if (trigger.Has(kTruncate) || !trigger.columns.empty() ||
+      !std::has_single_bit<unsigned>(trigger.flags & ~kRow))
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a trigger with transition tables must have one event, other than TRUNCATE, "
+                     "and no column list");
   if (trigger.Has(kInsert) && !trigger.old_table_name.empty())
-    return MakeError(sql_state::kInvalidObjectDefinition, "OLD TABLE can only be specified for a DELETE or UPDATE trigger");
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "OLD TABLE can only be specified for a DELETE or UPDATE trigger");
   if (trigger.Has(kDelete) && !trigger.new_table_name.empty())
-    return MakeError(sql_state::kInvalidObjectDefinition, "NEW TABLE can only be specified for an INSERT or UPDATE trigger");
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "NEW TABLE can only be specified for an INSERT or UPDATE trigger");
   return {};
 }
 
 Status InsertTrigger(TableDefinition& table, TriggerDefinition trigger) {
-  const auto next = std::ranges::lower_bound(table.triggers, trigger.name, {}, &TriggerDefinition::name);
+  const auto next =
+      std::ranges::lower_bound(table.triggers, trigger.name, {}, &TriggerDefinition::name);
   if (next != table.triggers.end() && next->name == trigger.name)
-    return MakeError(sql_state::kDuplicateObject, R"(trigger "{}" for relation "{}" already exists)", trigger.name, table.name);
+    return MakeError(sql_state::kDuplicateObject,
+                     R"(trigger "{}" for relation "{}" already exists)", trigger.name, table.name);
   table.triggers.insert(next, std::move(trigger));
   return {};
 }
 
 Error MakeMissingTriggerError(const TableDefinition& table, std::string_view name) {
-  return MakeError(sql_state::kUndefinedObject, R"(trigger "{}" for table "{}" does not exist)", name, table.name);
+  return MakeError(sql_state::kUndefinedObject, R"(trigger "{}" for table "{}" does not exist)",
+                   name, table.name);
 }
 
 }  // namespace
 
 Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
-  ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, statement.table));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   ResolveRelation(*catalog_, options_.access, statement.table));
   if (!relation.IsTable())
-    return MakeError(relation.view != nullptr ? sql_state::kFeatureNotSupported : sql_state::kWrongObjectType,
-                     R"(a trigger on {} "{}" is not supported)", relation.GetKindName(), relation.GetName());
-  RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access, *relation.table, kTriggerPrivilege, "table"));
+    return MakeError(
+        relation.view != nullptr ? sql_state::kFeatureNotSupported : sql_state::kWrongObjectType,
+        R"(a trigger on {} "{}" is not supported)", relation.GetKindName(), relation.GetName());
+  RETURN_IF_ERROR(
+      CheckPrivilege(*catalog_, options_.access, *relation.table, kTriggerPrivilege, "table"));
   TableDefinition table = *relation.table;
   ASSIGN_OR_RETURN(
       const RoutineDefinition* routine,
@@ -78,7 +95,10 @@ Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
                             .flags = statement.flags,
                             .is_constraint = statement.is_constraint,
                             .is_deferrable = statement.is_deferrable,
-                            .is_initially_deferred = statement.is_initially_deferred, .old_table_name = statement.old_table_name, .new_table_name = statement.new_table_name, .assigned_columns = program::ListAssignedColumns(*routine)};
+                            .is_initially_deferred = statement.is_initially_deferred,
+                            .old_table_name = statement.old_table_name,
+                            .new_table_name = statement.new_table_name,
+                            .assigned_columns = program::ListAssignedColumns(*routine)};
   if (trigger.HasTransitionTable()) RETURN_IF_ERROR(CheckTransitionTables(trigger));
   if (trigger.Has(kTruncate) && trigger.Has(kRow))
     return MakeError(sql_state::kFeatureNotSupported,
@@ -100,11 +120,13 @@ Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
 }
 
 Status DdlEditor::Apply(const ast::AlterTrigger& statement) {
-  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, ast::ObjectKind::kTable, statement.has_if_exists));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   OpenRelation(statement.table, ast::ObjectKind::kTable, statement.has_if_exists));
   if (!relation.Exists()) return {};
   TableDefinition table = *relation.table;
   const auto existing = std::ranges::find(table.triggers, statement.name, &TriggerDefinition::name);
-  if (existing == table.triggers.end()) return SkipOrFail(statement.has_if_exists, MakeMissingTriggerError(table, statement.name));
+  if (existing == table.triggers.end())
+    return SkipOrFail(statement.has_if_exists, MakeMissingTriggerError(table, statement.name));
   TriggerDefinition trigger = std::move(*existing);
   table.triggers.erase(existing);
   if (statement.new_name || statement.comment) {
@@ -117,16 +139,22 @@ Status DdlEditor::Apply(const ast::AlterTrigger& statement) {
 }
 
 Status DdlEditor::SetTriggerMode(TableDefinition table, const ast::AlterTableAction& action) {
-  if (action.includes_foreign_keys && !(table.foreign_keys.empty() && table.incoming_foreign_keys.empty())) {
-    return Error{.code = sql_state::kFeatureNotSupported,
-                 .message = fmt::format(R"(DISABLE TRIGGER ALL is not supported for table "{}", because its foreign keys cannot be disabled)", table.name),
-                 .hint = "Use DISABLE TRIGGER USER."};
+  if (action.includes_foreign_keys &&
+      !(table.foreign_keys.empty() && table.incoming_foreign_keys.empty())) {
+    return Error{
+        .code = sql_state::kFeatureNotSupported,
+        .message = fmt::format(
+            R"(DISABLE TRIGGER ALL is not supported for table "{}", because its foreign keys cannot be disabled)",
+            table.name),
+        .hint = "Use DISABLE TRIGGER USER."};
   }
-  if (!action.name.empty() && std::ranges::count(table.triggers, action.name, &TriggerDefinition::name) == 0)
+  if (!action.name.empty() &&
+      std::ranges::count(table.triggers, action.name, &TriggerDefinition::name) == 0)
     return MakeMissingTriggerError(table, action.name);
   if (table.triggers.empty()) return {};
   for (TriggerDefinition& trigger : table.triggers) {
-    if (action.name.empty() || trigger.name == action.name) trigger.firing_mode = action.trigger_mode;
+    if (action.name.empty() || trigger.name == action.name)
+      trigger.firing_mode = action.trigger_mode;
   }
   StoreTable(std::move(table));
   return {};
@@ -138,7 +166,8 @@ void DdlEditor::UpdateTriggers(const RoutineDefinition& routine) {
     TableDefinition table = CopyTable(dependent->id);
     bool has_changed = false;
     for (TriggerDefinition& trigger : table.triggers)
-      has_changed |= trigger.routine_id == routine.id && std::exchange(trigger.assigned_columns, columns) != columns;
+      has_changed |= trigger.routine_id == routine.id &&
+                     std::exchange(trigger.assigned_columns, columns) != columns;
     if (has_changed) StoreTable(std::move(table));
   }
 }
@@ -146,7 +175,8 @@ void DdlEditor::UpdateTriggers(const RoutineDefinition& routine) {
 void DdlEditor::AddTruncateTriggers(const TableDefinition& table) {
   for (const bool is_before : {true, false}) {
     for (const TriggerDefinition* trigger : ListTriggers(table, is_before ? kBefore : 0, kTruncate))
-      (is_before ? before_trigger_calls_ : after_trigger_calls_).push_back(MakeTriggerCall(*catalog_, table, *trigger, kTruncate, nullptr, nullptr));
+      (is_before ? before_trigger_calls_ : after_trigger_calls_)
+          .push_back(MakeTriggerCall(*catalog_, table, *trigger, kTruncate, nullptr, nullptr));
   }
 }
 

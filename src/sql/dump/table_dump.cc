@@ -128,8 +128,10 @@ class TableDumper {
     const std::string name = QuoteIdentifier(trigger.name);
     statements.push_back(FormatTrigger(catalog_, access_, table_, trigger));
     AddComment("TRIGGER", name + " ON " + name_, trigger.comment, statements);
-    for (const auto& [mode, clause] : {std::pair('D', "DISABLE"), std::pair('A', "ENABLE ALWAYS"), std::pair('R', "ENABLE REPLICA")}) {
-      if (trigger.firing_mode == static_cast<uint8_t>(mode)) statements.push_back(fmt::format("ALTER TABLE {} {} TRIGGER {}", name_, clause, name));
+    for (const auto& [mode, clause] : {std::pair('D', "DISABLE"), std::pair('A', "ENABLE ALWAYS"),
+                                       std::pair('R', "ENABLE REPLICA")}) {
+      if (trigger.firing_mode == static_cast<uint8_t>(mode))
+        statements.push_back(fmt::format("ALTER TABLE {} {} TRIGGER {}", name_, clause, name));
     }
   }
 

@@ -271,7 +271,8 @@ class StatementExecution final : public Execution, private CallingStatement {
         CO_RETURN_IF_ERROR(pending_checks_->AddRows(*check, rows, state_.memory_budget_bytes));
         continue;
       }
-      if (triggers_ != nullptr) CO_RETURN_IF_ERROR(co_await triggers_->FireBeforeTriggers(step->queue_buffer));
+      if (triggers_ != nullptr)
+        CO_RETURN_IF_ERROR(co_await triggers_->FireBeforeTriggers(step->queue_buffer));
       CO_RETURN_IF_ERROR(co_await StartStepCommand(*step));
       state_.GetBuffer(step->input_buffer).rows = std::move(rows);
       const ScopedValue is_last_statement(coordinator_.is_last_statement,

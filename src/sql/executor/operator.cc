@@ -82,7 +82,8 @@ OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, Oper
   OperatorPtr result = std::visit(
       [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);
   if (state.coordinator == nullptr) return result;
-  if (state.coordinator->plan->runs_row_by_row || state.coordinator->plan->triggers.has_before_row_trigger)
+  if (state.coordinator->plan->runs_row_by_row ||
+      state.coordinator->plan->triggers.has_before_row_trigger)
     result = std::make_unique<SingleRowOperator>(std::move(result), node.columns.size(), state);
   if (!state.coordinator->statistics) return result;
   return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);

@@ -24,7 +24,7 @@ struct DeferrableCheck {
 };
 
 struct TriggerCall {
-  ExpressionPtr expression;  // Over a row in the order of TriggerInput.
+  ExpressionPtr expression;              // Over a row in the order of TriggerInput.
   std::optional<DeferrableCheck> check;  // If it is deferrable. `key_id` is the trigger's ID.
   std::optional<uint32_t> transition_buffer;
 };
@@ -32,7 +32,7 @@ struct TriggerCall {
 struct TriggerEvent {
   TriggerCall trigger;
   std::array<Value, 2> rows;  // OLD and NEW.
-  size_t firing_number = 0;  // 0 until it has fired.
+  size_t firing_number = 0;   // 0 until it has fired.
 };
 
 // One transaction's SET CONSTRAINTS modes, and the key values and trigger events that it has

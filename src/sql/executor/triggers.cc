@@ -8,7 +8,8 @@ namespace snapshard::sql {
 
 Task<Status> TriggerRunner::FireBeforeTriggers(std::optional<uint32_t> action_queue) {
   for (const TriggerPlan::StatementTrigger& trigger : plan_.statement_triggers) {
-    if (trigger.action_queue != action_queue || !scheduled_calls_.insert(trigger.call_index).second) continue;
+    if (trigger.action_queue != action_queue || !scheduled_calls_.insert(trigger.call_index).second)
+      continue;
     if (trigger.is_before) {
       CO_RETURN_IF_ERROR(co_await FireTrigger(plan_.calls[trigger.call_index], {}, {}));
     } else {

@@ -11,8 +11,10 @@ ast::Ddl TreeConverter::ConvertCreateTrigger(const CreateTrigStmt& node) {
   std::string new_table_name;
   for (const TriggerTransition* table : GetElements<TriggerTransition>(node.transitionRels)) {
     RefuseIf(!table->isTable, "ROW in a REFERENCING clause");
-    if (!std::exchange(table->isNew ? new_table_name : old_table_name, table->name).empty() || old_table_name == new_table_name)
-      Fail(sql_state::kInvalidObjectDefinition, "OLD TABLE and NEW TABLE must appear at most once, with different names");
+    if (!std::exchange(table->isNew ? new_table_name : old_table_name, table->name).empty() ||
+        old_table_name == new_table_name)
+      Fail(sql_state::kInvalidObjectDefinition,
+           "OLD TABLE and NEW TABLE must appear at most once, with different names");
   }
   RefuseIf(node.constrrel != nullptr, "a constraint trigger with FROM");
   return {ast::CreateTrigger{
@@ -26,7 +28,9 @@ ast::Ddl TreeConverter::ConvertCreateTrigger(const CreateTrigStmt& node) {
               .has_or_replace = node.replace,
               .is_constraint = node.isconstraint,
               .is_deferrable = node.deferrable,
-              .is_initially_deferred = node.initdeferred, .old_table_name = old_table_name, .new_table_name = new_table_name},
+              .is_initially_deferred = node.initdeferred,
+              .old_table_name = old_table_name,
+              .new_table_name = new_table_name},
           "CREATE TRIGGER"};
 }
 
@@ -46,11 +50,15 @@ std::optional<ast::Ddl> TreeConverter::ConvertTriggerDdl(const Node* node) {
   if (node->type == T_CommentStmt && CastNode<CommentStmt>(node).objtype == OBJECT_TRIGGER) {
     const auto& raw = CastNode<CommentStmt>(node);
     const auto [table, name] = ConvertMemberName(raw.object);
-    return ast::Ddl{ast::AlterTrigger{.name = name, .table = table, .comment = ToText(raw.comment)}, "COMMENT"};
+    return ast::Ddl{ast::AlterTrigger{.name = name, .table = table, .comment = ToText(raw.comment)},
+                    "COMMENT"};
   }
   if (node->type == T_RenameStmt && CastNode<RenameStmt>(node).renameType == OBJECT_TRIGGER) {
     const auto& raw = CastNode<RenameStmt>(node);
-    return ast::Ddl{ast::AlterTrigger{.name = raw.subname, .table = ConvertRelationName(*raw.relation), .new_name = raw.newname}, "ALTER TRIGGER"};
+    return ast::Ddl{ast::AlterTrigger{.name = raw.subname,
+                                      .table = ConvertRelationName(*raw.relation),
+                                      .new_name = raw.newname},
+                    "ALTER TRIGGER"};
   }
   return std::nullopt;
 }

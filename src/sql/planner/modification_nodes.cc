@@ -47,22 +47,29 @@ void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const phys
   RunOnGroups(builder, plan, route, guard, kind, [&](Subplan& row) { builder.AddNode(row, lock); });
 }
 
-void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, const RowImage& row, const physical::LockKey& lock) {
-    // One replica decides between competing lockers, and the others exclude foreign key checks.
-    if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
-    AddLock(builder, plan, GetRowRoute(builder, table, row), lock);
+void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
+                const RowImage& row, const physical::LockKey& lock) {
+  // One replica decides between competing lockers, and the others exclude foreign key checks.
+  if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
+  AddLock(builder, plan, GetRowRoute(builder, table, row), lock);
 }
 
 // Locks the old rows of `change`, and removes the repetitions that a join can yield.
 void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   const TableDefinition& table = *change.table;
-  const bool removes_key = !change.new_row || std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
-    return IsReferenceable(index) && std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) != change.written_positions.end();
-  });
-  const physical::LockKey lock{.key = *change.old_row->key, .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate, .table_name = table.name};
+  const bool removes_key =
+      !change.new_row || std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
+        return IsReferenceable(index) &&
+               std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) !=
+                   change.written_positions.end();
+      });
+  const physical::LockKey lock{.key = *change.old_row->key,
+                               .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
+                               .table_name = table.name};
   AddRowLock(builder, plan, table, *change.old_row, lock);
   builder.Gather(plan);
-  if (!YieldsAtMostOneRow(plan.node)) builder.AddNode(plan, physical::Distinct{{*change.old_row->key}});
+  if (!YieldsAtMostOneRow(plan.node))
+    builder.AddNode(plan, physical::Distinct{{*change.old_row->key}});
 }
 
 // Applies `change` to the rows of the node's child. `new_values` computes the assigned columns.
@@ -98,9 +105,10 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
 
   // Where it can, one request both finds and changes a row.
   const PlanNode& child = node.children[0];
-  const bool is_self_contained = triggers.empty() && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
-    return builder.IsSelfContained(value.expression);
-  });
+  const bool is_self_contained =
+      triggers.empty() && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
+        return builder.IsSelfContained(value.expression);
+      });
   const ApplyKind kind = needs_rows ? ApplyKind::kInner : ApplyKind::kEffect;
   std::optional<Subplan> plan;
   if (const Join* lookup = is_self_contained ? FindTargetLookup(builder, child, target) : nullptr) {
@@ -142,7 +150,8 @@ class ConflictHandler {
     }
     if (proposed_row_.key) change_.new_row->key = builder.AddColumn("row_key", TypeId::kBytea);
     change_.written_positions = ListPositions(assignments_);
-    triggers_ = PlanBeforeUpdateTriggers(builder, table_, conflict_.existing_columns, assignments_, change_.is_update);
+    triggers_ = PlanBeforeUpdateTriggers(builder, table_, conflict_.existing_columns, assignments_,
+                                         change_.is_update);
     change_.assigned_positions = ListPositions(assignments_);
   }
 
@@ -333,8 +342,7 @@ class ConflictHandler {
                                                 analysis_.MakeReference(proposed))});
     };
     for (ColumnPosition position = 0; position < table_.columns.size(); ++position) {
-      const auto assignment =
-          std::ranges::find(assignments_, position, &Assignment::position);
+      const auto assignment = std::ranges::find(assignments_, position, &Assignment::position);
       add(change_.new_row->columns[position],
           assignment == assignments_.end()
               ? analysis_.MakeReference(change_.old_row->columns[position])
@@ -467,7 +475,8 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
   std::vector<ComputedColumn> new_values;
   std::vector<Assignment> assignments = operation.assignments;
   change.written_positions = ListPositions(assignments);
-  const TriggerChain triggers = PlanBeforeUpdateTriggers(builder, table, old_row.columns, assignments);
+  const TriggerChain triggers =
+      PlanBeforeUpdateTriggers(builder, table, old_row.columns, assignments);
   for (const Assignment& assignment : assignments) {
     const ColumnDefinition& column = table.columns[assignment.position];
     new_values.push_back({builder.AddColumn(column.name, column.type), assignment.value});
@@ -479,8 +488,8 @@ Subplan BuildNode(const Update& operation, const BuildArguments& arguments) {
     if (request.columns.contains(operation.new_columns[position]))
       columns.insert(change.new_row->columns[position]);
   }
-  Subplan plan =
-      BuildOldRowChange(arguments, operation.target, change, new_values, std::move(columns), triggers);
+  Subplan plan = BuildOldRowChange(arguments, operation.target, change, new_values,
+                                   std::move(columns), triggers);
   YieldColumns(builder, plan, operation.new_columns, change.new_row->columns, request);
   return plan;
 }
@@ -489,7 +498,8 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
   RowChange change{.table = operation.target.table,
                    .old_row = RowImage{operation.target.columns,
                                        arguments.builder.GetRowKeyColumn(operation.target)}};
-  return BuildOldRowChange(arguments, operation.target, change, {}, arguments.request.columns, PlanBeforeDeleteTriggers(arguments.builder, operation.target));
+  return BuildOldRowChange(arguments, operation.target, change, {}, arguments.request.columns,
+                           PlanBeforeDeleteTriggers(arguments.builder, operation.target));
 }
 
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {

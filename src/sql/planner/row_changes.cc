@@ -301,8 +301,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
     if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() ||
-      HasTriggerEvents(change))
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() || HasTriggerEvents(change))
     positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));

@@ -12,17 +12,21 @@ using enum TriggerDefinition::Flag;
 using Event = TriggerDefinition::Flag;
 using Expressions = std::vector<ExpressionPtr>;
 
-ExpressionPtr MakeTableRow(const PlanBuilder& builder, const TableDefinition& table, std::span<const ColumnId> columns) {
+ExpressionPtr MakeTableRow(const PlanBuilder& builder, const TableDefinition& table,
+                           std::span<const ColumnId> columns) {
   return MakeTriggerRow(table, builder.GetAnalysis().GetStatement().MakeReferences(columns));
 }
 
-ExpressionPtr ApplyGuard(const ExpressionPtr& guard, const ExpressionPtr& value, const ExpressionPtr& alternative) {
+ExpressionPtr ApplyGuard(const ExpressionPtr& guard, const ExpressionPtr& value,
+                         const ExpressionPtr& alternative) {
   return guard == nullptr ? value : MakeConditional(guard, value, alternative);
 }
 
 // `new_values` has one element per position, or none for a deletion.
-TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event event, std::span<const ColumnPosition> written_positions,
-                       std::span<const ColumnId> old_columns, Expressions& new_values, const ExpressionPtr& guard) {
+TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event event,
+                       std::span<const ColumnPosition> written_positions,
+                       std::span<const ColumnId> old_columns, Expressions& new_values,
+                       const ExpressionPtr& guard) {
   const auto triggers = ListTriggers(table, kBefore | kRow, event, written_positions);
   if (triggers.empty()) return {};
   for (ColumnPosition position = 0; position < new_values.size(); ++position) {
@@ -34,19 +38,25 @@ TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event
     chain.push_back({builder.AddColumn("trigger_row", TypeId::kRecord), std::move(value)});
     return MakeColumn(chain.back().column, TypeId::kRecord);
   };
-  const ExpressionPtr old_row = event == kInsert ? nullptr : MakeTableRow(builder, table, old_columns);
-  ExpressionPtr row = add_row(event == kDelete ? old_row : ApplyGuard(guard, MakeTriggerRow(table, new_values), old_row));
+  const ExpressionPtr old_row =
+      event == kInsert ? nullptr : MakeTableRow(builder, table, old_columns);
+  ExpressionPtr row = add_row(
+      event == kDelete ? old_row : ApplyGuard(guard, MakeTriggerRow(table, new_values), old_row));
   for (const TriggerDefinition* trigger : triggers) {
     const ExpressionPtr new_row = event == kDelete ? nullptr : row;
-    const ExpressionPtr condition = ApplyGuard(guard, MakeTriggerCondition(table, *trigger, old_row, new_row), MakeBoolConstant(false));
-    row = add_row(MakeConditional(condition, MakeTriggerCall(builder.GetCatalog(), table, *trigger, event, old_row, new_row), row));
+    const ExpressionPtr condition = ApplyGuard(
+        guard, MakeTriggerCondition(table, *trigger, old_row, new_row), MakeBoolConstant(false));
+    row = add_row(MakeConditional(
+        condition, MakeTriggerCall(builder.GetCatalog(), table, *trigger, event, old_row, new_row),
+        row));
   }
   if (event == kDelete) return chain;
   new_values = ListTriggerRowValues(table, row);
   for (ColumnPosition position = 0; position < new_values.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (!column.is_generated || column.is_dropped) continue;
-    new_values[position] = ReplaceColumns(column.default_value, [&](const Expression& input) { return new_values[input.index]; });
+    new_values[position] = ReplaceColumns(
+        column.default_value, [&](const Expression& input) { return new_values[input.index]; });
   }
   return chain;
 }
@@ -61,8 +71,13 @@ std::vector<Event> ListEvents(const RowChange& change) {
 class EventPlanner {
  public:
   EventPlanner(PlanBuilder& builder, Subplan& plan, const RowChange& change)
-      : builder_(builder), plan_(plan), change_(change), table_(*change.table), triggers_(builder.GetPlan().triggers),
-        old_row_(MakeRowValue(change.old_row)), new_row_(MakeRowValue(change.new_row)) {}
+      : builder_(builder),
+        plan_(plan),
+        change_(change),
+        table_(*change.table),
+        triggers_(builder.GetPlan().triggers),
+        old_row_(MakeRowValue(change.old_row)),
+        new_row_(MakeRowValue(change.new_row)) {}
 
   void AddTriggers() {
     const std::vector<Event> events = ListEvents(change_);
@@ -74,14 +89,18 @@ class EventPlanner {
     Expressions call_indexes;
     const ExpressionPtr no_index = MakeConstant({}, TypeId::kInt8);
     for (const Event event : events) {
-      for (const TriggerDefinition* trigger : ListTriggers(table_, kRow, event, change_.written_positions)) {
-        const ExpressionPtr index = MakeConditional(MakeTriggerCondition(table_, *trigger, old_row_, new_row_), MakeBigint(AddCall(*trigger, event)), no_index);
+      for (const TriggerDefinition* trigger :
+           ListTriggers(table_, kRow, event, change_.written_positions)) {
+        const ExpressionPtr index =
+            MakeConditional(MakeTriggerCondition(table_, *trigger, old_row_, new_row_),
+                            MakeBigint(AddCall(*trigger, event)), no_index);
         call_indexes.push_back(ApplyGuard(MakeEventGuard(event), index, no_index));
       }
     }
     if (call_indexes.empty()) return;
     if (!triggers_.event_buffer) triggers_.event_buffer = builder_.AddBuffer("trigger events");
-    Enqueue(*triggers_.event_buffer, nullptr, {old_row_, new_row_, MakeRow(std::move(call_indexes))});
+    Enqueue(*triggers_.event_buffer, nullptr,
+            {old_row_, new_row_, MakeRow(std::move(call_indexes))});
   }
 
  private:
@@ -114,20 +133,29 @@ class EventPlanner {
   }
 
   void AddStatementTriggers(unsigned timing, Event event) {
-    for (const TriggerDefinition* trigger : ListTriggers(table_, timing, event, change_.written_positions))
-      triggers_.statement_triggers.push_back({AddCall(*trigger, event), timing == kBefore, builder_.GetForeignKeyPlanner().FindCurrentActionQueue()});
+    for (const TriggerDefinition* trigger :
+         ListTriggers(table_, timing, event, change_.written_positions))
+      triggers_.statement_triggers.push_back(
+          {AddCall(*trigger, event), timing == kBefore,
+           builder_.GetForeignKeyPlanner().FindCurrentActionQueue()});
   }
 
   // Returns an index in TriggerPlan::calls.
   uint32_t AddCall(const TriggerDefinition& trigger, Event event) {
-    const auto [entry, is_new] = triggers_.call_indexes.try_emplace({trigger.id, event}, triggers_.calls.size());
+    const auto [entry, is_new] =
+        triggers_.call_indexes.try_emplace({trigger.id, event}, triggers_.calls.size());
     if (!is_new) return entry->second;
     TriggerCall& call = triggers_.calls.emplace_back();
-    call.expression = MakeTriggerCall(builder_.GetCatalog(), table_, trigger, event,
-        event == kInsert ? nullptr : MakeColumn(kOldRowInput, TypeId::kRecord), MakeColumn(kNewRowInput, TypeId::kRecord));
-    if (trigger.HasTransitionTable()) call.transition_buffer = triggers_.transition_buffers.at({table_.id, event});
+    call.expression =
+        MakeTriggerCall(builder_.GetCatalog(), table_, trigger, event,
+                        event == kInsert ? nullptr : MakeColumn(kOldRowInput, TypeId::kRecord),
+                        MakeColumn(kNewRowInput, TypeId::kRecord));
+    if (trigger.HasTransitionTable())
+      call.transition_buffer = triggers_.transition_buffers.at({table_.id, event});
     if (trigger.is_deferrable)
-      call.check = {.table_id = table_.id, .key_id = trigger.id, .is_initially_deferred = trigger.is_initially_deferred};
+      call.check = {.table_id = table_.id,
+                    .key_id = trigger.id,
+                    .is_initially_deferred = trigger.is_initially_deferred};
     return entry->second;
   }
 
@@ -142,16 +170,21 @@ class EventPlanner {
 
 }  // namespace
 
-TriggerChain PlanBeforeInsertTriggers(PlanBuilder& builder, const TableDefinition& table, std::vector<ExpressionPtr>& values) {
+TriggerChain PlanBeforeInsertTriggers(PlanBuilder& builder, const TableDefinition& table,
+                                      std::vector<ExpressionPtr>& values) {
   return PlanChain(builder, table, kInsert, {}, {}, values, nullptr);
 }
 
-TriggerChain PlanBeforeUpdateTriggers(PlanBuilder& builder, const TableDefinition& table, std::span<const ColumnId> old_columns, std::vector<Assignment>& assignments, const ExpressionPtr& guard) {
+TriggerChain PlanBeforeUpdateTriggers(PlanBuilder& builder, const TableDefinition& table,
+                                      std::span<const ColumnId> old_columns,
+                                      std::vector<Assignment>& assignments,
+                                      const ExpressionPtr& guard) {
   if (table.triggers.empty()) return {};
   const std::vector<ColumnPosition> written_positions = ListPositions(assignments);
   Expressions values = builder.GetAnalysis().GetStatement().MakeReferences(old_columns);
   for (const Assignment& assignment : assignments) values[assignment.position] = assignment.value;
-  TriggerChain chain = PlanChain(builder, table, kUpdate, written_positions, old_columns, values, guard);
+  TriggerChain chain =
+      PlanChain(builder, table, kUpdate, written_positions, old_columns, values, guard);
   if (chain.empty()) return chain;
   assignments.clear();
   for (const ColumnPosition position : ListTriggerAssignedPositions(table, written_positions))
@@ -173,8 +206,10 @@ void AddTriggerChain(PlanBuilder& builder, Subplan& plan, const TriggerChain& ch
   for (const ComputedColumn& row : std::span(chain).subspan(1)) {
     builder.AddProjection(plan, {row}, nullptr);
     // IS NOT NULL would test the fields.
-    builder.AddFilter(plan, {MakeExpression({.kind = ExpressionKind::kIsDistinct, .type = TypeId::kBool,
-        .arguments = {MakeColumn(row.column, TypeId::kRecord), MakeConstant({}, TypeId::kRecord)}})});
+    builder.AddFilter(plan, {MakeExpression({.kind = ExpressionKind::kIsDistinct,
+                                             .type = TypeId::kBool,
+                                             .arguments = {MakeColumn(row.column, TypeId::kRecord),
+                                                           MakeConstant({}, TypeId::kRecord)}})});
   }
 }
 
@@ -184,10 +219,12 @@ std::vector<ColumnPosition> ListPositions(std::span<const Assignment> assignment
 }
 
 bool HasTriggerEvents(const RowChange& change) {
-  return !change.table->triggers.empty() && std::ranges::any_of(ListEvents(change), [&](Event event) {
-    return !ListTriggers(*change.table, kRow, event, change.written_positions).empty() ||
-           std::ranges::any_of(ListTriggers(*change.table, 0, event), &TriggerDefinition::HasTransitionTable);
-  });
+  return !change.table->triggers.empty() &&
+         std::ranges::any_of(ListEvents(change), [&](Event event) {
+           return !ListTriggers(*change.table, kRow, event, change.written_positions).empty() ||
+                  std::ranges::any_of(ListTriggers(*change.table, 0, event),
+                                      &TriggerDefinition::HasTransitionTable);
+         });
 }
 
 void AddTriggerEvents(PlanBuilder& builder, Subplan& plan, const RowChange& change) {

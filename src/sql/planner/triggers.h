@@ -10,8 +10,12 @@ using TriggerChain = std::vector<ComputedColumn>;
 
 // These make `values` and `assignments` read the last row of the chain. A row for which `guard` is
 // not true passes it without a call.
-TriggerChain PlanBeforeInsertTriggers(PlanBuilder& builder, const TableDefinition& table, std::vector<ExpressionPtr>& values);
-TriggerChain PlanBeforeUpdateTriggers(PlanBuilder& builder, const TableDefinition& table, std::span<const ColumnId> old_columns, std::vector<Assignment>& assignments, const ExpressionPtr& guard = nullptr);
+TriggerChain PlanBeforeInsertTriggers(PlanBuilder& builder, const TableDefinition& table,
+                                      std::vector<ExpressionPtr>& values);
+TriggerChain PlanBeforeUpdateTriggers(PlanBuilder& builder, const TableDefinition& table,
+                                      std::span<const ColumnId> old_columns,
+                                      std::vector<Assignment>& assignments,
+                                      const ExpressionPtr& guard = nullptr);
 TriggerChain PlanBeforeDeleteTriggers(PlanBuilder& builder, const TableReference& target);
 // Calls the triggers, and drops the rows for which one returns NULL.
 void AddTriggerChain(PlanBuilder& builder, Subplan& plan, const TriggerChain& chain);

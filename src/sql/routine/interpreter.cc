@@ -99,8 +99,10 @@ class Interpreter {
           index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? result_type_ : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
     }
-    for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size(); index += 2)
-      variables_.AddTransitionTable(std::string(inputs[index].AsString()), inputs[index + 1], result_type_);
+    for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size();
+         index += 2)
+      variables_.AddTransitionTable(std::string(inputs[index].AsString()), inputs[index + 1],
+                                    result_type_);
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));

@@ -94,7 +94,8 @@ std::optional<std::set<std::string>> ListAssignedColumns(const RoutineDefinition
   for (const QueryIndex index : program->returned_values) {
     const Query& query = program->queries[index];
     const auto selects_row = [](const Token& token) {
-      constexpr std::string_view kWords[] = {"select", "new", "old", "null", "coalesce", "(", ",", ")"};
+      constexpr std::string_view kWords[] = {"select",   "new", "old", "null",
+                                             "coalesce", "(",   ",",   ")"};
       return std::ranges::any_of(kWords, [&](std::string_view word) { return token.Is(word); });
     };
     if (!std::ranges::all_of(ScanTokens(*query.text), selects_row) ||

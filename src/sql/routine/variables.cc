@@ -148,7 +148,8 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   return inputs;
 }
 
-void Variables::AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type) {
+void Variables::AddTransitionTable(const std::string& name, const Value& rows,
+                                   const DataType& row_type) {
   const auto add_input = [&](ast::NameList names, Value value, Type type) {
     transition_tables_.expanded_names.push_back(std::move(names));
     transition_tables_.values.push_back(std::move(value));

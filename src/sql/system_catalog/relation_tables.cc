@@ -225,8 +225,9 @@ void WriteClasses(RowWriter& writer) {
                                                              &CheckDefinition::builder_id)
                                         : 0},
          // psql looks for foreign keys only if a table has triggers.
-         {"relhastriggers", table != nullptr && !(table->foreign_keys.empty() && table->triggers.empty() &&
-                                                  table->incoming_foreign_keys.empty())},
+         {"relhastriggers",
+          table != nullptr && !(table->foreign_keys.empty() && table->triggers.empty() &&
+                                table->incoming_foreign_keys.empty())},
          {"relacl", kind == "i" ? Value()
                                 : FormatAccessList(writer.GetHost(), object,
                                                    kind == "S" ? kAllSequencePrivileges
@@ -361,7 +362,8 @@ void WriteDescriptions(RowWriter& writer) {
       add_comment(kConstraintTableId, index.constraint_id, 0, index.constraint_comment);
     for (const ForeignKeyDefinition& key : table.foreign_keys)
       add_comment(kConstraintTableId, key.id, 0, key.comment);
-    for (const TriggerDefinition& trigger : table.triggers) add_comment(kTriggerTableId, trigger.id, 0, trigger.comment);
+    for (const TriggerDefinition& trigger : table.triggers)
+      add_comment(kTriggerTableId, trigger.id, 0, trigger.comment);
   }
 }
 

@@ -102,7 +102,8 @@ std::optional<std::string> DescribeTrigger(int64_t id, std::optional<bool> is_pr
   for (const auto* table : host.GetCatalog().List<TableDefinition>()) {
     for (const TriggerDefinition& trigger : table->triggers) {
       if (trigger.id == id)
-        return FormatTrigger(host.GetCatalog(), host.GetAccessContext(), *table, trigger, is_pretty.value_or(false));
+        return FormatTrigger(host.GetCatalog(), host.GetAccessContext(), *table, trigger,
+                             is_pretty.value_or(false));
     }
   }
   return std::nullopt;
@@ -123,7 +124,9 @@ void WriteRoutines(RowWriter& writer) {
 }
 
 void WriteTriggers(RowWriter& writer) {
-  const auto make_name = [](const std::string& name) { return name.empty() ? Value() : Value::FromString(name); };
+  const auto make_name = [](const std::string& name) {
+    return name.empty() ? Value() : Value::FromString(name);
+  };
   for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
     for (const TriggerDefinition& trigger : table->triggers) {
       Row column_numbers;
@@ -137,7 +140,8 @@ void WriteTriggers(RowWriter& writer) {
                      {"tgfoid", trigger.routine_id},
                      {"tgtype", trigger.flags},
                      {"tgenabled", std::string(1, static_cast<char>(trigger.firing_mode))},
-{"tgoldtable", make_name(trigger.old_table_name)}, {"tgnewtable", make_name(trigger.new_table_name)},
+                     {"tgoldtable", make_name(trigger.old_table_name)},
+                     {"tgnewtable", make_name(trigger.new_table_name)},
                      {"tgconstraint", trigger.is_constraint ? trigger.id : 0},
                      {"tgdeferrable", trigger.is_deferrable},
                      {"tginitdeferred", trigger.is_initially_deferred},

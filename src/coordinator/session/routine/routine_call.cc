@@ -82,7 +82,8 @@ Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionC
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);
-  const ScopedValue trigger_depth(session.trigger_depth, session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
+  const ScopedValue trigger_depth(session.trigger_depth,
+                                  session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
   // The caller's plan can be older than the columns of a row type, so its fields count.
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
   if (call[1].IsNull())
