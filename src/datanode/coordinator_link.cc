@@ -310,7 +310,7 @@ Status CoordinatorLink::Handle(const protocol::ReserveRow& message) {
   reservation.holder->owner.is_reservation = true;
   reservation.holder->owner.is_revocable = message.is_revocable;
   LockRequest& request = reservation.holder->lock_request;
-  request.mode = message.excludes_key_share ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
+  request.mode = message.mode;
   request.may_wait = message.may_wait;
   request.handle_result = [this, &request, request_id = message.request_id] {
     protocol::Response response{.request_id = request_id};

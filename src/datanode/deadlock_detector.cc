@@ -116,6 +116,7 @@ void DeadlockDetector::Watch::HandleProbe(Probe probe) {
 void DeadlockDetector::Watch::ForwardProbe(Probe probe, const LockOwner& blocker) const {
   // A blocker of the same age is an aborted earlier attempt, or a batch that the owner is spilling.
   if (blocker.age < probe.initiator.age || blocker.age == request_.owner->age) return;
+  if (blocker.is_releasing) return;  // A later probe finds the cycle if the lock stays.
   probe.target_age = blocker.age;
   probe.target_id = blocker.is_reservation ? kInvalidTransactionId : blocker.transaction_id;
   probe_counter.Increment();

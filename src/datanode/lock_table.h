@@ -46,10 +46,10 @@ struct LockOwner {
   uint64_t link_id = 0;                       // 0 if an earlier primary prepared it.
   // Its locks exclude only the owners of other ages.
   bool is_reservation = false;
-  bool is_revocable = false;   // As in data_protocol::ReserveRow.
-  bool is_releasing = false;   // It has ended, and its locks are being released in slices.
-  bool closes_chains = false;  // Set by LockTable::CloseChains().
-  uint64_t arrival_index = 0;  // Set by its first LockTable::Acquire().
+  bool is_revocable = false;                  // As in data_protocol::ReserveRow.
+  bool is_releasing = false;                  // Its end or a rollback releases its locks in slices.
+  bool closes_chains = false;                 // Set by LockTable::CloseChains().
+  uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Changed by AppendToChains() and OrderClaims().
   SegmentedVector<Acquisition> acquisitions;  // Maintained by the LockTable, oldest first.
   size_t total_key_size = 0;                  // Of its locks. Maintained by the LockTable.

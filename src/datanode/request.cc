@@ -276,6 +276,8 @@ void Request::SendResponse(Response response) {
   if (transaction_ != nullptr) {
     response.predecessor_ids = transaction_->predecessor_ids;
     response.timestamp = transaction_->timestamp;
+    if (transaction_->lock_request.result >= LockResult::kDeadlock)
+      response.conflict_mode = transaction_->lock_request.mode;
   }
   response.conflict_key = conflict_key_;
   owner_.SendReply(std::move(response));

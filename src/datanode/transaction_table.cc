@@ -205,7 +205,7 @@ Task<bool> TransactionTable::WaitForPendingRelease(const LockRequest& request,
     co_return true;
   }
   const LocalTransaction* transaction = Find(blocker.transaction_id);
-  if (blocker.is_releasing || (transaction != nullptr && transaction->rollback_target)) {
+  if (blocker.is_releasing) {
     co_await cleanup_slice_finished_.Wait();
     co_return true;
   }
@@ -314,6 +314,7 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   }
   starts.erase(start, starts.end());
   if (RollBackSlice(transaction)) return;
+  transaction.owner.is_releasing = true;
   rolling_back_ids_.push_back(transaction.GetId());
   cleanup_timer_->Start(0s);
 }
@@ -341,6 +342,7 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   }
   claim_order_.ReleaseClaims(transaction);
   transaction.rollback_target.reset();
+  transaction.owner.is_releasing = false;
   transaction.changed.NotifyAll();
   return true;
 }
@@ -482,6 +484,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::AbortAndReserve(TransactionI
   auto transaction = RemoveTransaction({.transaction_id = transaction_id}, GetEndedError());
   if (transaction == nullptr) return nullptr;
   transaction->owner.is_reservation = true;
+  transaction->owner.is_releasing = false;
   return transaction;
 }
 

@@ -124,8 +124,8 @@ struct Probe {
 
   Wait initiator;
   uint64_t probe_id = 0;  // Increases on the initiator's primary.
-  // Of the youngest transaction on the path. A coordinator may clear it, or set only an age to fail
-  // every wait of that transaction.
+  // Of the youngest transaction on the path. The initiator's coordinator may replace it by only an
+  // age, to fail every wait of that transaction.
   Wait victim;
   bool has_found_cycle = false;  // It goes round again to fail the victim.
   TransactionId target_age = kInvalidTransactionId;
@@ -135,8 +135,13 @@ struct Probe {
   // The initiator waits for the target's claim. It is not forwarded, and the target aborts if its
   // trial waits for a lock.
   bool revokes_claim = false;
+  // `victim` is a READ COMMITTED statement with earlier locks, so its client would get 40P01.
+  bool is_victim_protected = false;
+  // The youngest transaction on the path that can give up its reordered locks in place of such a
+  // victim.
+  TransactionId substitute_age = kInvalidTransactionId;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
-                   has_reordered_locks, revokes_claim)
+                   has_reordered_locks, revokes_claim, is_victim_protected, substitute_age)
 };
 
 // The bit width of the number of requests per second that compete for a row.
@@ -252,8 +257,8 @@ struct ReserveRow {
   // The retry is only guessed, so a request with NOWAIT or SKIP LOCKED revokes the reservation.
   bool is_revocable = false;
   bool may_wait = true;  // Otherwise a row that has a holder is answered with OK, and not reserved.
-  bool excludes_key_share = false;
-  SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait, excludes_key_share)
+  LockMode mode = LockMode::kNoKeyUpdate;
+  SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait, mode)
 };
 
 // Drops the reservations of `age`, also those that wait. So does the end of the link.
@@ -315,6 +320,7 @@ struct Response {
   SnapshotUse snapshot_use;
   // The row that has caused a 40001 or snapshot_use.required_version, if any.
   std::string conflict_key;
+  LockMode conflict_mode = LockMode::kKeyShare;  // In which a deadlock's victim has requested it.
   // The transaction must abort as a whole because it has lost state: no savepoint revives it.
   bool is_fatal = false;
   // Unless it is 0, `chunk` holds only a part of a chunk's bytes, and this many follow in the next
@@ -332,7 +338,7 @@ struct Response {
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
   OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
-  SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, is_fatal,
+  SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
                    predecessor_ids, timestamp)
 };

@@ -1,6 +1,6 @@
 # Real deadlocks of READ COMMITTED transactions can take seconds to end
 
-Found by model-run random statement mixes. The bug is open.
+Found by model-run random statement mixes.
 
 - Severity: promise
 - Trigger: plain use. 8 clients take FOR KEY SHARE, UPDATE and FOR UPDATE locks on 5 rows in random order.
@@ -10,7 +10,8 @@ Found by model-run random statement mixes. The bug is open.
 - Cause: a victim with parallel requests learns that a cycle is persistent only while it waits for the row without them. That wait does not exclude
   FOR KEY SHARE, so it ends at once, and the statement runs 32 times.
 
-The cause of the longest stalls is a guess from `snapshard_lock_waits`: a probe returns to its initiator only once, so a young sharer that is retried
-again and again may hide a second cycle of that initiator.
+No member of a cycle knew whether another would yield, so each counted its losses: six probes or more, at intervals that grow to 100 ms. The probe's first lap now collects that
+knowledge. It names the youngest member that can give up reordered locks, and the initiator's coordinator makes that one the victim in place of a READ COMMITTED statement with earlier locks.
+A statement that has yielded waits for the row in the mode that it had requested. If that wait loses too, the deadlock is real. So a cycle takes one probe for each member with reordered locks, and one more.
 
-Test: `tests/regressions/row_locks/read_committed_deadlocks_end_slowly.py`, which is expected to fail.
+Test: `tests/regressions/row_locks/read_committed_deadlocks_end_slowly.py`, and `DeadlockOfAParallelStatementEndsAfterTwoProbes`.

@@ -91,9 +91,8 @@ void DistributedTransaction::AdvanceRequests() {
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {
   while (const auto id = attempt_.snapshot.FindUndecidedPredecessor()) {
-    const TransactionOutcome outcome = co_await cluster_.proxy.WaitForOutcome(*id);
-    if (outcome != TransactionOutcome::kCommitted)
-      co_return attempt_.fatal_status = MakePredecessorError();
+    CO_RETURN_IF_ERROR(attempt_.FailOnError(
+        co_await cluster_.proxy.WaitForPredecessor(*id, context_.lock_timeout)));
     attempt_.snapshot.RecordPredecessorCommit(*id);
   }
   co_return Status();

@@ -37,11 +37,20 @@ Error MakeConflictError(std::string_view cause) {
   return MakeError(sql_state::kSerializationFailure, "could not serialize access due to {}", cause);
 }
 
-}  // namespace
-
 Error MakePredecessorError() {
   return MakeConflictError("an earlier holder of a row lock that has not committed");
 }
+
+Duration GetPredecessorTimeout(Duration lock_timeout) {
+  return lock_timeout > 0s ? std::min(lock_timeout, kPredecessorTimeout) : kPredecessorTimeout;
+}
+
+Error MakePredecessorTimeoutError(Duration lock_timeout) {
+  if (GetPredecessorTimeout(lock_timeout) != lock_timeout) return MakePredecessorError();
+  return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
+}  // namespace
 
 struct ManagerProxy::PendingBatch {
   explicit PendingBatch(EventLoop& loop) : answered(loop) {}
@@ -157,7 +166,7 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
@@ -195,8 +204,9 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
     Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;
-    if (is_deferred) outcome = co_await watch->WaitForOutcome(kPredecessorTimeout);
-    if (*outcome == TransactionOutcome::kInProgress) {
+    if (is_deferred) outcome = co_await watch->WaitForOutcome(GetPredecessorTimeout(lock_timeout));
+    const bool is_undecided = *outcome == TransactionOutcome::kInProgress;
+    if (is_undecided) {
       // The manager records whichever comes first. A commit that was not deferred has met an
       // expired session, but an earlier copy of its batch may have committed before that.
       if (is_deferred) Abort(id);
@@ -205,7 +215,8 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit) {
     if (outcome.IsOk() && *outcome != TransactionOutcome::kForgotten) {
       if (*outcome == TransactionOutcome::kCommitted) co_return Status();
       CHECK(*outcome == TransactionOutcome::kAborted);
-      co_return is_deferred ? MakePredecessorError() : MakeConflictError(kSessionExpiryCause);
+      if (!is_deferred) co_return MakeConflictError(kSessionExpiryCause);
+      co_return is_undecided ? MakePredecessorTimeoutError(lock_timeout) : MakePredecessorError();
     }
   }
   // The caller now releases its locks, after which a deferred commit must not be recorded.
@@ -237,10 +248,14 @@ Task<Result<TransactionOutcome>> ManagerProxy::GetOutcome(TransactionId transact
   }
 }
 
-Task<TransactionOutcome> ManagerProxy::WaitForOutcome(TransactionId transaction_id) {
+Task<Status> ManagerProxy::WaitForPredecessor(TransactionId transaction_id, Duration lock_timeout) {
   OutcomeWatches::Watch watch(outcome_watches_, transaction_id);
   RequestBatch();
-  co_return co_await watch.WaitForOutcome(kPredecessorTimeout);
+  const TransactionOutcome outcome =
+      co_await watch.WaitForOutcome(GetPredecessorTimeout(lock_timeout));
+  if (outcome == TransactionOutcome::kCommitted) co_return Status();
+  co_return outcome == TransactionOutcome::kInProgress ? MakePredecessorTimeoutError(lock_timeout)
+                                                       : MakePredecessorError();
 }
 
 Task<Status> ManagerProxy::SkipIds(TransactionId end_id) {

@@ -36,9 +36,6 @@ struct TransactionStart {
   bool is_provisional = false;  // The snapshot may lack acknowledged commits.
 };
 
-// The 40001 for a transaction that has worked on the versions of one that does not commit.
-Error MakePredecessorError();
-
 // Combines the manager requests of one event loop into one batch per turn. A request never joins a
 // batch that was sent before it. A batch is resent until it is answered, across manager failovers
 // and session expiries. Under load a begin bypasses the log: it takes an ID that was granted ahead
@@ -70,7 +67,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
     return snapshots_.ShareLatest(loop_.GetTime());
   }
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
-  Task<Status> Commit(session_protocol::Commit commit);
+  // The abort is 55P03 if a predecessor was undecided for `lock_timeout`, unless that is 0.
+  Task<Status> Commit(session_protocol::Commit commit, Duration lock_timeout = {});
   // Rides on the next batch without causing one: nobody waits for this outcome.
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);
@@ -80,8 +78,9 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Result<std::shared_ptr<const SharedSnapshot>>> TakeSnapshot(
       const Status* interrupt = nullptr);
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id);
-  // Returns kInProgress if the outcome is not known within a second.
-  Task<TransactionOutcome> WaitForOutcome(TransactionId transaction_id);
+  // Fails with 40001 unless it commits within a second, or with 55P03 after a shorter
+  // `lock_timeout`.
+  Task<Status> WaitForPredecessor(TransactionId transaction_id, Duration lock_timeout);
   Task<Status> SkipIds(TransactionId end_id);
   TransactionId GetSkippedEndId() const { return skipped_end_id_; }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);

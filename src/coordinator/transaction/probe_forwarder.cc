@@ -1,5 +1,7 @@
 #include "coordinator/transaction/probe_forwarder.h"
 
+#include <algorithm>
+
 #include "coordinator/transaction/contended_requests.h"
 
 namespace snapshard::coordinator {
@@ -7,9 +9,8 @@ namespace {
 
 // Further probes are dropped. Forgetting one instead would let it multiply in a cycle.
 constexpr size_t kMaxProbeCountPerSecond = 4096;
-// Only a READ COMMITTED victim returns this often, because it keeps its earlier locks.
-constexpr uint32_t kMaxVictimCycleCount = 4;
-constexpr uint32_t kMaxInitiatorAbortCount = 8;
+// The oldest transaction must finish, although it may meet a cycle in every run.
+constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 
 }  // namespace
 
@@ -24,23 +25,30 @@ ProbeForwarder::~ProbeForwarder() {
   if (entry != forwarders_.end() && entry->second == this) forwarders_.erase(entry);
 }
 
-void ProbeForwarder::SetCycleBreaker(Function<bool()> break_cycle) {
-  break_cycle_ = std::move(break_cycle);
-  blocker_cycles_ = {};
-  victim_probe_count_ = 0;
+void ProbeForwarder::StartStatement(bool has_earlier_locks) {
+  is_in_statement_ = true;
+  is_protected_ = has_earlier_locks;
+  initiator_substitution_count_ = 0;
 }
 
-bool ProbeForwarder::IsVictimOfPersistentCycle() const {
-  // One probe can have started before this transaction released its reordered locks.
-  return blocker_cycles_.cycle_count > kMaxVictimCycleCount + 1;
-}
-
-bool ProbeForwarder::TryReplaceVictim(const data_protocol::Probe& probe) {
-  const bool has_victim = probe.victim.age != kInvalidTransactionId;
-  if (has_victim && victim_cycles_.CountCycle(probe.victim.age) <= kMaxVictimCycleCount)
+bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
+  if (probe.initiator.age == age_ &&
+      initiator_substitution_count_ >= kMaxInitiatorSubstitutionCount)
     return false;
-  // The oldest transaction must finish.
-  return probe.initiator.age != age_ || ++initiator_abort_count_ <= kMaxInitiatorAbortCount;
+  return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
+}
+
+void ProbeForwarder::RecordMember(data_protocol::Probe& probe, bool has_reordered_locks) const {
+  probe.has_reordered_locks |= has_reordered_locks;
+  if (age_ > probe.victim.age) probe.is_victim_protected = is_protected_;
+  if (has_reordered_locks && CanBeSubstitute(probe))
+    probe.substitute_age = std::max(probe.substitute_age, age_);
+  if (probe.initiator.age != age_ || !probe.is_victim_protected) return;
+  if (probe.substitute_age == kInvalidTransactionId) {
+    probe.has_reordered_locks = false;  // A further run of the victim would meet the same cycle.
+    return;
+  }
+  probe.victim = {.age = probe.substitute_age};
 }
 
 void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
@@ -56,28 +64,15 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
            .second) {
     return;
   }
-  const bool has_reordered_locks =
-      attempt_.has_overlapping_requests || probe.target_id == kInvalidTransactionId;
-  // The initiator is the oldest member, so it leaves a cycle to others with reordered locks.
-  const bool may_break_cycle =
-      probe.has_found_cycle || (probe.initiator.age == age_ && !probe.has_reordered_locks);
-  if (may_break_cycle && probe.victim.age != age_ && has_reordered_locks) {
-    if (!attempt_.snapshot.IsWhole() && context_.reserving_client == nullptr) {
-      if (break_cycle_ && break_cycle_()) return;
-    } else if (TryReplaceVictim(probe)) {
-      // A victim's retry first waits for the row at which it has lost, so it stays out of the
-      // cycle.
-      probe.victim = {.age = age_};
-      probe.has_found_cycle = true;
-    }
+  // A statement that waits between two runs has only the locks of earlier statements.
+  const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
+  const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||
+                                                        probe.target_id == kInvalidTransactionId);
+  if (!probe.has_found_cycle) RecordMember(probe, has_reordered_locks);
+  if (probe.victim == data_protocol::Probe::Wait{.age = age_}) {
+    if (!has_reordered_locks) return;  // It has released them since the first lap.
+    if (probe.initiator.age == age_) ++initiator_substitution_count_;
   }
-  if (probe.has_found_cycle && probe.victim.age == age_ && !has_reordered_locks) {
-    blocker_cycles_.CountCycle(probe.victim.blocker_age);
-    // Every second probe continues without a victim, so that the later members can break the cycle.
-    if (break_cycle_ && probe.has_reordered_locks && ++victim_probe_count_ % 2 == 1)
-      probe.victim = {};
-  }
-  probe.has_reordered_locks |= has_reordered_locks;
   if (context_.reserving_client != nullptr) return context_.reserving_client->Send(probe);
   for (const Participant& participant : attempt_.participants) {
     if (participant.outstanding_request_count > 0) participant.client->Send(probe);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <tuple>
-#include <utility>
 
 #include "common/hash_map.h"
 #include "coordinator/transaction/attempt.h"
@@ -19,28 +18,15 @@ class ProbeForwarder {
   ~ProbeForwarder();
 
   void ForwardProbe(data_protocol::Probe probe, TimePoint now);
-  // Unless it is null, `break_cycle` is called for a cycle that only this transaction's parallel
-  // requests or reservations may have caused. If it returns true, the probe ends and fails no other
-  // transaction.
-  void SetCycleBreaker(Function<bool()> break_cycle);
-  // Whether, since SetCycleBreaker(), a cycle that none of this transaction's reordered locks cause
-  // has recurred so often that no other member is going to break it.
-  bool IsVictimOfPersistentCycle() const;
+  // These enclose the runs of a READ COMMITTED statement.
+  void StartStatement(bool has_earlier_locks);
+  void EndStatement() { is_in_statement_ = is_protected_ = false; }
 
  private:
-  // Counts the consecutive cycles with one other transaction.
-  struct CycleCounter {
-    uint32_t CountCycle(TransactionId age) {
-      if (std::exchange(other_age, age) != age) cycle_count = 0;
-      return ++cycle_count;
-    }
-
-    TransactionId other_age = kInvalidTransactionId;
-    uint32_t cycle_count = 0;
-  };
-
-  // Returns whether this transaction, which can be retried, becomes the victim of `probe`.
-  bool TryReplaceVictim(const data_protocol::Probe& probe);
+  // Whether it can release the reordered locks that `probe` has met without a new kind of error.
+  bool CanBeSubstitute(const data_protocol::Probe& probe) const;
+  // For the first lap of `probe`. Chooses the victim if the probe has returned to its initiator.
+  void RecordMember(data_protocol::Probe& probe, bool has_reordered_locks) const;
 
   ProbeForwarders& forwarders_;
   const TransactionId age_;
@@ -49,11 +35,10 @@ class ProbeForwarder {
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.
-  Function<bool()> break_cycle_;
-  CycleCounter victim_cycles_;       // Those that this transaction could break, by their victim.
-  CycleCounter blocker_cycles_;      // Those that it has lost, by its blocker.
-  uint32_t victim_probe_count_ = 0;  // Of the probes that have chosen this statement as the victim.
-  uint32_t initiator_abort_count_ = 0;  // Of the attempts that it has ended as a cycle's oldest.
+  bool is_in_statement_ = false;
+  bool is_protected_ = false;  // As in data_protocol::Probe::is_victim_protected.
+  // The cycles that it has ended as their oldest member, in this statement if it is in one.
+  uint32_t initiator_substitution_count_ = 0;
 };
 
 }  // namespace snapshard::coordinator

@@ -15,28 +15,12 @@ Counter repetition_counter("coordinator_statement_retries_total",
 ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt,
                                                WaitContext& context,
                                                Function<Status(uint32_t)> roll_back)
-    : cluster_(cluster),
-      attempt_(attempt),
-      context_(context),
-      roll_back_(std::move(roll_back)),
-      policy_(/*has_earlier_locks=*/!attempt.participants.empty()) {
-  SetCycleBreaker([this] { return BreakCycle(); });
+    : cluster_(cluster), attempt_(attempt), context_(context), roll_back_(std::move(roll_back)) {
+  cluster_.probe_forwarders.at(attempt_.age)->StartStatement(has_earlier_locks_);
 }
 
-ReadCommittedStatement::~ReadCommittedStatement() { SetCycleBreaker(nullptr); }
-
-void ReadCommittedStatement::SetCycleBreaker(Function<bool()> break_cycle) {
-  cluster_.probe_forwarders.at(attempt_.age)->SetCycleBreaker(std::move(break_cycle));
-}
-
-bool ReadCommittedStatement::BreakCycle() {
-  if (!attempt_.HasOutstandingLockingRequest() || !context_.interrupt.IsOk() ||
-      !policy_.TryBreakCycle())
-    return false;
-  has_broken_cycle_ = true;
-  context_.interrupt = MakeError(sql_state::kDeadlockDetected, "deadlock detected");
-  context_.progress.NotifyAll();
-  return true;
+ReadCommittedStatement::~ReadCommittedStatement() {
+  cluster_.probe_forwarders.at(attempt_.age)->EndStatement();
 }
 
 void ReadCommittedStatement::StartRun(SnapshotSource source) {
@@ -52,20 +36,12 @@ void ReadCommittedStatement::StartRun(SnapshotSource source) {
 
 Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
-  if (cluster_.probe_forwarders.at(attempt_.age)->IsVictimOfPersistentCycle())
-    policy_.RecordPersistentCycle();
-  // A cancellation may have replaced that interrupt.
-  if (std::exchange(has_broken_cycle_, false) &&
-      context_.interrupt.HasCode(sql_state::kDeadlockDetected)) {
-    context_.interrupt = {};
-    run.has_reordered_locks = true;
-  }
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   CO_RETURN_IF_ERROR(context_.interrupt);
   RepetitionPolicy::Action action = policy_.ChooseAction(
       outcome,
       {.has_outdated_read = run.has_outdated_read,
-       .has_reordered_locks = run.has_reordered_locks,
+       .has_reordered_locks = run.lost_lock.has_value(),
        .has_concurrent_change = context_.retry_policy.GetContendedRow() || HasCatalogChanged()});
   if (action == RepetitionPolicy::Action::kAccept) {
     if (run.needs_later_snapshot) RequestConfirmation();
@@ -77,19 +53,18 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
   attempt_.has_overlapping_requests = action == RepetitionPolicy::Action::kRepeatWithLocks;
-  std::optional<ContendedRow> row = context_.retry_policy.GetContendedRow();
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
-  if (action == RepetitionPolicy::Action::kRepeatWithoutLocks)
-    co_await WaitAfterDeadlock(std::move(row));
-  co_return false;
+  if (!run.lost_lock || !outcome.HasCode(sql_state::kDeadlockDetected)) co_return false;
+  co_return !co_await WaitAfterDeadlock(*std::move(run.lost_lock));
 }
 
-Task<> ReadCommittedStatement::WaitAfterDeadlock(std::optional<ContendedRow> row) {
-  const std::chrono::milliseconds backoff = policy_.RecordDeadlock(row.has_value());
-  if (backoff.count() == 0) co_return;
-  if (!row) co_return co_await Sleep(cluster_.loop, backoff);
+Task<bool> ReadCommittedStatement::WaitAfterDeadlock(AwaitedLock lock) {
   RowReservations reservations(cluster_, context_);
-  co_await reservations.WaitForRow(attempt_.age, *row, backoff);
+  const Status status =
+      co_await reservations.WaitForLock(attempt_.age, lock, policy_.RecordDeadlock());
+  if (!has_earlier_locks_ || !status.HasCode(sql_state::kDeadlockDetected)) co_return true;
+  context_.retry_policy.RecordContendedRow(std::move(lock.row));
+  co_return false;
 }
 
 void ReadCommittedStatement::RequestConfirmation() {

@@ -20,11 +20,9 @@ class ReadCommittedStatement final : public RepeatableStatement {
   Task<Result<bool>> FinishRun(Status outcome) override;
 
  private:
-  // Ends the run as the victim of a deadlock, unless the policy refuses.
-  bool BreakCycle();
-  void SetCycleBreaker(Function<bool()> break_cycle);
-  // `row` is the one for which the victim of a deadlock was waiting, if that is known.
-  Task<> WaitAfterDeadlock(std::optional<ContendedRow> row);
+  // Waits for the lock at which the last run has lost a deadlock. Returns false if that wait loses
+  // one too, which therefore passes through a lock of an earlier statement.
+  Task<bool> WaitAfterDeadlock(AwaitedLock lock);
   // A snapshot shows which primaries have been replaced before it was requested.
   void RequestConfirmation();
   Task<> ReceiveConfirmation();
@@ -35,11 +33,11 @@ class ReadCommittedStatement final : public RepeatableStatement {
   Attempt& attempt_;
   WaitContext& context_;
   Function<Status(uint32_t)> roll_back_;
-  RepetitionPolicy policy_;
+  const bool has_earlier_locks_ = !attempt_.participants.empty();
+  RepetitionPolicy policy_{has_earlier_locks_};
   std::optional<Status> confirmation_status_;  // Empty while a confirmation is outstanding.
   Task<> confirmation_task_;
   bool uses_cached_snapshot_ = false;
-  bool has_broken_cycle_ = false;
 };
 
 }  // namespace snapshard::coordinator

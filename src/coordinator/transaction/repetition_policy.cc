@@ -8,9 +8,8 @@ RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
                                                         const RunReport& report) {
   if (outcome.HasCode(sql_state::kDeadlockDetected)) {
     // Without earlier locks, it leaves no cycle behind, and eventually is the oldest of the next.
-    const bool is_repeated =
-        report.has_reordered_locks &&
-        (!has_earlier_locks_ || (!has_persistent_cycle_ && ++conflict_count_ <= kMaxConflictCount));
+    const bool is_repeated = report.has_reordered_locks &&
+                             (!has_earlier_locks_ || ++conflict_count_ <= kMaxConflictCount);
     return is_repeated ? Action::kRepeatWithoutLocks : Action::kAccept;
   }
   if (outcome.HasCode(sql_state::kLockNotAvailable)) return Action::kAccept;
@@ -21,13 +20,10 @@ RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
   return is_repeated ? Action::kRepeatWithLocks : Action::kAccept;
 }
 
-std::chrono::milliseconds RepetitionPolicy::RecordDeadlock(bool has_row) {
+std::chrono::milliseconds RepetitionPolicy::RecordDeadlock() {
   using namespace std::chrono_literals;
-  // The longest pause exceeds the interval of deadlock probes.
-  constexpr std::chrono::milliseconds kPauses[] = {0ms, 40ms, 160ms};
   constexpr std::chrono::milliseconds kRowTimeouts[] = {1s, 4s, 16s};
-  const uint32_t index = std::min(deadlock_count_++, 2U);
-  return has_row ? kRowTimeouts[index] : kPauses[index];
+  return kRowTimeouts[std::min(deadlock_count_++, 2U)];
 }
 
 }  // namespace snapshard::coordinator

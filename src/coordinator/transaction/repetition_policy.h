@@ -12,8 +12,6 @@ class RepetitionPolicy {
  public:
   // A conflict that recurs this often is not caused by the statement's snapshot or its lock order.
   static constexpr uint32_t kMaxConflictCount = 32;
-  // A statement with many locks meets a cycle in every run, and must still finish.
-  static constexpr uint32_t kMaxBrokenCycleCount = 8;
 
   enum class Action : uint8_t { kAccept, kRepeatWithLocks, kRepeatWithoutLocks };
 
@@ -28,14 +26,9 @@ class RepetitionPolicy {
   explicit RepetitionPolicy(bool has_earlier_locks) : has_earlier_locks_(has_earlier_locks) {}
 
   Action ChooseAction(const Status& outcome, const RunReport& report);
-  // Further runs would lose the same deadlock, if it has a lock of an earlier statement.
-  void RecordPersistentCycle() { has_persistent_cycle_ = true; }
-  // Whether the statement becomes the victim of a deadlock in place of a younger transaction.
-  bool TryBreakCycle() { return ++broken_cycle_count_ <= kMaxBrokenCycleCount; }
   // The victim of a deadlock stays without its locks until the other holders of a shared one have
-  // lost theirs too. Returns the timeout of its wait for the row at which it has lost, or without
-  // `has_row` the duration of a pause.
-  std::chrono::milliseconds RecordDeadlock(bool has_row);
+  // lost theirs too. Returns the timeout of its wait for the row at which it has lost.
+  std::chrono::milliseconds RecordDeadlock();
   // Returns data_protocol::RollBackToCommand::repetition_number.
   uint32_t RecordRepetition(Action action) {
     return action == Action::kRepeatWithLocks ? ++repetition_count_ : 0;
@@ -43,9 +36,7 @@ class RepetitionPolicy {
 
  private:
   const bool has_earlier_locks_;
-  bool has_persistent_cycle_ = false;
   uint32_t conflict_count_ = 0;
-  uint32_t broken_cycle_count_ = 0;
   uint32_t deadlock_count_ = 0;
   uint32_t repetition_count_ = 0;  // Of those that keep the locks.
 };

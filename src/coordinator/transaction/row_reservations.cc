@@ -41,12 +41,13 @@ Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.
     AddGroup(age, client);
-    const Status status =
-        co_await ReserveRow(client, {.age = age,
-                                     .key = rows_[index].key,
-                                     .is_revocable = is_revocable,
-                                     .may_wait = rows_[index].may_wait,
-                                     .excludes_key_share = rows_[index].excludes_key_share});
+    const LockMode mode =
+        rows_[index].excludes_key_share ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
+    const Status status = co_await ReserveRow(client, {.age = age,
+                                                       .key = rows_[index].key,
+                                                       .is_revocable = is_revocable,
+                                                       .may_wait = rows_[index].may_wait,
+                                                       .mode = mode});
     if (status.IsOk()) {
       ++index;
       continue;
@@ -64,14 +65,16 @@ Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
   co_return Status();
 }
 
-Task<> RowReservations::WaitForRow(TransactionId age, const ContendedRow& row,
-                                   std::chrono::milliseconds timeout) {
+Task<Status> RowReservations::WaitForLock(TransactionId age, const AwaitedLock& lock,
+                                          std::chrono::milliseconds timeout) {
   if (context_.lock_timeout.count() > 0) timeout = std::min(timeout, context_.lock_timeout);
   const ScopedValue lock_timeout(context_.lock_timeout, timeout);
-  GroupClient& client = *cluster_.groups.at(row.group);
+  GroupClient& client = *cluster_.groups.at(lock.row.group);
   AddGroup(age, client);
-  std::ignore = co_await ReserveRow(client, {.age = age, .key = row.key, .is_revocable = true});
+  Status status = co_await ReserveRow(
+      client, {.age = age, .key = lock.row.key, .is_revocable = true, .mode = lock.mode});
   Release();
+  co_return status;
 }
 
 void RowReservations::Release() {

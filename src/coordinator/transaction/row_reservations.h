@@ -30,8 +30,9 @@ class RowReservations {
   // so it returns OK without reservations. Fails with 55P03 after the context's lock timeout.
   // Requires: the transaction holds no lock. `is_revocable` is as in data_protocol::ReserveRow.
   Task<Status> Acquire(TransactionId age, bool is_revocable);
-  // Waits until `row` is free, or for at most `timeout`. Nothing is reserved afterwards.
-  Task<> WaitForRow(TransactionId age, const ContendedRow& row, std::chrono::milliseconds timeout);
+  // Waits until `lock` is available, or for at most `timeout`. Nothing is reserved afterwards.
+  Task<Status> WaitForLock(TransactionId age, const AwaitedLock& lock,
+                           std::chrono::milliseconds timeout);
   // Records that rows may be reserved for `age` on the group of `client`.
   void AddGroup(TransactionId age, GroupClient& client);
   void Release();

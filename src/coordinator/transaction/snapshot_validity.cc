@@ -59,7 +59,7 @@ SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
   return {.has_outdated_read = reads.unlocked_version &&
                                (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
           .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
-          .has_reordered_locks = run.has_reordered_locks};
+          .lost_lock = run.lost_lock};
 }
 
 SnapshotValidity::ReadMode SnapshotValidity::ChooseReadMode(const FragmentRequest& request) const {
@@ -97,7 +97,8 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
     return {};
   if (run_) {
     run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
-    run_->has_reordered_locks |= IsDeadlockAfterReordering(mode, response);
+    if (IsDeadlockAfterReordering(mode, response))
+      run_->lost_lock = {{request.group, response.conflict_key}, response.conflict_mode};
   }
   if (request.acquires_locks)
     reads_.last_locking_command_id = std::max(reads_.last_locking_command_id, request.command_id);
@@ -110,8 +111,12 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
     reads_.required_version = required_version;
     reads_.required_row = {request.group, response.conflict_key, may_wait};
   }
-  if (IsConflict(response.status) && !response.conflict_key.empty())
-    return {.contended_row = ContendedRow{request.group, response.conflict_key, may_wait}};
+  if (IsConflict(response.status) && !response.conflict_key.empty()) {
+    // A victim that did not wait for FOR KEY SHARE would return to its deadlock at once.
+    const bool excludes_key_share = response.conflict_mode == LockMode::kUpdate;
+    return {.contended_row =
+                ContendedRow{request.group, response.conflict_key, may_wait, excludes_key_share}};
+  }
   // A statement that runs to its end locks all the rows that its next attempt needs.
   const bool continues = mode.locks_first && is_whole_ && !mode.is_snapshot_provisional &&
                          (request.acquires_locks || request.is_statement_locking);

@@ -14,6 +14,11 @@
 
 namespace snapshard::coordinator {
 
+struct AwaitedLock {
+  ContendedRow row;
+  LockMode mode = LockMode::kUpdate;
+};
+
 // The snapshot of an attempt, and whether one current snapshot explains all its results. A state
 // machine without I/O. It alone can replace the snapshot or declare it confirmed, so every request,
 // response, rollback and commit goes through it. At READ COMMITTED, the results are those of one
@@ -39,8 +44,9 @@ class SnapshotValidity {
     bool has_outdated_read = false;
     // Its results belong to one snapshot only if its primaries were still current after its locks.
     bool needs_later_snapshot = false;
-    bool has_reordered_locks =
-        false;  // As in data_protocol::Probe, for a deadlock that it has lost.
+    // The request with which it has lost a deadlock with reordered locks, as in
+    // data_protocol::Probe.
+    std::optional<AwaitedLock> lost_lock;
   };
 
   // Identifies the locks that precede a request for a new snapshot.
@@ -156,7 +162,7 @@ class SnapshotValidity {
     std::shared_ptr<const SharedSnapshot> cached_snapshot;
     bool has_response = false;
     bool has_several_keys = false;
-    bool has_reordered_locks = false;
+    std::optional<AwaitedLock> lost_lock;
   };
 
   void RecordUnlockedRead(SnapshotVersion version) {

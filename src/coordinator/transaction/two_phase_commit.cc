@@ -92,7 +92,8 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
 
   const TimePoint decision_start_time = cluster_.loop.GetTime();
-  Status status = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()));
+  Status status =
+      co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()), context_.lock_timeout);
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);

@@ -1,6 +1,5 @@
 """Real deadlocks of READ COMMITTED transactions that upgrade row locks stall their rows for seconds.
 
-Open: see docs/known-issues.md.
 Severity: promise
 Trigger: plain use
 Promise: G23

@@ -98,6 +98,20 @@ TEST_F(ChainedCommitTest, ExceptionHandlerRunsOnlyAfterTheCommitOfThePredecessor
   }
 }
 
+TEST_F(ChainedCommitTest, LockTimeoutEndsTheWaitForAPredecessor) {
+  RunSuccessfully(*client_, "SET lock_timeout = 100");
+  for (const int amount :
+       {1, -1000}) {  // The first waits in its commit, the second before its error.
+    RunSuccessfully(*client_, "UPDATE accounts SET balance = 100");
+    StartChain(FormatAddition(1, -60), FormatAddition(1, amount));
+    simulation_.RunFor(120ms);
+    ASSERT_EQ(client_->TakeReplies(), "error 55P03;Z;") << amount;
+    simulation_.HealNetwork();
+    EXPECT_EQ(other_client_->AwaitReplies(), "40;UPDATE 1;Z;");
+    EXPECT_EQ(client_->RunQuery(FormatAddition(1, 0)), "40;UPDATE 1;Z;");
+  }
+}
+
 TEST_F(ChainedCommitTest, ReadSeesTheEntryOfAPredecessorThatOnlyLockedTheRow) {
   constexpr std::string_view kLock = "SELECT FROM accounts WHERE id = 1 FOR UPDATE";
   StartChain(fmt::format("{}; INSERT INTO entries VALUES (1, 1)", kLock),

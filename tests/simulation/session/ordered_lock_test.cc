@@ -255,13 +255,12 @@ TEST_F(OrderedLockTest, WaitBehindTheClaimsOfAPausedCoordinatorEndsAtTheLockTime
     client_->SendQuery(FormatTransfer(0, 1));
     simulation_.RunFor(200ms);
     const std::string replies = client_->TakeReplies();
-    // Without a timeout it has got both rows, and its commit awaits a predecessor.
+    // Without a group's timeout it has got both rows. Its commit may time out behind a predecessor.
     EXPECT_TRUE(has_timed_out || unanswered_requests.empty());
     if (has_timed_out) EXPECT_EQ(replies, "error 55P03;Z;");
     timeout_count += has_timed_out ? 1 : 0;
     coordinator.Resume();
-    const std::string outcome = replies.empty() ? client_->AwaitReplies() : replies;
-    EXPECT_TRUE(has_timed_out || outcome.ends_with("UPDATE 1;Z;")) << outcome;
+    EXPECT_TRUE(replies == "error 55P03;Z;" || replies.ends_with("UPDATE 1;Z;")) << replies;
   }
   EXPECT_GT(timeout_count, 10);
   simulation_.GetNetwork().SetObserver(nullptr);

@@ -411,6 +411,20 @@ TEST_F(ReadCommittedTest, DeadlockVictimDoesNotWaitForItsOwnLock) {
   EXPECT_EQ(other_client_->TakeReplies(), "error 40P01;Z;");
 }
 
+TEST_F(ReadCommittedTest, DeadlockOfAParallelStatementEndsAfterTwoProbes) {
+  for (const std::string_view mode : {"KEY SHARE", "SHARE", "UPDATE"}) {
+    RunSuccessfully(*client_, fmt::format("SELECT FROM accounts WHERE id = 1 FOR {}", mode));
+    RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(2, 1)));
+    client_->SendQuery(FormatAddition(2, 1));
+    other_client_->SendQuery("SELECT FROM accounts FOR UPDATE");
+    simulation_.RunFor(50ms);
+    ASSERT_EQ(other_client_->TakeReplies(), "error 40P01;Z;") << mode;
+    EXPECT_EQ(client_->AwaitReplies(), "101;UPDATE 1;Z;");
+    RunSuccessfully(*other_client_, "ROLLBACK");
+    RunSuccessfully(*client_, "ROLLBACK AND CHAIN");
+  }
+}
+
 TEST_F(ReadCommittedTest, ReservationOfARetryDoesNotFailAYoungerTransaction) {
   const auto holder = cluster_.LogIn();
   RunSuccessfully(*holder, "BEGIN;" + FormatAddition(1, 1));
