@@ -7,6 +7,7 @@
 
 #include "backup/backup.h"
 #include "bench/command.h"
+#include "cli/archive_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/node_process.h"
 #include "cluster/config.h"
@@ -224,6 +225,7 @@ int main(int argument_count, char** arguments) {
                                    snapshard::backup::BackUp);
   snapshard::cli::AddBackupCommand(app, "restore", "Load a backup into an empty cluster",
                                    snapshard::backup::Restore);
+  snapshard::cli::AddArchiveCommands(app, snapshard::cli::ExitOnError);
   snapshard::bench::AddBenchCommand(app);
   try {
     app.parse(options);

@@ -2,7 +2,9 @@
 #include <ctime>
 #include <optional>
 
+#include "archive/archiver.h"
 #include "cli/administration_server.h"
+#include "cli/archive_settings.h"
 #include "cli/node_role.h"
 #include "cli/time_zone_confirmer.h"
 #include "cluster/data_directory.h"
@@ -24,20 +26,6 @@ constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kRecoveryPollInterval = std::chrono::seconds(1);
-
-KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
-  if (environment.node_id.role == NodeRole::kManager) {
-    return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
-  }
-  const size_t block_cache_size = cache_size / 4;
-  // With equal limits, all nodes would write and compact their table files in the same second.
-  const size_t mean_dirty_size = RowCacheOptions().max_dirty_size;
-  const size_t max_dirty_size =
-      mean_dirty_size * 3 / 4 + environment.loop.GenerateRandom() % (mean_dirty_size / 2);
-  return AddRowCache(
-      CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
-      {.capacity = cache_size - block_cache_size, .max_dirty_size = max_dirty_size});
-}
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -88,6 +76,12 @@ class MemberRole final : public Role {
     return {};
   }
 
+  Status StartArchiver(const cluster::Config& config) {
+    ASSIGN_OR_RETURN(object_store_, CreateObjectStore(config));
+    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_, BuildArchiveOptions(config));
+    return {};
+  }
+
   cluster::NodeStatus GetStatus() const override {
     const MemberState state = GetLog().GetState();
     if (state == MemberState::kRecovering) return {.state = cluster::NodeState::kRecovering};
@@ -97,7 +91,7 @@ class MemberRole final : public Role {
   }
 
   std::vector<std::string_view> GetMetricSubsystems() const override {
-    return {GetRoleName(), "replication", "store"};
+    return {GetRoleName(), "archive", "replication", "store"};
   }
 
   void Drain(Function<void()> done) override {
@@ -153,12 +147,28 @@ class MemberRole final : public Role {
   std::unique_ptr<DataNode> data_node_;
   std::optional<AdministrationServer> administration_server_;
   std::optional<TimeZoneConfirmer> time_zone_confirmer_;
+  std::unique_ptr<archive::ObjectStore> object_store_;
+  std::optional<archive::Archiver> archiver_;
   Task<> handover_;
   std::unique_ptr<Worker> removal_worker_;
   Task<> store_removal_;
 };
 
 }  // namespace
+
+KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size) {
+  if (environment.node_id.role == NodeRole::kManager) {
+    return CreateRocksDbFactory(environment.file_system, {.cache_size = cache_size});
+  }
+  const size_t block_cache_size = cache_size / 4;
+  // With equal limits, all nodes would write and compact their table files in the same second.
+  const size_t mean_dirty_size = RowCacheOptions().max_dirty_size;
+  const size_t max_dirty_size =
+      mean_dirty_size * 3 / 4 + environment.loop.GenerateRandom() % (mean_dirty_size / 2);
+  return AddRowCache(
+      CreateRocksDbFactory(environment.file_system, {.cache_size = block_cache_size}),
+      {.capacity = cache_size - block_cache_size, .max_dirty_size = max_dirty_size});
+}
 
 Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop& node_loop,
                                          bool is_founding_member) {
@@ -181,6 +191,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
   RETURN_IF_ERROR(role->Open(options));
+  if (!config.archive_location.empty()) RETURN_IF_ERROR(role->StartArchiver(config));
   return role;
 }
 

@@ -7,6 +7,7 @@
 #include "cli/network_loop.h"
 #include "cluster/node_status.h"
 #include "rpc/node_environment.h"
+#include "storage/key_value_store.h"
 
 namespace snapshard::cli {
 
@@ -32,6 +33,8 @@ class Role {
   // once; the caller bounds the wait.
   virtual void Drain(Function<void()> done) = 0;
 };
+
+KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size);
 
 Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop& node_loop,
                                          bool is_founding_member);

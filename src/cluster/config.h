@@ -68,6 +68,14 @@ struct Config {
   uint32_t slow_statement_ms = 1000;
   uint32_t drain_timeout_ms = 10'000;
 
+  std::string archive_location;  // Empty if the cluster has no continuous backup.
+  std::string archive_credentials_file;
+  std::string archive_region;
+  uint32_t archive_interval_ms = 500;
+  uint32_t archive_backup_interval_s = 86'400;
+  uint32_t archive_retention_s = 604'800;
+  uint32_t archive_backlog_mb = 4096;
+
   HostZones host_zones;      // Empty, or has the host of every node.
   std::string primary_zone;  // Empty if the primaries prefer no zone.
 

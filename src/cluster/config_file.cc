@@ -44,6 +44,13 @@ void VisitSettings(auto& config, auto visit) {
   visit("second_standby_wait_ms", config.second_standby_wait_ms, 0, 1000);
   visit("slow_statement_ms", config.slow_statement_ms, 0, kMaxDurationMs);
   visit("drain_timeout_ms", config.drain_timeout_ms, 0, kMaxDurationMs);
+  visit("archive_location", config.archive_location);
+  visit("archive_credentials_file", config.archive_credentials_file);
+  visit("archive_region", config.archive_region);
+  visit("archive_interval_ms", config.archive_interval_ms, 10, 60'000);
+  visit("archive_backup_interval_s", config.archive_backup_interval_s, 1, 1 << 25);
+  visit("archive_retention_s", config.archive_retention_s, 1, 1 << 30);
+  visit("archive_backlog_mb", config.archive_backlog_mb, 1, 1 << 20);
 }
 
 Error MakeConfigError(const toml::source_region& source, std::string_view message) {

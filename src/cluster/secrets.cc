@@ -87,6 +87,10 @@ Result<std::string> ReadClusterKey(const Config& config) {
   return ReadSecretFile(config, config.cluster_key_file, kMinClusterKeySize);
 }
 
+Result<std::string> ReadArchiveCredentials(const Config& config) {
+  return ReadSecretFile(config, config.archive_credentials_file, 1);
+}
+
 Result<std::string> ReadPassword(const Config& config) {
   return ReadSecretFile(config, config.password_file, 1);
 }

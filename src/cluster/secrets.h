@@ -14,6 +14,7 @@ Status GenerateSecrets(const Config& config);
 // below.
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
+Result<std::string> ReadArchiveCredentials(const Config& config);
 
 // Fails unless only the file's owner can access it, and that is root, this user or the owner of the
 // configuration. The group may read a file of root.

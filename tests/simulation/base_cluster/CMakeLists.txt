@@ -1,1 +1,1 @@
-snapshard_add_library(base_cluster simulation manager datanode coordinator_transaction memory_store)
+snapshard_add_library(base_cluster simulation archive manager datanode coordinator_transaction memory_store)

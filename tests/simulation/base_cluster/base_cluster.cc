@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "archive/archiver.h"
 #include "common/metrics.h"
 #include "datanode/data_node.h"
 #include "manager/manager.h"
@@ -21,6 +22,7 @@ struct ManagerApplication final : Application {
   ReplicatedLog* GetLog() override { return &manager->GetLog(); }
 
   std::unique_ptr<Manager> manager;
+  std::unique_ptr<archive::Archiver> archiver;
 };
 
 struct DataApplication final : Application {
@@ -28,7 +30,16 @@ struct DataApplication final : Application {
 
   std::unique_ptr<DataNode> node;
   KeyValueStore* store = nullptr;  // Owned by `node`.
+  std::unique_ptr<archive::Archiver> archiver;
 };
+
+std::unique_ptr<archive::Archiver> CreateArchiver(const ClusterOptions& options,
+                                                  NodeEnvironment& environment, ReplicatedLog& log,
+                                                  Manager* manager) {
+  if (options.archive_store == nullptr) return nullptr;
+  return std::make_unique<archive::Archiver>(environment, log, manager, *options.archive_store,
+                                             options.archive);
+}
 
 }  // namespace
 
@@ -38,6 +49,7 @@ BaseCluster::BaseCluster(const ClusterOptions& options)
       options_(options) {}
 
 void BaseCluster::StartNodes() {
+  deployment.SetInitialDisks(options_.disk_images);
   deployment.AddGroup(NodeRole::kManager, 0);
   for (GroupId group = 0; group < GetGroupCount(); ++group) {
     deployment.AddGroup(NodeRole::kData, group);
@@ -58,6 +70,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
   if (environment.node_id.role == NodeRole::kManager) {
     auto application = std::make_unique<ManagerApplication>();
     ASSIGN_OR_RETURN(application->manager, Manager::Open(environment, options, open_store));
+    application->archiver =
+        CreateArchiver(options_, environment, *application->GetLog(), application->manager.get());
     return application;
   }
   if (environment.node_id.role == NodeRole::kData) {
@@ -77,6 +91,7 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     };
     ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
                                                        GetFragmentDecoder(), options_.data_node));
+    application->archiver = CreateArchiver(options_, environment, *application->GetLog(), nullptr);
     return application;
   }
   return OpenCoordinator(environment);

@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include "archive/archive_options.h"
+#include "archive/object_store.h"
 #include "datanode/data_node_options.h"
 #include "simulation/environment/deployment.h"
 #include "simulation/memory_store/memory_store.h"
@@ -26,6 +28,10 @@ struct ClusterOptions {
   uint16_t loop_count = 1;
   // Of each loop, while a workload runs.
   int client_count = 2;
+  archive::ObjectStore* archive_store = nullptr;  // If set, each member runs an Archiver.
+  archive::ArchiveOptions archive;
+  // The disks of a restored cluster's members.
+  std::map<NodeId, SimulatedDisk::Image> disk_images;
 };
 
 inline NodeId GetManagerId(uint16_t index) { return {NodeRole::kManager, 0, index}; }

@@ -69,6 +69,7 @@ bool Coordinator::AreClientsDone() const { return std::ranges::all_of(clients_, 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : BaseCluster(options), workload_(simulation.GetRandom(), GetGroupCount()) {
   StartNodes();
+  if (!options.disk_images.empty()) return;
   CHECK_OK(Run(0, LoadAccounts(GetCoordinator(0).GetClient(), GetGroupCount())));
 }
 

@@ -72,6 +72,7 @@ SimulatedNode& Deployment::AddMachine(NodeId node_id) {
         return (*factory)(environment, options);
       });
   nodes_[node_id] = &node;
+  if (const auto disk = initial_disks_.extract(node_id)) node.GetDisk().RestoreImage(disk.mapped());
   return node;
 }
 

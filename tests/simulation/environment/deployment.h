@@ -31,6 +31,10 @@ class Deployment {
  public:
   Deployment(Simulation& simulation, const ReplicationOptions& options, ApplicationFactory factory);
 
+  // For the first machine of each of those nodes.
+  void SetInitialDisks(std::map<NodeId, SimulatedDisk::Image> images) {
+    initial_disks_ = std::move(images);
+  }
   // Adds a node and starts it.
   void AddNode(NodeId node_id);
   void AddGroup(NodeRole role, GroupId group);
@@ -61,6 +65,7 @@ class Deployment {
   std::shared_ptr<ApplicationFactory> factory_;
   std::map<NodeId, SimulatedNode*> nodes_;
   std::map<NodeId, uint32_t> generations_;
+  std::map<NodeId, SimulatedDisk::Image> initial_disks_;
 };
 
 }  // namespace snapshard::simulation

@@ -1,0 +1,113 @@
+#pragma once
+
+// The keys and values of an archive's objects. README.md shows the layout.
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/object_codec.h"
+#include "replication/replicated_log.h"
+
+namespace snapshard::archive {
+
+// Microseconds since the Unix epoch, on the clock of a manager primary.
+using Timestamp = int64_t;
+using BackupNumber = uint64_t;  // From 1.
+
+inline Timestamp ConvertToTimestamp(std::chrono::system_clock::time_point time) {
+  return time.time_since_epoch() / std::chrono::microseconds(1);
+}
+std::string FormatTimestamp(Timestamp timestamp);
+
+// Never 0, which stands for an unknown checksum.
+uint64_t ComputeEntryChecksum(const LogEntry& entry);
+
+// The archive has all entries after `start_index` up to `last_index`, unless they have expired. It
+// may also have later ones.
+struct LogHead {
+  LogIndex start_index = 0;
+  LogIndex last_index = 0;
+  uint64_t last_checksum = 0;
+  uint16_t member_index = 0;  // Of the writer.
+
+  bool operator==(const LogHead&) const = default;
+  SNAPSHARD_FIELDS(start_index, last_index, last_checksum, member_index)
+};
+
+struct LogObject {
+  uint64_t previous_checksum = 0;  // Of the entry before the first.
+  std::vector<LogEntry> entries;
+
+  SNAPSHARD_FIELDS(previous_checksum, entries)
+};
+
+struct IndexRange {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+};
+
+// One group's part of a base backup.
+struct Manifest {
+  struct File {
+    std::string name;
+    uint64_t size = 0;
+    SNAPSHARD_FIELDS(name, size)
+  };
+
+  BackupNumber number = 0;
+  uint64_t attempt_id = 0;  // Separates the chunks of concurrent and repeated attempts.
+  // As in Checkpoint.
+  LogIndex index = 0;
+  LogIndex required_index = 0;
+  std::vector<File> files;  // Each starts a new chunk. Chunk 0 is reserved for the ManagerState.
+  Timestamp time = 0;
+  GroupId group_count = 0;
+  std::string database_name;
+
+  SNAPSHARD_FIELDS(number, attempt_id, index, required_index, files, time, group_count,
+                   database_name)
+};
+
+// The objects of one data group, or of the manager group. Its calls block.
+class GroupArchive {
+ public:
+  GroupArchive(ObjectStore& store, uint64_t cluster_id, NodeId member)
+      : store_(store), cluster_id_(cluster_id), member_(member) {}
+
+  ObjectStore& GetStore() const { return store_; }
+  uint64_t GetClusterId() const { return cluster_id_; }
+  // Returns "manager" or "data-12".
+  std::string GetName() const;
+  GroupArchive GetManagerArchive() const { return {store_, cluster_id_, {NodeRole::kManager}}; }
+  GroupArchive GetDataArchive(GroupId group) const {
+    return {store_, cluster_id_, {NodeRole::kData, group}};
+  }
+
+  // Of the BackupNumber that the cluster was last asked for.
+  std::string GetRequestKey() const { return fmt::format("{:016x}/request", cluster_id_); }
+  std::string GetHeadKey() const { return GetPrefix() + "head"; }
+  std::string GetLogKey(IndexRange range) const;
+  std::string GetManifestKey(BackupNumber number) const;
+  std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;
+
+  // Ordered by last_index. They may overlap.
+  Result<std::vector<IndexRange>> ListLogRanges() const;
+  // Ordered by number. Those of the managers stand for the complete base backups.
+  Result<std::vector<Manifest>> ListManifests() const;
+  // Removes the base backups below `number`, and the log objects that end below `index`.
+  Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
+
+ private:
+  std::string GetPrefix() const { return fmt::format("{:016x}/{}/", cluster_id_, GetName()); }
+
+  ObjectStore& store_;
+  uint64_t cluster_id_;
+  NodeId member_;
+};
+
+// Returns the manager archive of each cluster that has started to archive its log.
+Result<std::vector<GroupArchive>> ListClusters(ObjectStore& store);
+
+}  // namespace snapshard::archive

@@ -1,0 +1,64 @@
+#include "archive/log_reader.h"
+
+#include <algorithm>
+
+namespace snapshard::archive {
+
+Result<LogReader> LogReader::Open(const GroupArchive& archive, LogIndex previous_index) {
+  // The head is read first, so that the list has each object that it covers.
+  ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
+  ASSIGN_OR_RETURN(std::vector<IndexRange> ranges, archive.ListLogRanges());
+  std::ranges::sort(ranges, {}, &IndexRange::first_index);
+  LogReader reader(archive, previous_index);
+  LogIndex last_missing_index = head ? head->last_index : 0;
+  for (const IndexRange range : ranges) {
+    if (range.last_index <= reader.end_index_) continue;
+    if (range.first_index > reader.end_index_ + 1) {
+      // Beyond the head, a list may omit an object that was written during the call.
+      last_missing_index = std::min(head ? head->last_index : UINT64_MAX, range.first_index - 1);
+      break;
+    }
+    reader.ranges_.push_back(range);
+    reader.end_index_ = range.last_index;
+  }
+  if (last_missing_index > reader.end_index_) {
+    reader.gap_ = MakeError(sql_state::kDataCorrupted,
+                            "the archive has a gap: the log of {} lacks indexes {} to {}",
+                            archive.GetName(), reader.end_index_ + 1, last_missing_index);
+  }
+  return reader;
+}
+
+Result<std::string_view> LogReader::ReadEntry() {
+  if (index_ == end_index_) {
+    RETURN_IF_ERROR(gap_);
+    return MakeError(sql_state::kDataCorrupted, "the archived log of {} ends at index {}",
+                     archive_.GetName(), index_);
+  }
+  if (loaded_count_ == 0 || index_ == ranges_[loaded_count_ - 1].last_index)
+    RETURN_IF_ERROR(LoadNextObject());
+  return std::string_view(
+      object_.entries[++index_ - ranges_[loaded_count_ - 1].first_index].payload);
+}
+
+Status LogReader::LoadNextObject() {
+  const IndexRange range = ranges_[loaded_count_];
+  const std::string key = archive_.GetLogKey(range);
+  ASSIGN_OR_RETURN(LogObject object, ReadObject<LogObject>(archive_.GetStore(), key));
+  CHECK_EQ(object.entries.size(), range.last_index - range.first_index + 1);
+  const uint64_t checksum = index_ < range.first_index
+                                ? object.previous_checksum
+                                : ComputeEntryChecksum(object.entries[index_ - range.first_index]);
+  if (loaded_count_ > 0 && checksum != 0 &&
+      checksum != ComputeEntryChecksum(object_.entries.back())) {
+    return MakeError(
+        sql_state::kDataCorrupted,
+        "archive object {} belongs to another history than the log of {} up to index {}", key,
+        archive_.GetName(), index_);
+  }
+  object_ = std::move(object);
+  ++loaded_count_;
+  return {};
+}
+
+}  // namespace snapshard::archive

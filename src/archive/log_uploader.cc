@@ -1,0 +1,172 @@
+#include "archive/log_uploader.h"
+
+#include <algorithm>
+
+#include "archive/awaited_call.h"
+#include "archive/failure_reporter.h"
+#include "common/logging.h"
+
+namespace snapshard::archive {
+namespace {
+
+// The poll intervals of a stall after which a standby uploads, and after which a primary that lacks
+// the next entry stops waiting for that.
+constexpr int kTakeoverPollCount = 3;
+constexpr int kGapPollCount = 12;
+
+Gauge lag_gauge("archive_lag_seconds",
+                "On a primary, the time since the archive last had its whole committed log.");
+Counter gap_counter("archive_gaps_total",
+                    "Ranges of entries that were removed from the log before they were archived.");
+
+}  // namespace
+
+LogUploader::LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
+                         const GroupArchive& archive, const ArchiveOptions& options)
+    : loop_(environment.loop),
+      member_index_(environment.node_id.index),
+      log_(log),
+      archive_(archive),
+      options_(options),
+      sampler_([this] {
+        const bool is_primary = log_.GetState() == MemberState::kPrimary;
+        lag_gauge.Set(is_primary ? loop_.GetTime() - archived_time_ : Duration::zero());
+      }),
+      task_(Run()),
+      worker_(loop_.CreateWorker({.name = "archive-log"})) {
+  log_.HoldEntries(0, options_.max_backlog_size);
+  task_.Start();
+}
+
+Task<> LogUploader::Run() {
+  FailureReporter reporter("archive the log");
+  for (TimePoint start_time = loop_.GetTime();;) {
+    co_await Sleep(
+        loop_, std::max(start_time + options_.upload_interval - loop_.GetTime(), Duration::zero()));
+    start_time = loop_.GetTime();
+    const Status status = co_await RunRound();
+    has_failed_ = !status.IsOk();
+    reporter.RecordResult(status, loop_.GetTime());
+  }
+}
+
+Task<Status> LogUploader::RunRound() {
+  const TimePoint start_time = loop_.GetTime();
+  const LogIndex target_index = log_.GetBounds().committed_index;
+  do {
+    if (loop_.GetTime() >= next_poll_time_) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
+    const bool is_primary = log_.GetState() == MemberState::kPrimary;
+    if (is_primary && !head_) StartLog();
+    if (!head_) co_return Status();
+    const LogBounds bounds = log_.GetBounds();
+    const int64_t stalled_poll_count =
+        (loop_.GetTime() - stall_start_time_) / options_.GetPollInterval();
+    is_uploading_ |= is_primary || stalled_poll_count >= kTakeoverPollCount + 2 * member_index_;
+    if (is_primary && head_->last_index > bounds.committed_index) {
+      co_return MakeError(sql_state::kDataCorrupted,
+                          "the archive has index {}, but this primary's log ends at index {}",
+                          head_->last_index, bounds.committed_index);
+    }
+    if (head_->last_index < bounds.base_index) {
+      if (!is_primary || stalled_poll_count < kGapPollCount) co_return Status();
+      StartLog();
+    }
+    if (head_->last_index >= bounds.committed_index) break;
+    if (!is_uploading_) co_return Status();
+    CO_RETURN_IF_ERROR(co_await UploadEntries());
+  } while (head_->last_index < target_index);
+  archived_time_ = start_time;
+  stall_start_time_ = loop_.GetTime();
+  co_return Status();
+}
+
+Task<Status> LogUploader::SynchronizeHead() {
+  const auto read_head = [this] {
+    return FindObject<LogHead>(archive_.GetStore(), archive_.GetHeadKey());
+  };
+  const Result<std::optional<LogHead>> result =
+      co_await AwaitBlockingCall(loop_, *worker_, read_head);
+  if (!result.IsOk() && !result.GetStatus().HasCode(sql_state::kDataCorrupted)) {
+    stall_start_time_ = loop_.GetTime();
+    co_return result.GetStatus();
+  }
+  const std::optional<LogHead> stored_head = result.IsOk() ? *result : std::nullopt;
+  if (stored_head && stored_head != stored_head_) AdoptHead(*stored_head);
+  if (result.IsOk() && !stored_head && stored_head_)
+    head_.reset();  // The archive has been emptied.
+  stored_head_ = stored_head;
+  if (head_ && (!stored_head || head_->last_index > stored_head->last_index ||
+                head_->start_index > stored_head->start_index)) {
+    head_->member_index = member_index_;
+    CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [this] {
+      return WriteObject(archive_.GetStore(), archive_.GetHeadKey(), *head_);
+    }));
+    stored_head_ = head_;
+  }
+  // A successor resumes at the stored head, so the hold does not follow head_.
+  log_.HoldEntries(stored_head_ ? stored_head_->last_index : 0, options_.max_backlog_size);
+  next_poll_time_ = loop_.GetTime() + options_.GetPollInterval();
+  co_return Status();
+}
+
+void LogUploader::AdoptHead(const LogHead& stored_head) {
+  if (stored_head.member_index != member_index_) is_uploading_ = false;
+  const LogIndex start_index = std::max(stored_head.start_index, head_ ? head_->start_index : 0);
+  if (!head_ || stored_head.last_index > head_->last_index) {
+    SetHead(stored_head);
+    // A standby's head always lags by a poll interval, which must not add up until a promotion.
+    if (log_.GetState() != MemberState::kPrimary) archived_time_ = loop_.GetTime();
+  }
+  head_->start_index = start_index;
+}
+
+void LogUploader::StartLog() {
+  const LogBounds bounds = log_.GetBounds();
+  const LogIndex index =
+      std::max(bounds.base_index, std::min(bounds.durable_index, bounds.committed_index));
+  if (head_) {
+    gap_counter.Increment();
+    LogError(
+        "the archive has a gap: the log of {} lacks indexes {} to {}; a new base backup follows",
+        archive_.GetName(), head_->last_index + 1, index);
+  }
+  SetHead({.start_index = index, .last_index = index});
+  next_poll_time_ = loop_.GetTime();
+}
+
+Task<Status> LogUploader::UploadEntries() {
+  // Old copies of all the group's directories would continue its log with other entries.
+  const bool has_previous_entry = head_->last_index > log_.GetBounds().base_index;
+  auto read_previous = has_previous_entry && head_->last_checksum != verified_checksum_
+                           ? log_.PrepareRead(head_->last_index, 1)
+                           : nullptr;
+  auto read_entries = log_.PrepareRead(head_->last_index + 1, options_.object_size);
+  LogHead head = *head_;
+  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [&]() -> Status {
+    if (read_previous && head.last_checksum != 0) {
+      ASSIGN_OR_RETURN(const auto previous, read_previous());
+      if (ComputeEntryChecksum(previous.front()) != head.last_checksum) {
+        return MakeError(
+            sql_state::kDataCorrupted,
+            "the archive has another history of {} at index {}; set a new archive_location",
+            archive_.GetName(), head.last_index);
+      }
+    }
+    LogObject object{.previous_checksum = head.last_checksum};
+    ASSIGN_OR_RETURN(object.entries, read_entries());
+    const IndexRange range{head.last_index + 1, head.last_index + object.entries.size()};
+    head.last_index = range.last_index;
+    head.last_checksum = ComputeEntryChecksum(object.entries.back());
+    return WriteObject(archive_.GetStore(), archive_.GetLogKey(range), object);
+  }));
+  verified_checksum_ = head.last_checksum;
+  SetHead(head);
+  co_return Status();
+}
+
+void LogUploader::SetHead(const LogHead& head) {
+  head_ = head;
+  stall_start_time_ = loop_.GetTime();
+}
+
+}  // namespace snapshard::archive

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "archive/archive_options.h"
+#include "archive/layout.h"
+#include "common/metrics.h"
+
+namespace snapshard::archive {
+
+// Runs on every member. It holds the entries that the archive lacks, and uploads them if this
+// member is the primary or the archive has stopped advancing.
+class LogUploader {
+ public:
+  // Requires: the loop has not run since `log` was opened, so that no held entry has been removed.
+  LogUploader(NodeEnvironment& environment, ReplicatedLog& log, const GroupArchive& archive,
+              const ArchiveOptions& options);
+
+  const std::optional<LogHead>& GetHead() const { return head_; }
+  bool IsUploading() const { return is_uploading_; }
+  // Whether the last round has failed.
+  bool HasFailed() const { return has_failed_; }
+
+ private:
+  Task<> Run();
+  Task<Status> RunRound();
+  // Merges the stored head and this member's, in both directions.
+  Task<Status> SynchronizeHead();
+  void AdoptHead(const LogHead& stored_head);
+  // Starts the log at the first index that a new checkpoint can need.
+  void StartLog();
+  Task<Status> UploadEntries();
+  void SetHead(const LogHead& head);
+
+  EventLoop& loop_;
+  const uint16_t member_index_;
+  ReplicatedLog& log_;
+  const GroupArchive archive_;
+  const ArchiveOptions options_;
+  std::optional<LogHead> head_;
+  std::optional<LogHead> stored_head_;  // As last read or written.
+  uint64_t verified_checksum_ = 0;      // Of the last entry that this process has uploaded.
+  bool is_uploading_ = false;
+  bool has_failed_ = false;
+  TimePoint next_poll_time_ = loop_.GetTime();
+  // Since then the archive has been reachable and incomplete, and has not advanced.
+  TimePoint stall_start_time_ = loop_.GetTime();
+  // The archive has all that this member knew to be committed then.
+  TimePoint archived_time_ = loop_.GetTime();
+  GaugeSampler sampler_;
+  Task<> task_;
+  std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
+};
+
+}  // namespace snapshard::archive

@@ -1,0 +1,152 @@
+#include "archive/member_restore.h"
+
+#include "archive/log_reader.h"
+#include "datanode/group_state.h"
+#include "manager/manager_store.h"
+#include "replication/log_builder.h"
+
+namespace snapshard::archive {
+namespace {
+
+constexpr Duration kBacklogPollInterval = std::chrono::milliseconds(1);
+
+class DataReplay {
+ public:
+  using State = datanode::GroupState;
+
+  static void ApplyEntry(State& state, LogIndex index, std::string_view payload) {
+    state.Apply(index, payload);
+  }
+  static bool IsBacklogged(const State& state, size_t max_size) {
+    return state.GetBacklogSize() > max_size;
+  }
+  static std::vector<std::string> BuildFinalEntries(const State& /*state*/,
+                                                    const RestorePlan& /*plan*/) {
+    return {};
+  }
+};
+
+class ManagerReplay {
+ public:
+  using State = manager::ManagerStore;
+
+  static void ApplyEntry(State& state, LogIndex index, std::string_view payload) {
+    state.ApplyStep(index, manager::DecodeStep(payload));
+  }
+  static bool IsBacklogged(const State& state, size_t /*max_size*/) { return state.IsSaving(); }
+
+  // They abort the source's transactions, release its snapshots and locks, and skip its later IDs.
+  static std::vector<std::string> BuildFinalEntries(const State& store, const RestorePlan& plan) {
+    auto state = *Decode<manager::ManagerState>(Encode(store.GetState()));
+    std::vector<std::string> entries;
+    const auto add_step = [&](const manager::Command& command) {
+      entries.push_back(Encode(command));
+      return state.ApplyStep({&command, 1});
+    };
+    const auto remove_session = [&](manager::SessionId session_id) {
+      add_step(manager::ExpireSession{session_id});
+      add_step(manager::ForgetSession{session_id});
+    };
+    for (const auto& [session_id, session] : store.GetState().GetSessions())
+      remove_session(session_id);
+    const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
+    add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
+    remove_session(session_id);
+    return entries;
+  }
+};
+
+Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& open_store,
+                         const GroupArchive& archive, const Manifest& manifest) {
+  const Path directory = environment.data_directory / "base-backup";
+  RETURN_IF_ERROR(environment.file_system.CreateDirectories(directory));
+  RETURN_IF_ERROR(
+      VisitChunks(archive, manifest,
+                  [&](const std::string& name, uint64_t offset, std::string_view bytes) -> Status {
+                    ASSIGN_OR_RETURN(const auto file,
+                                     environment.file_system.OpenFile(
+                                         directory / Path(name).filename(),
+                                         offset == 0 ? OpenMode::kCreate : OpenMode::kExisting));
+                    return file->Write(offset, bytes);
+                  }));
+  ASSIGN_OR_RETURN(const auto store, open_store(environment.data_directory / "store"));
+  return store->InstallCheckpoint(directory);
+}
+
+// The member applies these entries again when it starts.
+Status WriteLog(NodeEnvironment& environment, const ReplicationOptions& options, LogReader reader,
+                LogCut cut, std::vector<std::string> final_entries) {
+  ASSIGN_OR_RETURN(auto builder, replication::LogBuilder::Create(environment, options,
+                                                                 {cut.term, reader.GetIndex()}));
+  while (reader.GetIndex() < cut.last_index) {
+    ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
+    RETURN_IF_ERROR(builder.AppendEntry(std::string(payload)));
+  }
+  for (std::string& payload : final_entries)
+    RETURN_IF_ERROR(builder.AppendEntry(std::move(payload)));
+  return builder.WriteFrame();
+}
+
+template <typename Replay>
+Task<Status> ReplayLog(NodeEnvironment& environment, const ReplicationOptions& options,
+                       KeyValueStoreFactory& open_store, const GroupArchive& archive,
+                       const RestorePlan& plan, LogCut cut) {
+  CO_ASSIGN_OR_RETURN(const auto state, Replay::State::Open(environment, open_store));
+  CO_ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, state->GetDurableIndex()));
+  size_t size_since_turn = 0;
+  size_t size_since_flush = 0;
+  while (reader.GetIndex() < cut.last_index) {
+    CO_ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
+    Replay::ApplyEntry(*state, reader.GetIndex(), payload);
+    size_since_turn += payload.size();
+    if (size_since_turn < options.max_batch_size / 4) continue;
+    size_since_flush += std::exchange(size_since_turn, 0);
+    if (size_since_flush >= options.flush_request_size) {
+      size_since_flush = 0;
+      state->RequestFlush();
+    }
+    co_await Sleep(environment.loop, Duration::zero());
+    while (Replay::IsBacklogged(*state, options.flush_request_size / 2))
+      co_await Sleep(environment.loop, kBacklogPollInterval);
+  }
+  CO_ASSIGN_OR_RETURN(LogReader tail_reader, LogReader::Open(archive, state->GetDurableIndex()));
+  co_return WriteLog(environment, options, std::move(tail_reader), cut,
+                     Replay::BuildFinalEntries(*state, plan));
+}
+
+}  // namespace
+
+Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOptions& options,
+                           KeyValueStoreFactory& open_store, ObjectStore& store,
+                           const RestorePlan& plan) {
+  const NodeId member = environment.node_id;
+  const GroupArchive archive(store, plan.source_cluster_id, member);
+  CO_ASSIGN_OR_RETURN(const auto manifest,
+                      ReadObject<Manifest>(store, archive.GetManifestKey(plan.backup_number)));
+  CO_RETURN_IF_ERROR(InstallBaseBackup(environment, open_store, archive, manifest));
+  if (member.role == NodeRole::kManager) {
+    co_return co_await ReplayLog<ManagerReplay>(environment, options, open_store, archive, plan,
+                                                plan.manager_cut);
+  }
+  co_return co_await ReplayLog<DataReplay>(environment, options, open_store, archive, plan,
+                                           plan.group_cuts[member.group]);
+}
+
+Status VisitChunks(
+    const GroupArchive& archive, const Manifest& manifest,
+    absl::FunctionRef<Status(const std::string&, uint64_t, std::string_view)> visit) {
+  uint64_t chunk_index = 0;
+  for (const auto& [name, size] : manifest.files) {
+    if (size == 0) RETURN_IF_ERROR(visit(name, 0, {}));
+    for (uint64_t offset = 0; offset < size;) {
+      ASSIGN_OR_RETURN(
+          const std::string bytes,
+          ReadObjectBody(archive.GetStore(), archive.GetChunkKey(manifest, ++chunk_index)));
+      RETURN_IF_ERROR(visit(name, offset, bytes));
+      offset += bytes.size();
+    }
+  }
+  return {};
+}
+
+}  // namespace snapshard::archive

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+
+namespace snapshard::archive {
+
+enum class WriteMode : uint8_t {
+  kReplace,
+  kCreate,  // Returns 42710 if the key exists. Of concurrent calls, at most one succeeds.
+};
+
+// Byte strings under keys whose components are separated by "/". Calls block, and are thread-safe.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Returns 58P01 only if the store is reachable and lacks `key`.
+  virtual Result<std::string> Read(const std::string& key) = 0;
+  // Atomic, and durable on success. A call that fails may have taken effect.
+  virtual Status Write(const std::string& key, std::string_view bytes, WriteMode mode) = 0;
+  // Returns the distinct components that follow `prefix` in a key, sorted. Requires: `prefix` is
+  // empty or ends with "/".
+  virtual Result<std::vector<std::string>> List(const std::string& prefix) = 0;
+  // Succeeds if `key` does not exist.
+  virtual Status Remove(const std::string& key) = 0;
+};
+
+}  // namespace snapshard::archive

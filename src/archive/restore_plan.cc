@@ -1,0 +1,233 @@
+#include "archive/restore_plan.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "archive/log_reader.h"
+#include "manager/manager_state.h"
+
+namespace snapshard::archive {
+namespace {
+
+using manager::ManagerState;
+
+// It lasts for 9 years at a million transactions per second.
+constexpr TransactionId kIdRangeSize = TransactionId{1} << 48;
+
+bool HasFinished(const ManagerState& state, const std::optional<TransactionId>& id) {
+  return id && *id < state.GetXmax() && !state.IsInFlight(*id);
+}
+
+std::optional<Timestamp> FindStepTime(const std::vector<manager::Command>& commands) {
+  const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&commands.front());
+  return bounds != nullptr ? std::optional(bounds->time_us) : std::nullopt;
+}
+
+std::string FormatTarget(const RestoreTarget& target) {
+  if (target.time) return FormatTimestamp(*target.time);
+  return fmt::format("the end of transaction {}", *target.before_transaction_id);
+}
+
+// Loads the state of the last base backup that precedes the target.
+Result<Manifest> LoadBackup(const GroupArchive& archive, const RestoreTarget& target,
+                            ManagerState& state) {
+  ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive.ListManifests());
+  if (backups.empty())
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "the archive has no complete base backup");
+  for (const Manifest& backup : backups | std::views::reverse) {
+    if (backup.time > target.time.value_or(backup.time)) continue;
+    ASSIGN_OR_RETURN(state,
+                     ReadObject<ManagerState>(archive.GetStore(), archive.GetChunkKey(backup, 0)));
+    if (!HasFinished(state, target.before_transaction_id)) return backup;
+  }
+  return MakeError(sql_state::kInvalidParameterValue, "the archive starts at {}, after {}",
+                   FormatTimestamp(backups.front().time), FormatTarget(target));
+}
+
+class Planner {
+ public:
+  Planner(const GroupArchive& archive, const RestoreTarget& target)
+      : archive_(archive), plan_{.source_cluster_id = archive.GetClusterId(), .target = target} {}
+
+  Result<RestorePlan> BuildPlan() {
+    ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
+    plan_.backup_number = backup.number;
+    plan_.time = backup.time;
+    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
+    for (GroupId group = 0; group < backup.group_count; ++group) RETURN_IF_ERROR(OpenGroup(group));
+    ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(backup.index));
+    if (!is_archived) {
+      return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                       "the log that base backup {} needs is not archived", backup.number);
+    }
+    ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader));
+    if (has_reached_target || plan_.target == RestoreTarget()) return plan_;
+    return MakeError(sql_state::kInvalidParameterValue, "the archive ends at {}, before {}",
+                     FormatTimestamp(plan_.time), FormatTarget(plan_.target));
+  }
+
+ private:
+  Status OpenGroup(GroupId group) {
+    const GroupArchive archive = archive_.GetDataArchive(group);
+    ASSIGN_OR_RETURN(
+        const auto manifest,
+        ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
+    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
+    group_readers_.push_back(std::move(reader));
+    plan_.group_cuts.push_back({.last_index = manifest.required_index});
+    return {};
+  }
+
+  // Returns whether it has reached the target, rather than the end of the archive.
+  Result<bool> ReplaySteps(LogReader& reader) {
+    const RestoreTarget& target = plan_.target;
+    bool is_time_known = true;
+    while (reader.GetIndex() < reader.GetEndIndex()) {
+      ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
+      if (payload.empty()) continue;
+      const std::vector<manager::Command> commands = manager::DecodeStep(payload);
+      const std::optional<Timestamp> time = FindStepTime(commands);
+      if (target.time && time > target.time) {
+        if (is_time_known) return true;
+        return MakeError(
+            sql_state::kInvalidParameterValue,
+            "the log has no times from {} to {}: the manager primary had no archive_location",
+            FormatTimestamp(plan_.time), FormatTimestamp(*time));
+      }
+      state_.ApplyStep(commands);
+      if (HasFinished(state_, target.before_transaction_id)) return true;
+      if (state_.GetStateLossReporter()) return false;
+      ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader.GetIndex()));
+      if (!is_archived) return false;
+      is_time_known = time.has_value();
+      plan_.time = std::max(plan_.time, time.value_or(0));
+    }
+    RETURN_IF_ERROR(CheckForGap(reader));
+    return false;
+  }
+
+  // Returns false, and changes nothing, if a group's archived log ends before the state needs.
+  Result<bool> AdvanceCuts(LogIndex manager_index) {
+    for (GroupId group = 0; group < group_readers_.size(); ++group) {
+      if (std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group)) <=
+          group_readers_[group].GetEndIndex())
+        continue;
+      RETURN_IF_ERROR(CheckForGap(group_readers_[group]));
+      return false;
+    }
+    for (GroupId group = 0; group < group_readers_.size(); ++group) {
+      LogCut& cut = plan_.group_cuts[group];
+      cut = {std::max(cut.last_index, state_.GetRestoreIndex(group)),
+             std::max(cut.term, state_.GetRegisteredTerm(group))};
+    }
+    plan_.manager_cut.last_index = manager_index;
+    plan_.first_id = state_.GetXmax();
+    return true;
+  }
+
+  Status CheckForGap(const LogReader& reader) const {
+    if (reader.GetGap().IsOk()) return {};
+    Error error = reader.GetGap().GetError();
+    error.message +=
+        fmt::format("; the last restorable time before it is {}", FormatTimestamp(plan_.time - 1));
+    return error;
+  }
+
+  const GroupArchive archive_;
+  RestorePlan plan_;
+  ManagerState state_;
+  std::vector<LogReader> group_readers_;
+};
+
+// The source may have skipped IDs after the target. Damage there must not prevent the restore, so
+// this raises `xmax` as far as the archive is readable.
+Status RaiseToLatestXmax(const GroupArchive& archive, TransactionId& xmax) {
+  ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive.ListManifests());
+  if (backups.empty()) return {};
+  ASSIGN_OR_RETURN(auto state, ReadObject<ManagerState>(archive.GetStore(),
+                                                        archive.GetChunkKey(backups.back(), 0)));
+  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, backups.back().index));
+  while (true) {
+    xmax = std::max(xmax, state.GetXmax());
+    if (reader.GetIndex() == reader.GetEndIndex()) return {};
+    ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
+    state.ApplyStep(manager::DecodeStep(payload));
+  }
+}
+
+// Returns the first ID of a range that no other cluster of the archive has. The source may continue
+// for half a range beyond `xmax`.
+Result<TransactionId> ReserveIdRange(ObjectStore& store, TransactionId xmax, uint64_t cluster_id) {
+  for (uint64_t number = (xmax + kIdRangeSize / 2) / kIdRangeSize + 1;
+       number < INT64_MAX / kIdRangeSize; ++number) {
+    ASSIGN_OR_RETURN(const uint64_t owner_id,
+                     CreateOrReadObject(store, fmt::format("id-ranges/{}", number), cluster_id));
+    if (owner_id == cluster_id) return number * kIdRangeSize;
+  }
+  return MakeError(sql_state::kProgramLimitExceeded, "no range of transaction IDs is left above {}",
+                   xmax);
+}
+
+Status CheckGroupCount(const RestorePlan& plan, NewCluster new_cluster) {
+  if (plan.group_cuts.size() == new_cluster.group_count) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "the new cluster has {} groups, but the archived one has {}",
+                   new_cluster.group_count, plan.group_cuts.size());
+}
+
+// An object store can ignore the condition of a write.
+Status CheckExclusiveCreation(ObjectStore& store) {
+  const std::string key = "id-ranges/0";
+  RETURN_IF_ERROR(CreateOrReadObject(store, key, uint64_t{0}).GetStatus());
+  Status status = WriteObject(store, key, uint64_t{0}, WriteMode::kCreate);
+  if (status.HasCode(sql_state::kDuplicateObject)) return {};
+  RETURN_IF_ERROR(status);
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a restore needs an object store with conditional writes (If-None-Match)");
+}
+
+}  // namespace
+
+Result<Manifest> FindBaseBackup(const GroupArchive& manager_archive, const RestoreTarget& target) {
+  ManagerState state;
+  return LoadBackup(manager_archive, target, state);
+}
+
+Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target) {
+  return Planner(manager_archive, target).BuildPlan();
+}
+
+Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
+                                    const RestoreTarget& target, NewCluster new_cluster) {
+  const uint64_t cluster_id = new_cluster.id;
+  ASSIGN_OR_RETURN(const auto archives, ListClusters(manager_archive.GetStore()));
+  if (std::ranges::count(archives, cluster_id, &GroupArchive::GetClusterId) > 0) {
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "cluster {:016x} has written to the archive; a restore needs the "
+                     "configuration of a new cluster",
+                     cluster_id);
+  }
+  ObjectStore& store = manager_archive.GetStore();
+  const std::string key = fmt::format("{:016x}/origin", cluster_id);
+  ASSIGN_OR_RETURN(std::optional<RestorePlan> plan, FindObject<RestorePlan>(store, key));
+  if (!plan) {
+    ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
+    RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));
+    const Status status = RaiseToLatestXmax(manager_archive, plan->first_id);
+    if (!status.HasCode(sql_state::kDataCorrupted) && !status.HasCode(sql_state::kUndefinedFile))
+      RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(CheckExclusiveCreation(store));
+    ASSIGN_OR_RETURN(plan->first_id, ReserveIdRange(store, plan->first_id, cluster_id));
+    ASSIGN_OR_RETURN(plan, CreateOrReadObject(store, key, *plan));
+  }
+  RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));
+  if (plan->source_cluster_id == manager_archive.GetClusterId() && plan->target == target)
+    return *plan;
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "the new cluster already has another source or target: cluster {:016x} at {}; "
+                   "create a new configuration to change it",
+                   plan->source_cluster_id, FormatTimestamp(plan->time));
+}
+
+}  // namespace snapshard::archive

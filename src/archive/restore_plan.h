@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "archive/layout.h"
+#include "txn/identifiers.h"
+
+namespace snapshard::archive {
+
+// At most one is set. With none, it is the last step whose writes are all archived.
+struct RestoreTarget {
+  std::optional<Timestamp> time;
+  std::optional<TransactionId> before_transaction_id;
+
+  bool operator==(const RestoreTarget&) const = default;
+  SNAPSHARD_FIELDS(time, before_transaction_id)
+};
+
+struct LogCut {
+  LogIndex last_index = 0;
+  Term term = 1;  // At least the group's registered one.
+
+  SNAPSHARD_FIELDS(last_index, term)
+};
+
+// What all members of a new cluster restore.
+struct RestorePlan {
+  uint64_t source_cluster_id = 0;
+  RestoreTarget target;
+  BackupNumber backup_number = 0;
+  Timestamp time = 0;  // Of the last step.
+  LogCut manager_cut;
+  std::vector<LogCut> group_cuts;
+  TransactionId first_id = kInvalidTransactionId;  // That the new cluster issues.
+
+  SNAPSHARD_FIELDS(source_cluster_id, target, backup_number, time, manager_cut, group_cuts,
+                   first_id)
+};
+
+struct NewCluster {
+  uint64_t id = 0;
+  GroupId group_count = 0;
+};
+
+// Returns the last base backup before `target`. Blocks.
+Result<Manifest> FindBaseBackup(const GroupArchive& manager_archive, const RestoreTarget& target);
+
+// Replays the log of `manager_archive` up to `target`, and writes nothing. The result's first_id is
+// the source's xmax. Blocks.
+Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
+
+// Returns the plan of `new_cluster`, which the first call records in the archive,
+// with a range of transaction IDs of its own. Fails if that call had other arguments. Blocks.
+Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
+                                    const RestoreTarget& target, NewCluster new_cluster);
+
+}  // namespace snapshard::archive

@@ -1,0 +1,180 @@
+#include "archive/s3/s3_store.h"
+
+#include <absl/strings/escaping.h>
+#include <boost/property_tree/xml_parser.hpp>
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "crypto/crypto.h"
+
+namespace snapshard::archive {
+namespace {
+
+using boost::property_tree::ptree;
+
+// A request fails after this long without a connection, or below kMinBytesPerSecond.
+constexpr long kTimeoutSeconds = 10;
+constexpr long kMinBytesPerSecond = 1024;
+// Of a request that is safe to repeat, and meets a transient error.
+constexpr int kMaxAttemptCount = 3;
+
+struct Request {
+  const char* method = "GET";
+  std::string target;  // What follows the bucket in the URL.
+  std::string_view body;
+  bool is_exclusive = false;
+};
+
+// A handle keeps its connection between requests.
+CURL* GetThreadHandle() {
+  thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(),
+                                                                                curl_easy_cleanup);
+  CHECK(handle != nullptr);
+  return handle.get();
+}
+
+std::string EscapeParameter(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(
+      curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
+  return escaped.get();
+}
+
+size_t AppendResponse(const char* bytes, size_t /*unit_size*/, size_t size, void* response) {
+  static_cast<std::string*>(response)->append(bytes, size);
+  return size;
+}
+
+// Returns an empty tree for malformed text.
+ptree ParseXml(const std::string& text) {
+  std::istringstream stream(text);
+  ptree tree;
+  try {
+    read_xml(stream, tree);
+  } catch (const boost::property_tree::xml_parser_error&) {
+    return {};
+  }
+  return tree;
+}
+
+SqlState ClassifyError(long status_code, std::string_view error_code) {
+  if (error_code == "NoSuchKey") return sql_state::kUndefinedFile;
+  if (status_code == 412) return sql_state::kDuplicateObject;
+  return status_code >= 500 ? sql_state::kConnectionFailure : sql_state::kIoError;
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  explicit S3Store(S3Options options) : options_(std::move(options)) {}
+
+  Result<std::string> Read(const std::string& key) override {
+    return SendWithRetries({.target = GetTarget(key)});
+  }
+
+  Status Write(const std::string& key, std::string_view bytes, WriteMode mode) override {
+    return SendWithRetries({"PUT", GetTarget(key), bytes, mode == WriteMode::kCreate}).GetStatus();
+  }
+
+  Result<std::vector<std::string>> List(const std::string& prefix) override {
+    const std::string full_prefix = options_.prefix + prefix;
+    std::vector<std::string> names;
+    std::string token;
+    do {
+      // libcurl 7.88 signs the parameters as given, so they must be sorted and escaped.
+      const std::string target =
+          fmt::format("?{}delimiter=%2F&list-type=2&prefix={}",
+                      token.empty() ? "" : "continuation-token=" + EscapeParameter(token) + "&",
+                      EscapeParameter(full_prefix));
+      ASSIGN_OR_RETURN(const std::string response, SendWithRetries({.target = target}));
+      const ptree tree = ParseXml(response);
+      const auto page = tree.get_child_optional("ListBucketResult");
+      if (!page)
+        return MakeError(sql_state::kIoError, "{} has sent a malformed list of objects",
+                         options_.endpoint);
+      for (const auto& [tag, element] : *page) {
+        const std::string key = element.get(tag == "Contents" ? "Key" : "Prefix", "");
+        if (key.size() > full_prefix.size())
+          names.push_back(
+              key.substr(0, key.find('/', full_prefix.size())).substr(full_prefix.size()));
+      }
+      token = page->get("NextContinuationToken", "");
+    } while (!token.empty());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status Remove(const std::string& key) override {
+    return SendWithRetries({"DELETE", GetTarget(key)}).GetStatus();
+  }
+
+ private:
+  std::string GetTarget(const std::string& key) const { return "/" + options_.prefix + key; }
+
+  Result<std::string> SendWithRetries(const Request& request) const {
+    for (int attempt_count = 1;; ++attempt_count) {
+      Result<std::string> response = SendRequest(request);
+      if (attempt_count == kMaxAttemptCount ||
+          !response.GetStatus().HasCode(sql_state::kConnectionFailure))
+        return response;
+    }
+  }
+
+  Result<std::string> SendRequest(const Request& request) const {
+    const Result<std::string> credentials = options_.read_credentials();
+    // 58P01 would stand for a missing object.
+    if (!credentials.IsOk())
+      return MakeError(sql_state::kConfigFileError, "{}",
+                       credentials.GetStatus().GetError().message);
+    const std::string url =
+        fmt::format("{}/{}{}", options_.endpoint, options_.bucket, request.target);
+    const std::string hash_header =
+        "x-amz-content-sha256: " + absl::BytesToHexString(ComputeSha256(request.body));
+    const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
+        curl_slist_append(nullptr, hash_header.c_str()), curl_slist_free_all);
+    if (request.is_exclusive) curl_slist_append(headers.get(), "If-None-Match: *");
+    std::string response;
+    CURL* const handle = GetThreadHandle();
+    curl_easy_reset(handle);
+    if (!request.body.empty()) {
+      curl_slist_append(headers.get(), "Content-Type: application/octet-stream");
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+                       static_cast<curl_off_t>(request.body.size()));
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, static_cast<const void*>(request.body.data()));
+    }
+    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4,
+                     fmt::format("aws:amz:{}:s3", options_.region).c_str());
+    curl_easy_setopt(handle, CURLOPT_USERPWD, credentials->c_str());
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendResponse);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response);
+    if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK) {
+      return MakeError(sql_state::kConnectionFailure, "{} {} has failed: {}", request.method, url,
+                       curl_easy_strerror(code));
+    }
+    long status_code = 0;
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
+    if (status_code / 100 == 2) return response;
+    const std::string error_code = ParseXml(response).get("Error.Code", "no error code");
+    return MakeError(ClassifyError(status_code, error_code), "{} {} has returned status {}: {}",
+                     request.method, url, status_code, error_code);
+  }
+
+  const S3Options options_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> CreateS3Store(S3Options options) {
+  CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+  return std::make_unique<S3Store>(std::move(options));
+}
+
+}  // namespace snapshard::archive

@@ -1,0 +1,43 @@
+#include "cli/archive_settings.h"
+
+#include <re2/re2.h>
+
+#include "archive/directory_store.h"
+#include "archive/s3/s3_store.h"
+#include "cluster/secrets.h"
+
+namespace snapshard::cli {
+
+Result<std::unique_ptr<archive::ObjectStore>> CreateObjectStore(const cluster::Config& config) {
+  const std::string& location = config.archive_location;
+  if (location.find("://") == std::string::npos)
+    return archive::CreateDirectoryStore(config.ResolvePath(location));
+  archive::S3Options options{
+      .region = config.archive_region.empty() ? "us-east-1" : config.archive_region,
+      .read_credentials = [config] { return ReadArchiveCredentials(config); }};
+  if (!RE2::FullMatch(location.ends_with('/') ? location : location + "/",
+                      R"((https?://[\w.:\[\]-]+)/([\w.-]+)/((?:\w[\w.-]*/)*))", &options.endpoint,
+                      &options.bucket, &options.prefix)) {
+    // The location is not printed, because it may contain a secret.
+    return MakeError(
+        sql_state::kConfigFileError,
+        "the archive's location must be a directory, or https://HOST[:PORT]/BUCKET[/PREFIX] with "
+        "only letters, digits, \".\", \"_\" and \"-\" in its names");
+  }
+  if (config.archive_credentials_file.empty()) {
+    return MakeError(
+        sql_state::kConfigFileError,
+        "an archive at a URL needs archive_credentials_file, or --credentials-file in a command");
+  }
+  return CreateS3Store(std::move(options));
+}
+
+archive::ArchiveOptions BuildArchiveOptions(const cluster::Config& config) {
+  return {.upload_interval = std::chrono::milliseconds(config.archive_interval_ms),
+          .backup_interval = std::chrono::seconds(config.archive_backup_interval_s),
+          .retention = std::chrono::seconds(config.archive_retention_s),
+          .max_backlog_size = uint64_t{config.archive_backlog_mb} << 20,
+          .database_name = config.database_name};
+}
+
+}  // namespace snapshard::cli

@@ -1,0 +1,256 @@
+"""Continuous backup, and restores to a point in time."""
+
+import contextlib
+import datetime
+import re
+import shutil
+import signal
+
+import pytest
+
+from support.cluster import reserve_cluster, run_snapshard, wait_until
+from support.object_store import run_object_store
+from support.wallet import ACCOUNT_COUNT, INITIAL_BALANCE, read_totals, run_transfers
+
+HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+
+
+class Archive:
+    def __init__(self, location, *options):
+        self.location = location
+        self.options = options
+
+    def run(self, command, *arguments, check=True):
+        return run_snapshard("archive", command, self.location, *self.options, *arguments,
+                             check=check)
+
+    def get_error(self, command, *arguments):
+        result = self.run(command, *arguments, check=False)
+        assert result.returncode == 1, result
+        return result.stdout + result.stderr
+
+    def wait_until_archived(self):
+        """Waits until the current time can be restored, and returns it."""
+        def read_latest_time():
+            match = re.search(r"Latest point: (\S+)", self.run("list", check=False).stdout)
+            return match and datetime.datetime.fromisoformat(match[1])
+
+        wait_until(read_latest_time)
+        now = datetime.datetime.now(datetime.UTC)
+        wait_until(lambda: read_latest_time() > now)
+        return now
+
+    @contextlib.contextmanager
+    def restore(self, directory, *target):
+        with reserve_cluster(directory) as cluster:
+            self.run("restore", "--dir", directory, "--port", cluster.first_port, *target)
+            cluster.run("up")
+            yield cluster
+            cluster.run("verify")
+
+
+def enable_archive(cluster, location, **settings):
+    settings = {"archive_location": str(location), "archive_interval_ms": 50} | settings
+    lines = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
+    text = re.sub(r"(?m)^archive_.*\n", "", cluster.config_file.read_text())
+    cluster.config_file.write_text(lines + text)
+    cluster.run("down")
+    cluster.run("up")
+
+
+def read_transfer_ids(cluster):
+    connection = cluster.connect()
+    assert read_totals(connection) == (ACCOUNT_COUNT, ACCOUNT_COUNT * INITIAL_BALANCE)
+    return {row[0] for row in connection.execute("SELECT id FROM transfers")}
+
+
+def read_transaction_id(connection):
+    return int(connection.execute("SELECT pg_current_xact_id()::text").fetchone()[0])
+
+
+def get_lag(cluster):
+    return cluster.get_metrics(cluster.wait_for_primary(0)["name"])["snapshard_archive_lag_seconds"]
+
+
+@pytest.fixture
+def archive(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return Archive(tmp_path / "archive")
+
+
+def test_restores_whole_transactions_at_each_target(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location)
+    with run_transfers(source) as load:
+        archive.wait_until_archived()
+        source.kill(source.wait_for_primary()["name"], source.wait_for_primary(0)["name"])
+        load.wait_for_commits()
+        source.run("up")
+        earlier_ids = set(load.acknowledged_ids)
+        time = source.connect().execute("SELECT clock_timestamp()::text").fetchone()[0]
+        first_later_id = next(load.transfer_ids)
+        archive.run("backup")
+    all_ids = read_transfer_ids(source)
+    connection = source.connect()
+    with connection.transaction():
+        deletion_id = read_transaction_id(connection)
+        connection.execute("DELETE FROM transfers")
+    archive.wait_until_archived()
+    transaction_ids = [read_transaction_id(connection)]
+    source.destroy()
+    assert "The archive is intact" in archive.run("check").stdout
+
+    with archive.restore(tmp_path / "at-time", "--time", time) as cluster:
+        assert earlier_ids <= read_transfer_ids(cluster) <= all_ids & set(range(first_later_id))
+        transaction_ids.append(read_transaction_id(cluster.connect()))
+    with archive.restore(tmp_path / "before", "--before-transaction", deletion_id) as cluster:
+        assert read_transfer_ids(cluster) == all_ids
+        transaction_ids.append(read_transaction_id(cluster.connect()))
+    with archive.restore(tmp_path / "latest", "--latest") as cluster:
+        cluster.connect().execute("INSERT INTO transfers VALUES (1), (2), (3)")
+        assert read_transfer_ids(cluster) == {1, 2, 3}
+        transaction_ids.append(read_transaction_id(cluster.connect()))
+    assert [transaction_id >> 48 for transaction_id in transaction_ids] == [0, 1, 2, 3]
+
+
+def test_hosts_restore_one_point_and_the_result_shares_the_archive(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location)
+    with reserve_cluster(tmp_path / "second") as second:
+        second.run("init", "--hosts", ",".join(HOSTS), "--port", second.first_port)
+        arguments = ["restore", "--dir", second.directory, "--host"]
+        with run_transfers(source):
+            for host in HOSTS:
+                time = archive.wait_until_archived()
+                archive.run(*arguments, host, "--latest")
+        assert "another source or target" in archive.get_error(*arguments, host, "--time", time)
+        assert "needs an empty one" in archive.get_error(*arguments, host, "--latest")
+        error = archive.get_error("restore", "--dir", source.directory, "--latest")
+        assert "the configuration of a new cluster" in error
+        source.destroy()
+        enable_archive(second, archive.location)
+        second.connect().execute("INSERT INTO transfers VALUES (-1)")
+        expected_ids = read_transfer_ids(second)
+        second.run("verify")
+        cluster_id = second.connect().execute("SHOW cluster_id").fetchone()[0]
+        second_archive = Archive(archive.location, "--cluster-id", cluster_id)
+        second_archive.wait_until_archived()
+    assert cluster_id in archive.get_error("list")
+    with second_archive.restore(tmp_path / "third", "--latest") as third:
+        assert read_transfer_ids(third) == expected_ids
+
+
+def test_open_bulk_load_and_later_ddl_are_not_restored(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location)
+    connection = source.connect()
+    connection.execute("CREATE TABLE items (id serial PRIMARY KEY, code int UNIQUE)")
+    load = "INSERT INTO items (code) SELECT generate_series(%s::int, %s::int)"
+    connection.execute(load, [1, 30_000])
+    archive.wait_until_archived()
+    with connection.transaction():
+        connection.execute(load, [30_001, 60_000])
+        archive.run("backup")
+        times = [archive.wait_until_archived()]
+    times.append(archive.wait_until_archived())
+    connection.execute("DROP TABLE items")
+    archive.wait_until_archived()
+    source.destroy()
+    for time, row_count in zip(times, [30_000, 60_000], strict=True):
+        with archive.restore(tmp_path / str(row_count), "--time", time) as cluster:
+            connection = cluster.connect()
+            connection.execute(load, [row_count + 1, row_count + 10])
+            assert connection.execute("SELECT count(*) FROM items").fetchone()[0] == row_count + 10
+
+
+def test_gaps_damage_and_targets_outside_the_archive_are_refused(start_cluster, archive, tmp_path):
+    source = start_cluster(groups=1)
+    enable_archive(source, archive.location)
+    with run_transfers(source):
+        time_before_gap = archive.wait_until_archived()
+        for _ in range(3):
+            archive.wait_until_archived()
+        log_file = max(archive.location.glob("*/data-0/log/*[0-9]"))
+        archive.wait_until_archived()
+    # The last head makes the missing entries a gap, and not the end of the log.
+    head_file = next(archive.location.glob("*/data-0/head"))
+    wait_until(lambda: head_file.stat().st_mtime > log_file.stat().st_mtime)
+    source.destroy()
+
+    with reserve_cluster(tmp_path / "refused") as cluster:
+        restore = ["restore", "--dir", cluster.directory, "--port", cluster.first_port]
+        for target, message in [(("--time", "2001-01-01T00:00:00Z"), "the archive starts at"),
+                                (("--time", "2101-01-01 00:00:00+02"), "the archive ends at"),
+                                (("--time", "2101-01-01 00:00:00"), "not a time with an offset"),
+                                (("--before-transaction", 1 << 40), "the archive ends at")]:
+            assert message in archive.get_error(*restore, *target)
+        contents = log_file.read_bytes()
+        log_file.write_bytes(contents[:-9] + bytes([contents[-9] ^ 1]) + contents[-8:])
+        for arguments in [["check"], [*restore, "--latest"]]:
+            assert f"{log_file.name} is damaged" in archive.get_error(*arguments)
+        assert not list(cluster.directory.glob("data/*/store"))
+    log_file.unlink()
+    last_index, first_index = map(int, log_file.name.split("-"))
+    for arguments in [["check"], ["list"], [*restore, "--latest"]]:
+        assert f"data-0 lacks indexes {first_index} to {last_index}" in archive.get_error(*arguments)
+    with archive.restore(tmp_path / "restored", "--time", time_before_gap) as cluster:
+        assert read_transfer_ids(cluster)
+
+
+def test_commits_continue_and_the_lag_rises_without_the_archive(start_cluster, archive, tmp_path):
+    source = start_cluster(groups=1)
+    enable_archive(source, archive.location)
+    with run_transfers(source) as load:
+        archive.wait_until_archived()
+        archive.location.rename(tmp_path / "unmounted")
+        wait_until(lambda: get_lag(source) > 2)
+        load.wait_for_commits()
+        assert "cannot archive the log" in source.read_log(source.wait_for_primary(0)["name"])
+        (tmp_path / "unmounted").rename(archive.location)
+        wait_until(lambda: get_lag(source) < 1)
+    archive.run("check")
+
+
+def test_old_copies_of_the_directories_do_not_continue_the_archive(start_cluster, archive, tmp_path):
+    source = start_cluster(groups=1)
+    source.connect().execute("CREATE TABLE items (id int PRIMARY KEY)")
+    source.run("down")
+    shutil.copytree(source.directory / "data", tmp_path / "copy")
+    enable_archive(source, archive.location)
+    source.connect().execute("INSERT INTO items VALUES (-1)")
+    archive.wait_until_archived()
+    source.destroy()
+    shutil.copytree(tmp_path / "copy", source.directory / "data")
+    source.run("up")
+    connection = source.connect()
+    for index in range(300):
+        connection.execute("INSERT INTO items VALUES (%s)", [index])
+    wait_until(lambda: get_lag(source) > 3)
+    with archive.restore(tmp_path / "restored", "--latest") as cluster:
+        assert cluster.connect().execute("SELECT id FROM items").fetchall() == [(-1,)]
+
+
+def test_s3_archive_survives_a_hung_server_and_expires_backups(start_cluster, tmp_path):
+    source = start_cluster(groups=1)
+    with run_object_store(tmp_path / "minio") as (server, bucket_url, credentials_file):
+        archive = Archive(f"{bucket_url}/some/prefix", "--credentials-file", credentials_file)
+        enable_archive(source, archive.location, archive_credentials_file=str(credentials_file),
+                       archive_backup_interval_s=2, archive_retention_s=2)
+        with run_transfers(source) as load:
+            archive.wait_until_archived()
+            server.send_signal(signal.SIGSTOP)
+            wait_until(lambda: get_lag(source) > 2)
+            load.wait_for_commits()
+            server.send_signal(signal.SIGCONT)
+            wait_until(lambda: not list(tmp_path.glob(f"minio/objects/bucket/*/*/*/*/chunks/{1:020}-*")))
+        expected_ids = read_transfer_ids(source)
+        archive.wait_until_archived()
+        source.destroy()
+        archive.run("check")
+        with archive.restore(tmp_path / "restored", "--latest") as cluster:
+            assert read_transfer_ids(cluster) == expected_ids
+
+        assert "NoSuchBucket" in Archive(f"{bucket_url}2", *archive.options).get_error("list")
+        assert "--credentials-file" in Archive(bucket_url).get_error("list")
+        credentials_file.write_text("archiver:wrong")
+        assert "SignatureDoesNotMatch" in archive.get_error("list")

@@ -1,0 +1,358 @@
+// Continuous backup under the random faults, and restores of random points as new clusters.
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "archive/archive_check.h"
+#include "archive/member_restore.h"
+#include "simulation/base_cluster/random_run.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/environment/seeds.h"
+#include "storage/key_range.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using archive::GroupArchive;
+using archive::RestorePlan;
+using archive::RestoreTarget;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+using Rows = std::map<RowKey, std::optional<Row>>;
+
+class MemoryObjectStore final : public archive::ObjectStore {
+ public:
+  Result<std::string> Read(const std::string& key) override {
+    RETURN_IF_ERROR(InjectFailure());
+    if (!objects.contains(key)) return MakeError(sql_state::kUndefinedFile, "no object {}", key);
+    return objects[key];
+  }
+
+  Status Write(const std::string& key, std::string_view bytes, archive::WriteMode mode) override {
+    RETURN_IF_ERROR(InjectFailure());
+    if (mode == archive::WriteMode::kCreate && objects.contains(key))
+      return MakeError(sql_state::kDuplicateObject, "{} exists", key);
+    objects[key] = bytes;
+    return InjectFailure();
+  }
+
+  Result<std::vector<std::string>> List(const std::string& prefix) override {
+    RETURN_IF_ERROR(InjectFailure());
+    std::set<std::string> names;
+    for (auto entry = objects.lower_bound(prefix);
+         entry != objects.end() && entry->first.starts_with(prefix); ++entry) {
+      const std::string name = entry->first.substr(prefix.size());
+      names.insert(name.substr(0, name.find('/')));
+    }
+    return std::vector(names.begin(), names.end());
+  }
+
+  Status Remove(const std::string& key) override {
+    RETURN_IF_ERROR(InjectFailure());
+    objects.erase(key);
+    return {};
+  }
+
+  std::map<std::string, std::string> objects;
+  uint64_t failure_period = 0;  // One call in this many fails, or none.
+
+ private:
+  Status InjectFailure() {
+    if (failure_period == 0 || !random_.IsOneIn(failure_period)) return {};
+    return MakeError(sql_state::kIoError, "injected failure");
+  }
+
+  Random random_{1};
+};
+
+std::vector<const AttemptRecord*> ListCommittedWriters(const History& history) {
+  std::vector<const AttemptRecord*> writers;
+  for (const AttemptRecord& attempt : history.attempts) {
+    if (!attempt.effects.writes.empty() &&
+        attempt.reported_outcomes.contains(TransactionOutcome::kCommitted))
+      writers.push_back(&attempt);
+  }
+  return writers;
+}
+
+// Returns the writers of `rows`, and all that must have committed before one of them: those that it
+// has read, and those that were acknowledged before it began.
+std::set<TransactionId> FindRequiredWriters(const History& history, const Rows& rows) {
+  std::set<TransactionId> ids;
+  for (const auto& [key, row] : rows) {
+    if (row) ids.insert(row->writer_id);
+  }
+  const auto writers = ListCommittedWriters(history);
+  EventNumber last_begin = 0;
+  for (size_t previous_count = 0; std::exchange(previous_count, ids.size()) != ids.size();) {
+    for (const AttemptRecord* writer : writers) {
+      if (!ids.contains(writer->id)) continue;
+      last_begin = std::max(last_begin, writer->begin_call);
+      for (const auto& [key, row] : writer->reads) {
+        if (row) ids.insert(row->writer_id);
+      }
+    }
+    for (const AttemptRecord* writer : writers) {
+      if (writer->commit_return && *writer->commit_return < last_begin) ids.insert(writer->id);
+    }
+  }
+  return ids;
+}
+
+// Each account has the write of a committed transaction that none of `ids` has replaced.
+void CheckTransactionsAreWhole(const History& history, const Rows& rows,
+                               std::set<TransactionId> ids) {
+  for (const AttemptRecord* writer : ListCommittedWriters(history)) {
+    if (ids.erase(writer->id) == 0) continue;
+    for (const auto& [key, written_row] : writer->effects.writes) {
+      const std::optional<Row>& row = rows.at(key);
+      if (row && row->writer_id == writer->id) EXPECT_EQ(row, written_row);
+      if (key.index >= kAccountCountPerGroup) continue;
+      ASSERT_TRUE(row.has_value());
+      EXPECT_EQ(std::ranges::count(writer->reads, std::pair(key, row)), 0)
+          << "transaction " << writer->id << " is partly restored";
+    }
+  }
+  EXPECT_THAT(ids, IsEmpty()) << "these writers have not committed";
+}
+
+Task<Status> ScanAllGroups(RecordedTransaction& transaction, GroupId group_count) {
+  int64_t total = 0;
+  for (GroupId group = 0; group < group_count; ++group) {
+    CO_ASSIGN_OR_RETURN(const int64_t group_total, co_await transaction.Scan(group));
+    total += group_total;
+  }
+  EXPECT_EQ(total, 0);
+  co_return co_await transaction.Commit();
+}
+
+// A source cluster's archive and history, which outlive its simulation.
+struct ArchivedRun {
+  explicit ArchivedRun(const ClusterOptions& cluster_options) : options(cluster_options) {
+    options.archive_store = &store;
+    options.archive = {.upload_interval = 50ms, .object_size = 4096};
+  }
+
+  SimulatedDisk::Image RestoreDisk(const SimulationOptions& simulation_options, NodeId member,
+                                   const RestorePlan& plan) {
+    Simulation simulation(simulation_options);
+    SimulatedNode& node =
+        simulation.AddNode(member, [](NodeEnvironment&) { return std::make_unique<int>(); });
+    CHECK_OK(node.Start());
+    KeyValueStoreFactory open_store =
+        CreateMemoryStoreFactory(node.GetEnvironment().file_system, options.cache_miss_period);
+    Task<Status> task =
+        RestoreMember(node.GetEnvironment(), options.replication, open_store, store, plan);
+    task.Start();
+    CHECK(simulation.RunUntil([&] { return task.IsDone(); }, 1h));
+    CHECK_OK(task.TakeResult());
+    node.LosePower();
+    return node.GetDisk().CreateImage();
+  }
+
+  // Starts a cluster at `target`, checks it, and returns the result of FindRequiredWriters().
+  Result<std::set<TransactionId>> RestoreCluster(const RestoreTarget& target) {
+    ClusterOptions new_options = options;
+    const GroupId group_count = options.simulation.group_count;
+    new_options.archive_store = nullptr;
+    new_options.simulation.cluster_id = ++last_cluster_id;
+    ASSIGN_OR_RETURN(const RestorePlan plan,
+                     RegisterRestore(archive, target, {last_cluster_id, group_count}));
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      new_options.disk_images[GetManagerId(index)] = nullptr;
+      for (GroupId group = 0; group < group_count; ++group)
+        new_options.disk_images[GetDataNodeId(group, index)] = nullptr;
+    }
+    for (auto& [member, image] : new_options.disk_images)
+      image = RestoreDisk(new_options.simulation, member, plan);
+
+    SimulatedCluster cluster(new_options);
+    RecordedTransaction& report = cluster.Begin(0);
+    RETURN_IF_ERROR(cluster.Run(0, ScanAllGroups(report, group_count)));
+    const Rows rows(report.GetRecord().reads.begin(), report.GetRecord().reads.end());
+    EXPECT_GT(report.GetRecord().id, std::ranges::max(history.attempts, {}, &AttemptRecord::id).id);
+    EXPECT_TRUE(id_ranges.insert(report.GetRecord().id >> 48).second);
+    const std::set<TransactionId> ids = FindRequiredWriters(history, rows);
+    CheckTransactionsAreWhole(history, rows, ids);
+
+    cluster.GetCoordinator(0).DestroyTransactions();
+    RETURN_IF_ERROR(
+        cluster.Run(0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), group_count)));
+    const KeyRange truncated_range{GetStorageRange(kAccountStorageId).end,
+                                   GetStorageRange(rows.at(kDefinitionKey)->balance).begin};
+    RETURN_IF_ERROR(cluster.WaitForCleanup(
+        [&](std::string_view key) { return Contains(truncated_range, key); }));
+    return ids;
+  }
+
+  void CheckLatestPointHasAllTransfers() {
+    const auto ids = RestoreCluster({});
+    ASSERT_TRUE(ids.IsOk()) << ids.GetStatus().ToString();
+    for (const AttemptRecord* writer : ListCommittedWriters(history)) {
+      if (writer->effects.writes.begin()->first.index < kAccountCountPerGroup)
+        ASSERT_TRUE(ids->contains(writer->id)) << writer->id;
+    }
+  }
+
+  std::string ListDefects() const {
+    const auto backups = *archive.ListManifests();
+    std::vector<Status> defects = CheckGroupArchive(archive, backups);
+    for (GroupId group = 0; group < options.simulation.group_count; ++group)
+      std::ranges::copy(CheckGroupArchive(archive.GetDataArchive(group), backups),
+                        std::back_inserter(defects));
+    std::string text;
+    for (const Status& defect : defects) text += defect.ToString() + "\n";
+    return text;
+  }
+
+  MemoryObjectStore store;
+  ClusterOptions options;
+  const GroupArchive archive{store, options.simulation.cluster_id, GetManagerId(0)};
+  History history;
+  uint64_t last_cluster_id = options.simulation.cluster_id;
+  std::set<uint64_t> id_ranges;
+};
+
+void WaitUntilRestorable(SimulatedCluster& cluster, const ArchivedRun& run) {
+  CHECK_OK(cluster.PollUntilOk([&] { return PlanRestore(run.archive, {}).GetStatus(); }, 120s));
+}
+
+void FinishSource(SimulatedCluster& cluster, ArchivedRun& run) {
+  run.store.failure_period = 0;
+  EXPECT_THAT(cluster.Finish(), IsEmpty());
+  cluster.simulation.RunFor(5s);
+  WaitUntilRestorable(cluster, run);
+  run.history = cluster.history;
+}
+
+TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
+  EventCounts totals;
+  ForEachSeed(25, [&](uint64_t seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    ArchivedRun run(GenerateClusterOptions(seed));
+    run.options.archive.backup_interval = 1s * (1 << random.GenerateBelow(7));
+    run.options.archive.retention = random.IsOneIn(4) ? 20s : 1000h;
+    {
+      SimulatedCluster cluster(run.options);
+      WaitUntilRestorable(cluster, run);
+      FaultInjector faults(cluster.deployment);
+      cluster.StartWorkload();
+      run.store.failure_period = random.IsOneIn(2) ? 0 : 20 << random.GenerateBelow(4);
+      EventCounts fault_counts;
+      InjectRandomFaults(cluster, faults, fault_counts);
+      FinishSource(cluster, run);
+    }
+    run.CheckLatestPointHasAllTransfers();
+
+    // Members that lose their logs in turn can cause a gap, and a jump of the clock an expiry.
+    const std::string defects = run.ListDefects();
+    EXPECT_THAT(defects, testing::MatchesRegex("([^\n]*has a gap[^\n]*\n)*"));
+    const auto writers = ListCommittedWriters(run.history);
+    for (int count = 0; count < 3; ++count) {
+      const AttemptRecord& target = *writers[random.GenerateBelow(writers.size())];
+      const auto ids = run.RestoreCluster({.before_transaction_id = target.id});
+      const std::string error = ids.GetStatus().ToString();
+      if (error.find("the archive starts at") != std::string::npos) {
+        ++totals["expired"];
+      } else if (!defects.empty() && error.find("has a gap") != std::string::npos) {
+        ++totals["after a gap"];
+      } else {
+        ASSERT_TRUE(ids.IsOk()) << error;
+        ++totals["restored"];
+        EXPECT_FALSE(ids->contains(target.id));
+        for (const auto& [key, row] : target.reads) {
+          if (row && key.index < kAccountCountPerGroup && target.snapshot.IsVisible(row->writer_id))
+            EXPECT_TRUE(ids->contains(row->writer_id));
+        }
+      }
+    }
+  });
+  fmt::print("totals: {}\n", totals);
+}
+
+ClusterOptions GetOptionsWithShortLogs() {
+  return {.replication = {.initial_segment_size = 512,
+                          .max_segment_size = 1024,
+                          .flush_request_size = 1024,
+                          .max_retained_size = 1024}};
+}
+
+// Runs the workload before, during and after an outage of the archive. Returns a time in each part.
+std::array<archive::Timestamp, 3> RunWithOutage(ArchivedRun& run) {
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.StartWorkload();
+  std::array<archive::Timestamp, 3> times{};
+  for (size_t index = 0; index < times.size(); ++index) {
+    run.store.failure_period = index % 2;
+    const size_t commit_count = ListCommittedWriters(cluster.history).size();
+    cluster.simulation.RunFor(15s);
+    EXPECT_GT(ListCommittedWriters(cluster.history).size(), commit_count + 10);
+    times[index] =
+        archive::ConvertToTimestamp(cluster.GetNode(GetManagerId(0)).GetLoop().GetWallTime());
+  }
+  FinishSource(cluster, run);
+  return times;
+}
+
+TEST(ArchiveTest, HoldsTheLogDuringAnOutage) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  size_t previous_count = 0;
+  for (const archive::Timestamp time : RunWithOutage(run)) {
+    const auto ids = run.RestoreCluster({.time = time});
+    ASSERT_TRUE(ids.IsOk()) << ids.GetStatus().ToString();
+    EXPECT_GT(ids->size(), std::exchange(previous_count, ids->size()));
+  }
+  EXPECT_EQ(run.ListDefects(), "");
+}
+
+TEST(ArchiveTest, ExceededBacklogCausesANamedGapAndANewBaseBackup) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  run.options.archive.max_backlog_size = 8192;
+  const auto [before, during, after] = RunWithOutage(run);
+  EXPECT_TRUE(run.RestoreCluster({.time = before - 1'000'000}).IsOk());
+  EXPECT_THAT(run.RestoreCluster({.time = during}).GetStatus().ToString(),
+              testing::ContainsRegex("the log of .* lacks indexes [0-9]+ to [0-9]+"));
+  EXPECT_TRUE(run.RestoreCluster({.time = after}).IsOk());
+  EXPECT_THAT(run.ListDefects(), HasSubstr("has a gap"));
+  run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(ArchiveTest, RemovesOnlyWhatTheRetentionDoesNotNeed) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  run.options.archive.backup_interval = 2s;
+  run.options.archive.retention = 20s;
+  const auto times = RunWithOutage(run);
+  EXPECT_THAT(run.RestoreCluster({.time = times[0] - 5'000'000}).GetStatus().ToString(),
+              HasSubstr("the archive starts at"));
+  EXPECT_TRUE(run.RestoreCluster({.time = PlanRestore(run.archive, {})->time - 19'000'000}).IsOk());
+  EXPECT_GT(run.archive.GetDataArchive(0).ListLogRanges()->front().first_index, 100);
+  EXPECT_GT(run.archive.GetDataArchive(0).ListManifests()->front().number, 1);
+  EXPECT_EQ(run.ListDefects(), "");
+}
+
+// No commit follows the removal, so only the groups' reported indexes include it in the restore.
+TEST(ArchiveTest, RestoresTheRemovalOfStorageThatTheManagerHasForgotten) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  {
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    RecordedTransaction& insertion = cluster.Begin(0);
+    CHECK_OK(
+        cluster.Run(0, insertion.Execute({{OperationType::kInsert, {0, kAccountCountPerGroup}}})));
+    CHECK_OK(cluster.Run(0, insertion.Commit()));
+    RecordedTransaction& truncation = cluster.Begin(0);
+    truncation.ChangeSchema(SchemaChange::kTruncateItems);
+    CHECK_OK(cluster.Run(0, truncation.Commit()));
+    cluster.simulation.RunFor(20s);
+    run.history = cluster.history;
+  }
+  run.CheckLatestPointHasAllTransfers();
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
