@@ -23,10 +23,9 @@ snapshard_import_library(boost_json boost_json boost_container)
 # Shared, because its license (LGPL 3) requires that users can replace it. coreutils depends on it.
 add_library(external::gmp INTERFACE IMPORTED GLOBAL)
 target_link_libraries(external::gmp INTERFACE -lgmp)
-# Shared, because Debian has no static archives of its dependencies. It must keep using the shared
-# OpenSSL, so the binary does not export its own copy.
+# Loaded at run time. It uses the shared OpenSSL, so the binary must not export its own copy.
 add_library(external::curl INTERFACE IMPORTED GLOBAL)
-target_link_libraries(external::curl INTERFACE -lcurl -Wl,--exclude-libs,libssl.a:libcrypto.a)
+target_link_libraries(external::curl INTERFACE -Wl,--exclude-libs,libssl.a:libcrypto.a)
 snapshard_import_library(jemalloc jemalloc_pic)
 snapshard_import_library(lz4 lz4)
 snapshard_import_library(openssl ssl crypto)

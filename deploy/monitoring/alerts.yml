@@ -92,3 +92,21 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "More than one login per second fails."}
+      - alert: SnapshardArchiveLag
+        expr: max by (group) (snapshard_archive_lag_seconds) > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The archive lacks the recent commits of group {{ $labels.group }}."}
+      - alert: SnapshardArchiveGap
+        expr: increase(snapshard_archive_gaps_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The archived log of group {{ $labels.group }} has a gap."}
+      - alert: SnapshardArchiveFailures
+        expr: increase(snapshard_archive_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} keeps failing to use the archive."}
+      - alert: SnapshardOldBaseBackup
+        expr: max(snapshard_archive_base_backup_age_seconds) > 2 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The last complete base backup is over two days old."}

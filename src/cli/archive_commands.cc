@@ -152,7 +152,7 @@ void AddRestoreOptions(CLI::App& app, CommandOptions& options) {
       .add_option("--before-transaction", options.before_transaction_id,
                   "The state just before this transaction ID ended")
       ->check(CLI::PositiveNumber);
-  target.add_flag("--latest", "The last archived state");
+  target.add_flag("--latest")->description("The last archived state");
 }
 
 }  // namespace

@@ -78,7 +78,8 @@ class MemberRole final : public Role {
 
   Status StartArchiver(const cluster::Config& config) {
     ASSIGN_OR_RETURN(object_store_, CreateObjectStore(config));
-    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_, BuildArchiveOptions(config));
+    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_,
+                      BuildArchiveOptions(config));
     return {};
   }
 

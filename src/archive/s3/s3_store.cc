@@ -1,12 +1,13 @@
 #include "archive/s3/s3_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <boost/property_tree/xml_parser.hpp>
-#include <curl/curl.h>
 
 #include <algorithm>
 #include <sstream>
 
+#include "archive/s3/curl_library.h"
 #include "crypto/crypto.h"
 
 namespace snapshard::archive {
@@ -17,7 +18,7 @@ using boost::property_tree::ptree;
 // A request fails after this long without a connection, or below kMinBytesPerSecond.
 constexpr long kTimeoutSeconds = 10;
 constexpr long kMinBytesPerSecond = 1024;
-// Of a request that is safe to repeat, and meets a transient error.
+// Of a request that meets a transient error.
 constexpr int kMaxAttemptCount = 3;
 
 struct Request {
@@ -29,16 +30,16 @@ struct Request {
 
 // A handle keeps its connection between requests.
 CURL* GetThreadHandle() {
-  thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(),
-                                                                                curl_easy_cleanup);
+  const auto clean_up = [](CURL* handle) { SNAPSHARD_CALL_CURL(curl_easy_cleanup, handle); };
+  thread_local const std::unique_ptr<CURL, decltype(clean_up)> handle(SNAPSHARD_CALL_CURL(curl_easy_init));
   CHECK(handle != nullptr);
   return handle.get();
 }
 
 std::string EscapeParameter(const std::string& text) {
-  const std::unique_ptr<char, decltype(&curl_free)> escaped(
-      curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
-  return escaped.get();
+  char* const escaped = SNAPSHARD_CALL_CURL(curl_easy_escape, nullptr, text.c_str(), 0);
+  const absl::Cleanup free_text = [&] { SNAPSHARD_CALL_CURL(curl_free, escaped); };
+  return escaped;
 }
 
 size_t AppendResponse(const char* bytes, size_t /*unit_size*/, size_t size, void* response) {
@@ -130,37 +131,40 @@ class S3Store final : public ObjectStore {
         fmt::format("{}/{}{}", options_.endpoint, options_.bucket, request.target);
     const std::string hash_header =
         "x-amz-content-sha256: " + absl::BytesToHexString(ComputeSha256(request.body));
-    const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
-        curl_slist_append(nullptr, hash_header.c_str()), curl_slist_free_all);
-    if (request.is_exclusive) curl_slist_append(headers.get(), "If-None-Match: *");
+    curl_slist* headers = nullptr;
+    const absl::Cleanup free_headers = [&] { SNAPSHARD_CALL_CURL(curl_slist_free_all, headers); };
+    const auto add_header = [&](const char* line) { headers = SNAPSHARD_CALL_CURL(curl_slist_append, headers, line); };
+    add_header(hash_header.c_str());
+    if (request.is_exclusive) add_header("If-None-Match: *");
     std::string response;
     CURL* const handle = GetThreadHandle();
-    curl_easy_reset(handle);
+    SNAPSHARD_CALL_CURL(curl_easy_reset, handle);
+    const auto set_option = [&](CURLoption option, auto value) { CHECK(SNAPSHARD_CALL_CURL(curl_easy_setopt, handle, option, value) == CURLE_OK); };
     if (!request.body.empty()) {
-      curl_slist_append(headers.get(), "Content-Type: application/octet-stream");
-      curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+      add_header("Content-Type: application/octet-stream");
+      set_option(CURLOPT_POSTFIELDSIZE_LARGE,
                        static_cast<curl_off_t>(request.body.size()));
-      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, static_cast<const void*>(request.body.data()));
+      set_option(CURLOPT_POSTFIELDS, static_cast<const void*>(request.body.data()));
     }
-    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
-    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
-    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4,
+    set_option(CURLOPT_URL, url.c_str());
+    set_option(CURLOPT_CUSTOMREQUEST, request.method);
+    set_option(CURLOPT_HTTPHEADER, headers);
+    set_option(CURLOPT_AWS_SIGV4,
                      fmt::format("aws:amz:{}:s3", options_.region).c_str());
-    curl_easy_setopt(handle, CURLOPT_USERPWD, credentials->c_str());
-    curl_easy_setopt(handle, CURLOPT_PROXY, "");
-    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kTimeoutSeconds);
-    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kTimeoutSeconds);
-    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
-    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendResponse);
-    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response);
-    if (const CURLcode code = curl_easy_perform(handle); code != CURLE_OK) {
+    set_option(CURLOPT_USERPWD, credentials->c_str());
+    set_option(CURLOPT_PROXY, "");
+    set_option(CURLOPT_NOSIGNAL, 1L);
+    set_option(CURLOPT_CONNECTTIMEOUT, kTimeoutSeconds);
+    set_option(CURLOPT_LOW_SPEED_TIME, kTimeoutSeconds);
+    set_option(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+    set_option(CURLOPT_WRITEFUNCTION, AppendResponse);
+    set_option(CURLOPT_WRITEDATA, &response);
+    if (const CURLcode code = SNAPSHARD_CALL_CURL(curl_easy_perform, handle); code != CURLE_OK) {
       return MakeError(sql_state::kConnectionFailure, "{} {} has failed: {}", request.method, url,
-                       curl_easy_strerror(code));
+                       SNAPSHARD_CALL_CURL(curl_easy_strerror, code));
     }
     long status_code = 0;
-    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
+    SNAPSHARD_CALL_CURL(curl_easy_getinfo, handle, CURLINFO_RESPONSE_CODE, &status_code);
     if (status_code / 100 == 2) return response;
     const std::string error_code = ParseXml(response).get("Error.Code", "no error code");
     return MakeError(ClassifyError(status_code, error_code), "{} {} has returned status {}: {}",
@@ -172,8 +176,8 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-std::unique_ptr<ObjectStore> CreateS3Store(S3Options options) {
-  CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+Result<std::unique_ptr<ObjectStore>> CreateS3Store(S3Options options) {
+  RETURN_IF_ERROR(LoadCurlLibrary());
   return std::make_unique<S3Store>(std::move(options));
 }
 

@@ -18,6 +18,6 @@ struct S3Options {
 };
 
 // It connects only to options.endpoint: it uses no proxy, and follows no redirect.
-std::unique_ptr<ObjectStore> CreateS3Store(S3Options options);
+Result<std::unique_ptr<ObjectStore>> CreateS3Store(S3Options options);
 
 }  // namespace snapshard::archive

@@ -40,6 +40,7 @@ SUITES = [
     Suite("random group", "replication_test", "GroupFault*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.Healthy*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.KeepsThePromises"),
+    Suite("random archive", "simulation_test", "RandomArchiveTest.*"),
     Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})
