@@ -47,10 +47,13 @@ class LocalCluster:
         return list(map(str, [client or self.binary, "bench", "wallet", "--url", urls, *arguments]))
 
     def set_cache_size(self, cache_size_mb: int) -> None:
+        self.restart_with_setting("cache_size_mb", cache_size_mb)
+
+    def restart_with_setting(self, key: str, value: int | str) -> None:
         self.run_command("down")
         path = self.directory / "cluster.toml"
-        text = re.sub(r"(?m)^cache_size_mb\b.*\n", "", path.read_text())
-        path.write_text(f"cache_size_mb = {cache_size_mb}\n{text}")
+        text = re.sub(rf"(?m)^{key}\b.*\n", "", path.read_text())
+        path.write_text(f"{key} = {value!r}\n{text}")
         self.run_command("up")
 
     def load_wallet(self, account_count: int, client: Path | None = None) -> None:

@@ -109,14 +109,14 @@ class Planner {
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
   Result<bool> AdvanceCuts(LogIndex manager_index) {
-    for (GroupId group = 0; group < group_readers_.size(); ++group) {
+    for (size_t group = 0; group < group_readers_.size(); ++group) {
       if (std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group)) <=
           group_readers_[group].GetEndIndex())
         continue;
       RETURN_IF_ERROR(CheckForGap(group_readers_[group]));
       return false;
     }
-    for (GroupId group = 0; group < group_readers_.size(); ++group) {
+    for (size_t group = 0; group < group_readers_.size(); ++group) {
       LogCut& cut = plan_.group_cuts[group];
       cut = {std::max(cut.last_index, state_.GetRestoreIndex(group)),
              std::max(cut.term, state_.GetRegisteredTerm(group))};

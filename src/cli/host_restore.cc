@@ -33,6 +33,10 @@ Result<cluster::DataDirectory> OpenEmptyDirectory(const cluster::Config& config,
   return directory;
 }
 
+Task<> ReportResult(Task<Status> task, Function<void(const Status&)> report) {
+  report(co_await task);
+}
+
 Status StageMember(const cluster::Config& config, NodeId member, archive::ObjectStore& store,
                    const archive::RestorePlan& plan) {
   const auto loop = SystemEventLoop::Create();
@@ -54,10 +58,7 @@ Status StageMember(const cluster::Config& config, NodeId member, archive::Object
   KeyValueStoreFactory open_store =
       CreateStoreFactory(environment, ChooseCacheSize(config, member));
   const ReplicationOptions options;
-  const auto restore_member = [&]() -> Task<> {
-    finish(co_await RestoreMember(environment, options, open_store, store, plan));
-  };
-  Task<> task = restore_member();
+  Task<> task = ReportResult(RestoreMember(environment, options, open_store, store, plan), finish);
   loop->Post([&] { task.Start(); });
   loop->Run();
   return status;

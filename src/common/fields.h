@@ -21,17 +21,17 @@ template <ClusterVersion kVersion, typename T>
 inline constexpr ClusterVersion kFieldVersion<VersionedField<kVersion, T>> = kVersion;
 
 template <typename T>
-T& UnwrapField(T& field) {
-  return field;
+T* GetFieldAddress(T& field) {
+  return &field;
 }
 template <ClusterVersion kVersion, typename T>
-T& UnwrapField(VersionedField<kVersion, T>& field) {
-  return field.value;
+T* GetFieldAddress(VersionedField<kVersion, T>& field) {
+  return &field.value;
 }
 
 template <typename... Fields>
 auto TieFields(Fields&&... fields) {
-  return std::tie(UnwrapField(fields)...);
+  return std::tie(*GetFieldAddress(fields)...);
 }
 
 template <typename... Fields>

@@ -113,7 +113,7 @@ def test_restores_whole_transactions_at_each_target(start_cluster, archive, tmp_
     assert [transaction_id >> 48 for transaction_id in transaction_ids] == [0, 1, 2, 3]
 
 
-def test_hosts_restore_one_point_and_the_result_shares_the_archive(start_cluster, archive, tmp_path):
+def test_hosts_restore_one_point_and_then_share_the_archive(start_cluster, archive, tmp_path):
     source = start_cluster()
     enable_archive(source, archive.location)
     with reserve_cluster(tmp_path / "second") as second:
@@ -191,8 +191,9 @@ def test_gaps_damage_and_targets_outside_the_archive_are_refused(start_cluster, 
         assert not list(cluster.directory.glob("data/*/store"))
     log_file.unlink()
     last_index, first_index = map(int, log_file.name.split("-"))
+    gap = f"data-0 lacks indexes {first_index} to {last_index}"
     for arguments in [["check"], ["list"], [*restore, "--latest"]]:
-        assert f"data-0 lacks indexes {first_index} to {last_index}" in archive.get_error(*arguments)
+        assert gap in archive.get_error(*arguments)
     with archive.restore(tmp_path / "restored", "--time", time_before_gap) as cluster:
         assert read_transfer_ids(cluster)
 
@@ -211,7 +212,7 @@ def test_commits_continue_and_the_lag_rises_without_the_archive(start_cluster, a
     archive.run("check")
 
 
-def test_old_copies_of_the_directories_do_not_continue_the_archive(start_cluster, archive, tmp_path):
+def test_old_copies_of_directories_do_not_continue_the_archive(start_cluster, archive, tmp_path):
     source = start_cluster(groups=1)
     source.connect().execute("CREATE TABLE items (id int PRIMARY KEY)")
     source.run("down")
@@ -242,7 +243,8 @@ def test_s3_archive_survives_a_hung_server_and_expires_backups(start_cluster, tm
             wait_until(lambda: get_lag(source) > 2)
             load.wait_for_commits()
             server.send_signal(signal.SIGCONT)
-            wait_until(lambda: not list(tmp_path.glob(f"minio/objects/bucket/*/*/*/*/chunks/{1:020}-*")))
+            chunks = next(tmp_path.glob("minio/objects/bucket/some/prefix/*/data-0/chunks"))
+            wait_until(lambda: not list(chunks.glob(f"{1:020}-*")))
         expected_ids = read_transfer_ids(source)
         archive.wait_until_archived()
         source.destroy()

@@ -13,7 +13,9 @@ void* GetLibrary() {
 }  // namespace
 
 Status LoadCurlLibrary() {
-  if (GetLibrary() != nullptr && SNAPSHARD_CALL_CURL(curl_global_init, CURL_GLOBAL_DEFAULT) == CURLE_OK) return {};
+  if (GetLibrary() != nullptr &&
+      SNAPSHARD_CALL_CURL(curl_global_init, CURL_GLOBAL_DEFAULT) == CURLE_OK)
+    return {};
   return MakeError(sql_state::kConfigFileError, "an archive at a URL needs the package libcurl4");
 }
 

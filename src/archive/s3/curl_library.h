@@ -15,7 +15,8 @@ Status LoadCurlLibrary();
 void* FindCurlSymbol(const char* name);
 
 // Calls a function of libcurl.
-#define SNAPSHARD_CALL_CURL(function, ...) \
-  reinterpret_cast<decltype(&(function))>(::snapshard::archive::FindCurlSymbol(#function))(__VA_ARGS__)
+#define SNAPSHARD_CALL_CURL(function, ...)                                                  \
+  reinterpret_cast<decltype(&(function))>(::snapshard::archive::FindCurlSymbol(#function))( \
+      __VA_ARGS__)
 
 }  // namespace snapshard::archive

@@ -31,7 +31,8 @@ struct Request {
 // A handle keeps its connection between requests.
 CURL* GetThreadHandle() {
   const auto clean_up = [](CURL* handle) { SNAPSHARD_CALL_CURL(curl_easy_cleanup, handle); };
-  thread_local const std::unique_ptr<CURL, decltype(clean_up)> handle(SNAPSHARD_CALL_CURL(curl_easy_init));
+  thread_local const std::unique_ptr<CURL, decltype(clean_up)> handle(
+      SNAPSHARD_CALL_CURL(curl_easy_init));
   CHECK(handle != nullptr);
   return handle.get();
 }
@@ -133,24 +134,26 @@ class S3Store final : public ObjectStore {
         "x-amz-content-sha256: " + absl::BytesToHexString(ComputeSha256(request.body));
     curl_slist* headers = nullptr;
     const absl::Cleanup free_headers = [&] { SNAPSHARD_CALL_CURL(curl_slist_free_all, headers); };
-    const auto add_header = [&](const char* line) { headers = SNAPSHARD_CALL_CURL(curl_slist_append, headers, line); };
+    const auto add_header = [&](const char* line) {
+      headers = SNAPSHARD_CALL_CURL(curl_slist_append, headers, line);
+    };
     add_header(hash_header.c_str());
     if (request.is_exclusive) add_header("If-None-Match: *");
     std::string response;
     CURL* const handle = GetThreadHandle();
     SNAPSHARD_CALL_CURL(curl_easy_reset, handle);
-    const auto set_option = [&](CURLoption option, auto value) { CHECK(SNAPSHARD_CALL_CURL(curl_easy_setopt, handle, option, value) == CURLE_OK); };
+    const auto set_option = [&](CURLoption option, auto value) {
+      CHECK(SNAPSHARD_CALL_CURL(curl_easy_setopt, handle, option, value) == CURLE_OK);
+    };
     if (!request.body.empty()) {
       add_header("Content-Type: application/octet-stream");
-      set_option(CURLOPT_POSTFIELDSIZE_LARGE,
-                       static_cast<curl_off_t>(request.body.size()));
+      set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
       set_option(CURLOPT_POSTFIELDS, static_cast<const void*>(request.body.data()));
     }
     set_option(CURLOPT_URL, url.c_str());
     set_option(CURLOPT_CUSTOMREQUEST, request.method);
     set_option(CURLOPT_HTTPHEADER, headers);
-    set_option(CURLOPT_AWS_SIGV4,
-                     fmt::format("aws:amz:{}:s3", options_.region).c_str());
+    set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
     set_option(CURLOPT_USERPWD, credentials->c_str());
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_NOSIGNAL, 1L);

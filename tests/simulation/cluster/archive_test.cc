@@ -175,7 +175,7 @@ struct ArchivedRun {
     const Rows rows(report.GetRecord().reads.begin(), report.GetRecord().reads.end());
     EXPECT_GT(report.GetRecord().id, std::ranges::max(history.attempts, {}, &AttemptRecord::id).id);
     EXPECT_TRUE(id_ranges.insert(report.GetRecord().id >> 48).second);
-    const std::set<TransactionId> ids = FindRequiredWriters(history, rows);
+    std::set<TransactionId> ids = FindRequiredWriters(history, rows);
     CheckTransactionsAreWhole(history, rows, ids);
 
     cluster.GetCoordinator(0).DestroyTransactions();
