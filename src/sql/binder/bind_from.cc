@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "common/computation.h"
+#include "sql/catalog/partitions.h"
 #include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/binder/text_views.h"
@@ -140,6 +141,7 @@ Status StatementBinder::BindRelation(Scope& scope, const ast::FromItem& item,
                                      PlanNode& plan) {
   if (!relation.Exists())  // DROP ... CASCADE has not reached this view yet.
     return MakeError(sql_state::kUndefinedTable, "relation \"{}\" does not exist", name.name);
+  RETURN_IF_ERROR(CheckIncludesPartitions(name, relation));
   const auto scan = std::make_unique<BoundQuery>();
   RETURN_IF_ERROR(ScanRelation(
       scope, relation, item.alias.name.empty() ? relation.GetName() : item.alias.name, *scan));

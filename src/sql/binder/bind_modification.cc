@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
@@ -61,6 +62,7 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
     return MakeError(sql_state::kWrongObjectType, "cannot change {} \"{}\"", relation.GetKindName(),
                      relation.GetName());
   }
+  RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
   return MakeTableReference(scope, relation.GetId(),
                             node.alias.empty() ? node.table.name : node.alias);

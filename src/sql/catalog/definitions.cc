@@ -28,7 +28,10 @@ std::optional<ColumnPosition> TableDefinition::FindColumn(std::string_view colum
 }
 
 const IndexDefinition* TableDefinition::FindIndex(ObjectId index_id) const {
-  return FindIndexIf(*this, [&](const IndexDefinition& index) { return index.id == index_id; });
+  for (const IndexDefinition& index : indexes) {
+    if (index.id == index_id || (index.parent_id == index_id && index_id != 0)) return &index;
+  }
+  return nullptr;
 }
 
 const IndexDefinition* TableDefinition::FindPrimaryKey() const {

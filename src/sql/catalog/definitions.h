@@ -165,6 +165,10 @@ struct IndexDefinition {
   ExpressionPtr query_predicate;
   std::vector<ExpressionPtr> domain_checks;  // They fail if a cast violates its domain.
 
+  ObjectId parent_id = 0;  // In a partition: the member of the partitioned table that it copies.
+  // It was created by ONLY on the partitioned table. An equal new index only gives it its name.
+  bool is_unnamed = false;
+
   // A key and the predicate as a query has them: with the current constraints of each domain.
   const ExpressionPtr& GetQueryKey(size_t key_index) const {
     return query_keys.empty() ? keys[key_index].expression : query_keys[key_index];
@@ -177,7 +181,7 @@ struct IndexDefinition {
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
-                         query_keys, query_predicate, domain_checks)
+                         query_keys, query_predicate, domain_checks, parent_id, is_unnamed)
 };
 
 struct CheckDefinition {
@@ -189,8 +193,10 @@ struct CheckDefinition {
   BuildState state = BuildState::kValid;
   TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
+  ObjectId parent_id = 0;  // As in IndexDefinition.
 
   SNAPSHARD_FIELDS(id, name, condition, not_null_column, state, builder_id, comment)
+  SNAPSHARD_ADDED_FIELDS(parent_id)
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };
@@ -259,6 +265,7 @@ struct TriggerDefinition {
   // Derived from the function: its result differs from NEW and OLD only in these columns. Nothing
   // if it can differ in any.
   std::optional<std::set<std::string>> assigned_columns;
+  ObjectId parent_id = 0;  // As in IndexDefinition.
 
   bool IsEnabled() const { return firing_mode == 'O' || firing_mode == 'A'; }
   bool HasTransitionTable() const { return !old_table_name.empty() || !new_table_name.empty(); }
@@ -269,7 +276,16 @@ struct TriggerDefinition {
 
   SNAPSHARD_FIELDS(id, name, routine_id, arguments, flags, columns, condition, is_constraint,
                    is_deferrable, is_initially_deferred, old_table_name, new_table_name,
-                   firing_mode, comment, assigned_columns)
+                   firing_mode, comment, assigned_columns, parent_id)
+};
+
+struct PartitionBound {
+  bool is_default = false;
+  Row values;  // Of a list, which may include NULL. Empty for a range.
+  Value lower;  // Inclusive. NULL is MINVALUE.
+  Value upper;  // Exclusive. NULL is MAXVALUE.
+
+  SNAPSHARD_FIELDS(is_default, values, lower, upper)
 };
 
 struct TableDefinition : OwnedObject {
@@ -287,20 +303,31 @@ struct TableDefinition : OwnedObject {
   // For each column whose domain has constraints: an expression that fails on a violation.
   std::vector<ExpressionPtr> domain_checks;
   std::vector<TriggerDefinition> triggers;  // In order of name, in which they fire.
+  // A partitioned table stores no row itself. The README of sql/ddl has the invariants.
+  std::optional<ColumnPosition> partition_column;
+  bool is_list_partitioned = false;
+  std::vector<TableDefinition> partitions;  // Copies, by lower bound. The default one is last.
+  ObjectId parent_id = 0;  // Of a partition.
+  PartitionBound bound;
+  ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
+  bool IsPartitioned() const { return partition_column.has_value(); }
+  // A partition has copies of the foreign keys of its parent, with the parent's `table_id`.
+  bool OwnsKey(const ForeignKeyDefinition& key) const { return key.table_id == id; }
   // Skips dropped columns.
   std::optional<ColumnPosition> FindColumn(std::string_view column_name) const;
   // These return null if there is none. Without a clustered index, rows have a hidden row ID.
+  // In a partition, the ID of the parent's index finds its copy.
   const IndexDefinition* FindIndex(ObjectId index_id) const;
   const IndexDefinition* FindPrimaryKey() const;
   const IndexDefinition* FindClusteredIndex() const;
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
-  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers)
+  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions, parent_id, bound, partition_condition)
 };
 
 struct NamedColumn {

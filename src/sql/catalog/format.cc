@@ -82,6 +82,7 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
 }
 
 bool NeedsDistributionClause(const TableDefinition& table) {
+  if (table.parent_id != 0) return false;
   if (table.is_distribution_explicit) return true;
   if (const auto* key = table.FindPrimaryKey(); key != nullptr && key->state == BuildState::kValid)
     return table.distribution_column != key->keys[0].GetColumn();
@@ -141,5 +142,13 @@ std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression) {
   });
   return ids;
 }
+
+bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position) {
+  return UsesColumn(index.predicate, position) ||
+         std::ranges::count(index.included_columns, position) > 0 ||
+         std::ranges::any_of(
+             index.keys, [&](const IndexKey& key) { return UsesColumn(key.expression, position); });
+}
+
 
 }  // namespace snapshard::sql

@@ -26,6 +26,7 @@ ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& acc
 // Whether `node` is a constant that holds the OID of a relation, a user type, a schema or a role.
 bool IsObjectConstant(const Expression& node);
 
+bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position);
 // In these, `expression` may be null.
 bool UsesColumn(const ExpressionPtr& expression, ColumnPosition position);
 bool UsesAnyColumn(const ExpressionPtr& expression,

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_calls.h"
@@ -137,6 +138,11 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
         MakeConstant(value, *Type::FromOid(GetTriggerParameters()[inputs.size()].type_id)));
   if (new_row != nullptr) inputs[0] = new_row;
   if (old_row != nullptr) inputs[1] = old_row;
+  if (table.IsPartitioned() && trigger.Has(kRow)) {
+    const ExpressionPtr& row = event == kInsert ? new_row : old_row;
+    // TG_RELNAME and TG_TABLE_NAME.
+    inputs[7] = inputs[8] = MakePartitionName(table, ListTriggerRowValues(table, row)[*table.partition_column]);
+  }
   for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput),
                                     std::pair(trigger.new_table_name, kNewTableInput)}) {
     if (name.empty()) continue;

@@ -259,6 +259,7 @@ std::string DdlEditor::ChooseIndexName(const TableDefinition& table,
 }
 
 void DdlEditor::AddIndex(TableDefinition& table, IndexDefinition index) {
+  if (NameInheritedIndex(table, index)) return;
   const ObjectId table_id = table.id;
   const ObjectId index_id = index.storage_id = index.id = AllocateId();
   const bool is_primary_key = index.constraint == IndexConstraint::kPrimaryKey;
@@ -328,12 +329,12 @@ Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constrai
   }
   if (!constraint.index_name.empty()) return AddKeyUsingIndex(std::move(table), constraint);
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
-  if (is_primary && table.FindPrimaryKey() != nullptr) {
+  ASSIGN_OR_RETURN(const auto positions,
+                   ResolveColumns(table, constraint.columns, "named in key "));
+  if (const IndexDefinition* key = table.FindPrimaryKey(); is_primary && key != nullptr && !(key->is_unnamed && GetKeyColumns(*key) == positions)) {
     return MakeErrorAt(constraint.position, sql_state::kInvalidTableDefinition,
                        "multiple primary keys for table \"{}\" are not allowed", table.name);
   }
-  ASSIGN_OR_RETURN(const auto positions,
-                   ResolveColumns(table, constraint.columns, "named in key "));
   IndexDefinition index{
       .is_unique = !constraint.is_deferrable,
       .is_nulls_not_distinct = constraint.is_nulls_not_distinct,

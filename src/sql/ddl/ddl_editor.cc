@@ -47,6 +47,7 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   // A release after the computation would not lower the share of its transaction.
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(CheckPartitionedTables());
   if (catalog_->GetEncodedSize() <= max_size) return {};
   return MakeError(
       sql_state::kProgramLimitExceeded,
@@ -89,6 +90,17 @@ void DdlEditor::AddAffectedTable(ObjectId id) {
 }
 
 void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
+  const auto* table = std::get_if<TableDefinition>(&object);
+  if (table != nullptr && table->IsPartitioned()) return StorePartitionedTable(*table);
+  StoreUnchanged(id, object);
+  if (table == nullptr || table->parent_id == 0) return;
+  TableDefinition parent = CopyTable(table->parent_id);
+  *std::ranges::find(parent.partitions, id, &TableDefinition::id) = *table;
+  changed_parent_ids_.insert(parent.id);
+  StoreUnchanged(parent.id, parent);
+}
+
+void DdlEditor::StoreUnchanged(ObjectId id, const CatalogObject& object) {
   ApplyChange({.definitions = {{id, Encode(object)}}});
 }
 
@@ -107,7 +119,7 @@ void DdlEditor::StoreTable(TableDefinition table) {
     const std::string previous_keys = Encode(keys);
     std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
     std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys),
-                         [&](const auto& key) { return key.referenced_table_id == parent_id; });
+                         [&](const auto& key) { return table.OwnsKey(key) && key.referenced_table_id == parent_id; });
     std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
     // A needless change would abort the parent's writers.
     if (Encode(keys) != previous_keys) Store(parent_id, parent);
@@ -192,6 +204,7 @@ Result<std::optional<OwnedObject>> DdlEditor::PrepareRelation(const ast::Qualifi
 
 Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
                                          std::optional<ast::ObjectKind> kind, bool has_if_exists) {
+  has_only_ |= name.has_only;
   if (!name.schema.empty() && !has_if_exists)
     RETURN_IF_ERROR(ResolveSchema(name.schema).GetStatus());
   ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(*catalog_, options_.access, name));

@@ -65,7 +65,9 @@ class DdlEditor {
   Status Apply(const ast::DoBlock& block);
   ObjectId AllocateId() { return next_id_++; }
   BindContext GetBindContext() const;
+  // Also updates the partitions or the parent of a table.
   void Store(ObjectId id, const CatalogObject& object);
+  void StoreUnchanged(ObjectId id, const CatalogObject& object);
   // Also updates the copies of its foreign keys in the tables that they reference.
   void StoreTable(TableDefinition table);
   // The table being created is stored after each group of members instead, which keeps the time
@@ -134,6 +136,28 @@ class DdlEditor {
   Status CopyMembers(const ast::TableLike& like, const TableDefinition& source, ObjectId table_id);
   Status CopyIdentity(const TableDefinition& source, ColumnPosition position,
                       TableDefinition& table);
+
+  // partitions.cc
+  Status SetPartitionKey(TableDefinition& table, const ast::CreateTable& statement) const;
+  Result<const TableDefinition*> OpenPartitionedTable(const ast::QualifiedName& name);
+  Result<PartitionBound> BindPartitionBound(const TableDefinition& parent, const ast::Partition& node) const;
+  Status ApplyPartitionAction(const ast::AlterTable& statement, const Relation& relation);
+  Status AttachPartition(ObjectId parent_id, ObjectId table_id, const ast::Partition& node);
+  // Gives `table` the column positions and the layout of `parent`, and stores it.
+  Status ConformToParent(const TableDefinition& parent, TableDefinition table);
+  void DetachPartition(ObjectId id);
+
+  // partition_members.cc
+  // Stores `parent`, and applies to its partitions what has changed since its stored definition.
+  void StorePartitionedTable(TableDefinition parent);
+  void InheritColumns(const TableDefinition& old_parent, const TableDefinition& parent, TableDefinition& partition);
+  void InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent, TableDefinition& partition);
+  // Returns whether `table` has an unnamed index that equals `index`, which then takes its name.
+  bool NameInheritedIndex(TableDefinition& table, const IndexDefinition& index);
+  static ColumnDefinition CopyForPartition(ColumnDefinition column);
+  static bool IsSameIndex(const IndexDefinition& left, const IndexDefinition& right);
+  // Fails if the statement has left a partition inconsistent with its parent.
+  Status CheckPartitionedTables() const;
 
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
@@ -332,6 +356,9 @@ class DdlEditor {
   // The ADD COLUMN actions that were not skipped.
   std::map<const ast::AlterTableAction*, std::optional<UniformColumn>> added_columns_;
   std::optional<UniformColumn> uniform_column_;  // While a constraint is added for it.
+  std::set<ObjectId> changed_parent_ids_;
+  Status inheritance_status_;  // An error of StorePartitionedTable().
+  bool has_only_ = false;  // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>

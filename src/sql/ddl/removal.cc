@@ -13,13 +13,6 @@
 namespace snapshard::sql {
 namespace {
 
-bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position) {
-  return UsesColumn(index.predicate, position) ||
-         std::ranges::count(index.included_columns, position) > 0 ||
-         std::ranges::any_of(
-             index.keys, [&](const IndexKey& key) { return UsesColumn(key.expression, position); });
-}
-
 // Refuses an index or a sequence that exists only as a part of another object.
 Status CheckIndependent(const Catalog& catalog, const Relation& relation) {
   std::string owner;
@@ -160,11 +153,26 @@ void DdlEditor::RemoveDependent(ObjectId id) {
 // Removes everything but the definition itself.
 void DdlEditor::RemoveTable(ObjectId id) {
   drop_targets_.insert(id);
+  if (catalog_->GetTable(id)->parent_id != 0) DetachPartition(id);
   for (const auto original = catalog_->GetTable(id);
        const IndexDefinition& index : original->indexes) {
     for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
   }
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
+  std::vector<ObjectId> partition_ids;
+  for (const auto parent = catalog_->GetTable(id); const TableDefinition& partition : parent->partitions) {
+    // Detaching each one would take quadratic time.
+    TableDefinition detached = CopyTable(partition.id);
+    detached.parent_id = 0;
+    StoreUnchanged(detached.id, detached);
+    partition_ids.push_back(detached.id);
+  }
+  if (!partition_ids.empty()) {
+    TableDefinition parent = CopyTable(id);
+    parent.partitions.clear();
+    StoreUnchanged(id, parent);
+    for (const ObjectId partition_id : partition_ids) RemoveObject(partition_id);
+  }
   RemoveOwnedSequences(id, std::nullopt);
   TableDefinition table = CopyTable(id);
   ApplyChange({.consumed_table_ids = {id}});

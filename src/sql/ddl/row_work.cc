@@ -165,6 +165,16 @@ RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId ta
                          AddDomainChecks(domain, MakeColumn(position, type)));
 }
 
+RowWork PlanBoundValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id, const ExpressionPtr& condition) {
+  RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
+  const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
+  PlanCheck(scan, {.condition = condition}, work);
+  work.make_error = [name = scan.alias](RowView, const SessionSettings&) {
+    return MakeError(sql_state::kCheckViolation, R"(partition constraint of relation "{}" is violated by some row)", name);
+  };
+  return work;
+}
+
 RowWork PlanEmptinessCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_id) {
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   StartWithScan(work.statement, work.catalog->GetTable(table_id));
@@ -187,10 +197,14 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
   target->triggers.clear();
-  target->foreign_keys.clear();
-  target->incoming_foreign_keys.clear();
-  std::erase_if(target->checks,
+  const auto remove_constraints = [](TableDefinition& table) {
+  table.foreign_keys.clear();
+  table.incoming_foreign_keys.clear();
+  std::erase_if(table.checks,
                 [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });
+  };
+  remove_constraints(*target);
+  std::ranges::for_each(target->partitions, remove_constraints);
   std::erase_if(target->domain_checks, [&](const ExpressionPtr& check) {
     const ColumnPosition position = GetCheckedColumn(*check);
     return values[position]->kind == ExpressionKind::kColumn &&

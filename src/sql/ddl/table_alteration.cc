@@ -94,6 +94,8 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kDistributeByHash:
     case kDistributeByReplication:
     case kSetTriggerMode:
+    case kAttachPartition:
+    case kDetachPartition:
     case kSetOwner:
       return Pass::kOther;
   }
@@ -135,6 +137,8 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
                    statement.has_if_exists));
   if (!relation.Exists()) return {};
   for (const ast::AlterTableAction& action : statement.actions) {
+    // The grammar admits no other action beside these.
+    if (action.kind == ActionKind::kAttachPartition || action.kind == ActionKind::kDetachPartition) return ApplyPartitionAction(statement, relation);
     if (!relation.IsTable() && (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/user_types.h"
@@ -129,6 +130,10 @@ Status DdlEditor::SetDistribution(TableDefinition& table,
 }
 
 void DdlEditor::ChooseLayout(TableDefinition& table) {
+  if (table.parent_id != 0) {  // It has the distribution and the clustered index of its parent.
+    for (IndexDefinition& index : table.indexes) index.is_global = IsGlobal(table, index);
+    return;
+  }
   std::optional<ColumnPosition>& column = table.distribution_column;
   if (column && !IsDistributable(table.columns[*column])) {
     column.reset();
@@ -204,6 +209,7 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   TableDefinition table{*header};
   new_table_id_ = table.storage_id = table.id;
   const TableDefinition* source = nullptr;
+  const TableDefinition* parent = nullptr;
   for (size_t index = 0; index <= statement.columns.size(); ++index) {
     if (statement.like && statement.like->column_index == index) {
       ASSIGN_OR_RETURN(source, CopyColumns(*statement.like, table));
@@ -211,6 +217,13 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
     if (index < statement.columns.size())
       RETURN_IF_ERROR(DeclareColumn(table, statement.columns[index]));
   }
+  if (statement.partition_of) {
+    if (statement.distribution) return MakeError(sql_state::kInvalidTableDefinition, "a partition has the distribution of its parent");
+    ASSIGN_OR_RETURN(parent, OpenPartitionedTable(statement.partition_of->table));
+    table.columns = parent->columns;
+    for (ColumnDefinition& column : table.columns) column = CopyForPartition(column);
+  }
+  if (statement.partition_column) RETURN_IF_ERROR(SetPartitionKey(table, statement));
   RETURN_IF_ERROR(SetDistribution(table, statement.distribution));
   StoreTable(table);  // A default may name it.
   for (const ast::ColumnDefinition& column : statement.columns) {
@@ -218,7 +231,8 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   }
   StoreTable(std::move(table));
   if (source != nullptr) RETURN_IF_ERROR(CopyMembers(*statement.like, *source, header->id));
-  return AddConstraints(header->id, statement.constraints);
+  RETURN_IF_ERROR(AddConstraints(header->id, statement.constraints));
+  return parent == nullptr ? Status() : AttachPartition(parent->id, header->id, *statement.partition_of);
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
@@ -267,6 +281,7 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
     if (!relation.IsTable()) {
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", name.name);
     }
+    RETURN_IF_ERROR(CheckIncludesPartitions(name, relation));
     if (std::ranges::count(ids, relation.GetId()) == 0) ids.push_back(relation.GetId());
   }
   for (size_t index = 0; index < ids.size(); ++index) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
+#include "sql/catalog/partitions.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
@@ -90,6 +91,11 @@ class SchemaDumper {
     for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>())
       AddRoutine(*routine);
     std::ranges::move(expressions, std::back_inserter(before_));
+    for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
+      for (const TableDefinition& partition : table->partitions) {
+        before_.push_back(fmt::format("ALTER TABLE {} ATTACH PARTITION {} {}", FormatName(*table), FormatName(partition), FormatPartitionBound(catalog_, partition)));
+      }
+    }
   }
 
   void AddSequenceState(const SequenceDefinition& sequence, SequencePosition position) {

@@ -1,5 +1,6 @@
 #include "sql/dump/table_dump.h"
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
@@ -29,12 +30,13 @@ class TableDumper {
     for (const IndexDefinition& index : table_.indexes) {
       if (index.state != BuildState::kBuilding) AddIndex(index, index_statements);
     }
-    for (const CheckDefinition& check : table_.checks)
-      AddConstraint(check, statements_.expressions);
+    for (const CheckDefinition& check : table_.checks) {
+      if (check.parent_id == 0 || check.state == BuildState::kValid) AddConstraint(check, statements_.expressions);
+    }
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
     for (const TriggerDefinition& trigger : table_.triggers) AddTrigger(trigger);
-    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}", name_,
-                                               fmt::join(elements_, ", "), FormatDistribution()));
+    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}{}", name_,
+                                               fmt::join(elements_, ", "), table_.IsPartitioned() ? " PARTITION BY " + FormatPartitionKey(table_) : "", FormatDistribution()));
     if (const IndexDefinition* key = table_.FindPrimaryKey())
       AddViolationQuery(statements_.creation.back(), *key);
     std::ranges::move(index_statements, std::back_inserter(statements_.creation));
@@ -117,6 +119,7 @@ class TableDumper {
   }
 
   void AddForeignKey(const ForeignKeyDefinition& key) {
+    if (!table_.OwnsKey(key)) return;
     AddConstraint(key, statements_.after_data);
     if (key.state != BuildState::kValid) return;
     violation_queries_[FormatAddConstraint(key)] =
@@ -124,6 +127,7 @@ class TableDumper {
   }
 
   void AddTrigger(const TriggerDefinition& trigger) {
+    if (trigger.parent_id != 0) return;
     std::vector<std::string>& statements = statements_.after_data;
     const std::string name = QuoteIdentifier(trigger.name);
     statements.push_back(FormatTrigger(catalog_, access_, table_, trigger));

@@ -25,6 +25,7 @@ std::string FormatLabelQuery(const Catalog& catalog, const TableDefinition& tabl
 VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapshot) {
   VerificationPlan plan{.snapshot = snapshot};
   for (const TableDefinition* table : catalog.List<TableDefinition>()) {
+    if (table->IsPartitioned()) continue;
     const std::string name = FormatQualifiedName(catalog, *table);
     for (const ColumnDefinition& column : table->columns) {
       if (column.is_dropped || column.type.id != TypeId::kEnum) continue;

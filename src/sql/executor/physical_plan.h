@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "sql/executor/partition_scan.h"
 #include "sql/executor/stored_table.h"
 #include "sql/plan/plan.h"
 #include "sql/plan/visit_fields.h"
@@ -96,6 +97,7 @@ struct Scan {
     SNAPSHARD_FIELDS(values, is_inclusive)
   };
 
+  std::optional<PartitionScan> partitions;  // They replace `storage_id`.
   StorageId storage_id = 0;
   std::vector<SortOrder> key_orders;
   std::vector<ExpressionPtr> prefix;    // The values of the leading key columns.
@@ -114,7 +116,7 @@ struct Scan {
   std::shared_ptr<const TableDefinition> table;
   const IndexDefinition* index = nullptr;
 
-  SNAPSHARD_FIELDS(storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
+  SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
                    is_reverse, fetches_rows, is_repeated, columns, yields_key)
 };
 
@@ -279,7 +281,10 @@ struct Cache {
 struct ComputeKey {
   StorageId storage_id = 0;
   std::vector<OrderedPosition> parts;
-  SNAPSHARD_FIELDS(storage_id, parts)
+  // The partition for the value of that part, if there is one, replaces `storage_id`.
+  std::vector<PartitionStorage> partitions;
+  uint32_t partition_part_index = 0;
+  SNAPSHARD_FIELDS(storage_id, parts, partitions, partition_part_index)
 };
 
 enum class LockAction : uint8_t {

@@ -15,6 +15,11 @@ class RangeReader {
   explicit RangeReader(ShardAccess& shard) : shard_(shard) {}
 
   void StartRange(KeyRange range);
+  // Reads from `cursor` instead of a range.
+  void StartCursor(std::unique_ptr<RowCursor> cursor) {
+    is_shared_ = false;
+    cursor_ = std::move(cursor);
+  }
   // As RowCursor::ReadRows(), for the current range.
   Task<Result<std::span<const KeyValue>>> ReadRows(size_t max_row_count) {
     return is_shared_ ? ReadSharedRows(max_row_count) : cursor_->ReadRows(max_row_count);

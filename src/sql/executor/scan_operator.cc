@@ -25,8 +25,12 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     }
     for (size_t step = 0; step < kBatchRowCount && next_prefix_ < prefix_count_; ++step) {
       if (operation_.is_point) {
-        const std::string& key = MakePrefix(next_prefix_++);
-        CO_ASSIGN_OR_RETURN(const auto value, co_await state_.shard->Read(key));
+        std::string& key = MakePrefix(next_prefix_++);
+        CO_ASSIGN_OR_RETURN(auto value, co_await state_.shard->Read(key));
+        for (size_t index = 1; !value && index < storage_ids_.size(); ++index) {
+          ReplaceStorageId(storage_ids_[index], key);
+          CO_ASSIGN_OR_RETURN(value, co_await state_.shard->Read(key));
+        }
         const KeyValue entry{key, value.value_or("")};
         if (value && !operation_.fetches_rows) CO_RETURN_IF_ERROR(AddRows({&entry, 1}, batch));
         if (value && operation_.fetches_rows) {
@@ -51,7 +55,11 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
       prefix_count_ = 1;
       return {};
     }
-    StartKey(operation_.storage_id, head_);
+    if (operation_.partitions) {
+      storage_ids_ = operation_.partitions->SelectStorage(state_.context);
+      if (storage_ids_.empty()) return {};
+    }
+    StartKey(storage_ids_.empty() ? operation_.storage_id : storage_ids_[0], head_);
     Value value;
     for (size_t index = 0; index < operation_.prefix.size(); ++index) {
       RETURN_IF_ERROR(EvaluateInto(*operation_.prefix[index], {}, state_.context, value));
@@ -121,7 +129,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     return true;
   }
 
-  const std::string& MakePrefix(size_t index) {
+  std::string& MakePrefix(size_t index) {
     if (!operation_.array_index) return head_;
     return prefix_.assign(head_).append(alternatives_[index]).append(tail_);
   }
@@ -136,9 +144,14 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     RangeReader& reader = GetReader();
     if (!std::exchange(is_range_started_, true)) {
       const std::string& prefix = MakePrefix(next_prefix_);
-      reader.StartRange({.begin = prefix + begin_suffix_,
+      KeyRange range{.begin = prefix + begin_suffix_,
                          .end = prefix + end_suffix_,
-                         .is_reverse = operation_.is_reverse});
+                         .is_reverse = operation_.is_reverse};
+      if (storage_ids_.size() > 1) {
+        reader.StartCursor(OpenPartitionCursor(*state_.shard, std::move(range), storage_ids_, operation_.partitions->is_ordered));
+      } else {
+        reader.StartRange(std::move(range));
+      }
     }
     CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> entries,
                         co_await reader.ReadRows(max_row_count));
@@ -179,6 +192,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   }
 
   size_t previous_max_row_count_ = 0;
+  std::vector<StorageId> storage_ids_;  // Of the selected partitions.
   // A prefix is `head_`, or with an array `head_`, one of `alternatives_` and `tail_`.
   std::string head_;
   std::vector<std::string> alternatives_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
@@ -21,6 +22,11 @@ bool IsWellFormed(const TableDefinition& table) {
              key.GetColumn().value_or(index.is_clustered ? column_count : 0) < column_count;
     });
   };
+  const auto is_valid_partition = [&](const TableDefinition& partition) {
+    return partition.columns.size() == column_count && IsWellFormed(partition) &&
+           std::ranges::all_of(table.indexes, [&](const auto& index) { return partition.FindIndex(index.id) != nullptr; });
+  };
+  if (table.IsPartitioned() && (*table.partition_column >= column_count || !std::ranges::all_of(table.partitions, is_valid_partition))) return false;
   return (table.IsReplicated() || *table.distribution_column < column_count) &&
          std::ranges::all_of(table.indexes, is_valid_index) &&
          std::ranges::count(table.domain_checks, nullptr) == 0 &&
@@ -33,6 +39,12 @@ void StartKey(StorageId storage_id, std::string& key) {
   const char bytes[] = {static_cast<char>(storage_id >> 24), static_cast<char>(storage_id >> 16),
                         static_cast<char>(storage_id >> 8), static_cast<char>(storage_id)};
   key.assign(bytes, sizeof(bytes));
+}
+
+void ReplaceStorageId(StorageId storage_id, std::string& key) {
+  std::string prefix;
+  StartKey(storage_id, prefix);
+  key.replace(0, prefix.size(), prefix);
 }
 
 ColumnReader ColumnReader::ForTable(const TableDefinition& table,
@@ -62,6 +74,13 @@ StoredTable::StoredTable(TableDefinition definition) {
   std::iota(positions.begin(), positions.end(), 0);
   auto state = std::make_shared<State>();
   state->reader = ColumnReader::ForTable(definition, positions);
+  for (TableDefinition& partition : definition.partitions) {
+    partition.partition_condition = nullptr;  // The choice of the partition implies it.
+    std::string prefix;
+    StartKey(partition.storage_id, prefix);
+    state->partition_indexes[prefix] = state->partitions.size();
+    partition = state->partitions.emplace_back(partition).GetDefinition();
+  }
   state->definition = std::move(definition);
   state->clustered_index = state->definition.FindClusteredIndex();
   state_ = std::move(state);
@@ -74,7 +93,23 @@ void StoredTable::DecodeFrom(Decoder& decoder) {
   if (!decoder.HasFailed()) *this = StoredTable(std::move(definition));
 }
 
+Result<const StoredTable*> StoredTable::GetPartitionOfRow(RowView row, const EvaluationContext& context) const {
+  const TableDefinition& table = GetDefinition();
+  if (!table.IsPartitioned()) return this;
+  if (const auto* partition = FindPartition(table.partitions, row[*table.partition_column]))
+    return &state_->partitions[partition - table.partitions.data()];
+  return AddFailingRow(MakeError(sql_state::kCheckViolation, R"(no partition of relation "{}" found for row)", table.name), row, context);
+}
+
+Result<const StoredTable*> StoredTable::GetPartitionOfKey(std::string_view row_key) const {
+  if (!GetDefinition().IsPartitioned()) return this;
+  const auto entry = state_->partition_indexes.find(row_key.substr(0, sizeof(StorageId)));
+  if (entry != state_->partition_indexes.end()) return &state_->partitions[entry->second];
+  return MakeError(sql_state::kDataCorrupted, "a row key belongs to no partition of table {}", GetDefinition().id);
+}
+
 bool StoredTable::UsesSettings() const {
+  if (std::ranges::any_of(state_->partitions, &StoredTable::UsesSettings)) return true;
   const auto uses_settings = [](const ExpressionPtr& check) {
     return check->Has(Expression::kUsesSettings);
   };
@@ -90,14 +125,17 @@ Status StoredTable::DecodeRow(std::string_view bytes, Row& row) const {
   return state_->reader.Decode(bytes, row);
 }
 
-std::string StoredTable::DescribeFailingRow(RowView row, const EvaluationContext& context) const {
+Error StoredTable::AddFailingRow(Error error, RowView row, const EvaluationContext& context) const {
   std::vector<std::string> texts;
   for (size_t position = 0; position < row.size(); ++position) {
     const ColumnDefinition& column = GetDefinition().columns[position];
     if (column.is_dropped) continue;
     texts.push_back(FormatValue(column.type, row[position], context.settings));
   }
-  return fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
+  error.row_detail = fmt::format("Failing row contains ({}).", fmt::join(texts, ", "));
+  error.row_table_id = GetDefinition().id;
+  error.table_name = GetDefinition().name;
+  return error;
 }
 
 Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
@@ -119,11 +157,8 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
                             R"(null value in column "{}" of relation "{}" violates not-null )"
                             "constraint",
                             column.name, table.name);
-    error.row_table_id = table.id;
-    error.row_detail = DescribeFailingRow(row, context);
-    error.table_name = table.name;
     error.column_name = column.name;
-    return error;
+    return AddFailingRow(std::move(error), row, context);
   }
   for (const CheckDefinition& check : table.checks) {
     Value result;
@@ -132,13 +167,13 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
     Error error = MakeError(sql_state::kCheckViolation,
                             R"(new row for relation "{}" violates check constraint "{}")",
                             table.name, check.name);
-    error.row_table_id = table.id;
-    error.row_detail = DescribeFailingRow(row, context);
-    error.table_name = table.name;
     error.constraint_name = check.name;
-    return error;
+    return AddFailingRow(std::move(error), row, context);
   }
-  return {};
+  if (table.partition_condition == nullptr) return {};
+  ASSIGN_OR_RETURN(const bool is_within_bound, EvaluatePredicate(*table.partition_condition, row, context));
+  if (is_within_bound) return {};
+  return AddFailingRow(MakeError(sql_state::kCheckViolation, R"(new row for relation "{}" violates partition constraint)", table.name), row, context);
 }
 
 void StoredTable::ComputeRowKey(RowView row, std::string& key) const {

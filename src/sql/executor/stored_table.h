@@ -23,6 +23,7 @@ namespace snapshard::sql {
 
 // Replaces `key` with the prefix of all keys of `storage_id`.
 void StartKey(StorageId storage_id, std::string& key);
+void ReplaceStorageId(StorageId storage_id, std::string& key);
 
 // An encodable RowDecoder.
 class ColumnReader {
@@ -70,6 +71,9 @@ class StoredTable {
   explicit StoredTable(TableDefinition definition);
 
   const TableDefinition& GetDefinition() const { return state_->definition; }
+  // These return this table unless it is partitioned. They fail if there is no such partition.
+  Result<const StoredTable*> GetPartitionOfRow(RowView row, const EvaluationContext& context) const;
+  Result<const StoredTable*> GetPartitionOfKey(std::string_view row_key) const;
   // Whether a CHECK constraint depends on SessionSettings.
   bool UsesSettings() const;
 
@@ -100,9 +104,11 @@ class StoredTable {
     TableDefinition definition;
     ColumnReader reader;
     const IndexDefinition* clustered_index = nullptr;
+    std::vector<StoredTable> partitions;
+    std::map<std::string, size_t, std::less<>> partition_indexes;  // By key prefix.
   };
 
-  std::string DescribeFailingRow(RowView row, const EvaluationContext& context) const;
+  Error AddFailingRow(Error error, RowView row, const EvaluationContext& context) const;
 
   std::shared_ptr<const State> state_;
 };

@@ -1,6 +1,7 @@
 // The operators that lock and write rows on a data node.
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
@@ -136,6 +137,10 @@ class ComputeKeyOperator final : public PerRowOperator<physical::ComputeKey> {
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
     StartKey(operation_.storage_id, key_);
+    if (!operation_.partitions.empty() && operation_.partition_part_index < operation_.parts.size()) {
+      const Value& value = row[operation_.parts[operation_.partition_part_index].position];
+      if (const auto* partition = FindPartition(operation_.partitions, value)) StartKey(partition->storage_id, key_);
+    }
     for (const OrderedPosition& part : operation_.parts) {
       AppendKey(row[part.position], part.order, key_);
     }
@@ -218,12 +223,13 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
     const TableDefinition& table = operation_.table.GetDefinition();
-    const IndexDefinition& index = *table.FindIndex(operation_.index_id);
     Row new_row(table.columns.size());
     AssignColumns(operation_.values, row, new_row);
+    CO_ASSIGN_OR_RETURN(const StoredTable* partition, operation_.table.GetPartitionOfRow(new_row, state_.context));
+    const IndexDefinition& index = *partition->GetDefinition().FindIndex(operation_.index_id);
     // As in PostgreSQL, the proposed row must be valid even if it is not inserted.
     const auto is_assigned = [](ColumnPosition) { return true; };
-    CO_RETURN_IF_ERROR(operation_.table.CheckRow(new_row, state_.context, is_assigned));
+    CO_RETURN_IF_ERROR(partition->CheckRow(new_row, state_.context, is_assigned));
     CO_RETURN_IF_ERROR(CheckIndexDomains(index, new_row, state_.context, is_assigned));
     CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry,
                         operation_.table.ComputeEntry(index, new_row, "", state_.context));
@@ -263,7 +269,10 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
 
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
-    const StoredTable& table = operation_.table;
+    if (operation_.table.GetDefinition().IsPartitioned()) {
+      CO_ASSIGN_OR_RETURN(partition_, FindRowPartition(row));
+    }
+    const StoredTable& table = *partition_;
     const TableDefinition& definition = table.GetDefinition();
     ShardAccess& shard = *state_.shard;
     const bool has_entries = definition.indexes.size() > (table.GetClusteredIndex() ? 1 : 0);
@@ -283,7 +292,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     }
     if (has_new_row) {
       has_new_row = !has_old_row || !MovesRow(row);
-      CO_RETURN_IF_ERROR(PrepareNewRow(row, old_key));
+      CO_RETURN_IF_ERROR(PrepareNewRow(has_new_row ? table : operation_.table, row, old_key));
     }
 
     const bool keeps_row_key = has_old_row && has_new_row && key_ == old_key;
@@ -304,6 +313,15 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     if (has_entries) CO_RETURN_IF_ERROR(co_await UpdateEntries(has_old_row, old_key, has_new_row));
     if (operation_.is_counted) ++state_.affected_row_count;
     co_return true;
+  }
+
+  // An update stays in its partition, because the partition column is a moving position.
+  Result<const StoredTable*> FindRowPartition(RowView input) {
+    const StoredTable& parent = operation_.table;
+    if (operation_.kind != WriteKind::kInsert) return parent.GetPartitionOfKey(input[*operation_.key].AsString());
+    row_.resize(parent.GetDefinition().columns.size());
+    AssignColumns(operation_.values, input, row_);
+    return parent.GetPartitionOfRow(row_, state_.context);
   }
 
   // A generated column counts only if one of its inputs is assigned.
@@ -373,8 +391,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
         });
   }
 
-  Status PrepareNewRow(RowView input, std::string_view old_key) {
-    const StoredTable& table = operation_.table;
+  Status PrepareNewRow(const StoredTable& table, RowView input, std::string_view old_key) {
     const std::vector<ColumnDefinition>& columns = table.GetDefinition().columns;
     row_.resize(columns.size());
     AssignColumns(operation_.values, input, row_);
@@ -389,6 +406,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     for (const IndexDefinition& index : table.GetDefinition().indexes)
       RETURN_IF_ERROR(CheckIndexDomains(index, row_, state_.context, is_assigned));
     key_ = old_key;
+    if (&table != &operation_.table) ReplaceStorageId(table.GetDefinition().storage_id, key_);
     table.ComputeRowKey(row_, key_);
     value_.clear();
     AppendRow(row_, value_);
@@ -396,16 +414,16 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
   }
 
   Error MakeDuplicateRowError() const {
-    const IndexDefinition* index = operation_.table.GetClusteredIndex();
+    const IndexDefinition* index = partition_->GetClusteredIndex();
     if (index == nullptr) return MakeError(sql_state::kInternalError, "duplicate row ID");
-    return operation_.table.MakeDuplicateError(*index, row_, false, state_.context);
+    return partition_->MakeDuplicateError(*index, row_, false, state_.context);
   }
 
   Task<Status> UpdateEntries(bool has_old_row, std::string_view old_key, bool has_new_row) {
-    const StoredTable& table = operation_.table;
+    const StoredTable& table = *partition_;
     for (const IndexDefinition& index : table.GetDefinition().indexes) {
       if (index.is_clustered || index.is_global ||
-          std::ranges::count(operation_.skipped_index_ids, index.id) > 0)
+          std::ranges::count(operation_.skipped_index_ids, table.GetDefinition().id == operation_.table.GetDefinition().id ? index.id : index.parent_id) > 0)
         continue;
       std::optional<IndexEntry> old_entry;
       std::optional<IndexEntry> new_entry;
@@ -425,6 +443,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     co_return {};
   }
 
+  const StoredTable* partition_ = &operation_.table;  // Or the table, if it is not partitioned.
   Row old_row_;
   Row row_;
   std::string key_;
@@ -437,11 +456,14 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
 
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
-    const StoredTable& table = operation_.table;
-    const IndexDefinition& index = *table.GetDefinition().FindIndex(operation_.index_id);
-    row_.resize(table.GetDefinition().columns.size());
+    row_.resize(operation_.table.GetDefinition().columns.size());
     AssignColumns(operation_.values, row, row_);
-    auto result = table.ComputeEntry(index, row_, row[operation_.key].AsString(), state_.context);
+    CO_ASSIGN_OR_RETURN(const StoredTable* partition, operation_.table.GetPartitionOfRow(row_, state_.context));
+    const StoredTable& table = *partition;
+    const IndexDefinition& index = *table.GetDefinition().FindIndex(operation_.index_id);
+    row_key_ = row[operation_.key].AsString();
+    if (partition != &operation_.table) ReplaceStorageId(table.GetDefinition().storage_id, row_key_);
+    auto result = table.ComputeEntry(index, row_, row_key_, state_.context);
     if (operation_.action == EntryAction::kDelete)
       result = IgnoreStaleKeyError(index, std::move(result));
     CO_ASSIGN_OR_RETURN(const std::optional<IndexEntry> entry, std::move(result));
@@ -462,6 +484,7 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
   }
 
   Row row_;
+  std::string row_key_;
 };
 
 }  // namespace

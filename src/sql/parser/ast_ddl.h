@@ -102,6 +102,13 @@ struct TableLike {
   bool includes_indexes = false;
 };
 
+// A partition of `table`, or the partition `table`. Without values, it is the default one.
+struct Partition {
+  QualifiedName table;
+  bool is_list = false;
+  ExpressionList values;  // Of a range: its lower and its upper bound.
+};
+
 struct CreateTable {
   QualifiedName name;
   bool has_if_not_exists = false;
@@ -109,6 +116,9 @@ struct CreateTable {
   std::optional<TableLike> like;
   std::vector<Constraint> constraints;
   std::optional<Distribution> distribution;
+  std::optional<std::string> partition_column;
+  bool is_list_partitioned = false;
+  std::optional<Partition> partition_of;
 };
 
 // Also SELECT INTO.
@@ -192,6 +202,8 @@ struct AlterTableAction {
     kDistributeByHash,
     kDistributeByReplication,
     kSetTriggerMode,
+    kAttachPartition,
+    kDetachPartition,
     kSetOwner
   };
   Kind kind = Kind::kAddColumn;
@@ -202,6 +214,7 @@ struct AlterTableAction {
   bool is_conditional = false;   // IF EXISTS or IF NOT EXISTS.
   bool is_cascade = false;
   char trigger_mode = 'O';  // As pg_trigger.tgenabled. An empty `name` denotes all triggers.
+  Partition partition;
   bool includes_foreign_keys = false;  // TRIGGER ALL.
 };
 

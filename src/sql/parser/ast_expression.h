@@ -29,6 +29,7 @@ struct QualifiedName {
   std::string schema;  // Empty if the name is unqualified.
   std::string name;
   Position position = 0;
+  bool has_only = false;
 
   std::string ToString() const { return schema.empty() ? name : schema + "." + name; }
 

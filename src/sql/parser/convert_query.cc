@@ -335,7 +335,7 @@ void TreeConverter::ConvertTableFunction(const RangeFunction& node, ast::FromIte
 ast::QualifiedName TreeConverter::ConvertRelationName(const RangeVar& node) {
   RefuseIf(node.catalogname != nullptr, "a database name in a qualified name", node.location);
   RefuseIf(node.relpersistence == 't', "TEMPORARY", node.location);
-  return {ToText(node.schemaname), node.relname, ToPosition(node.location)};
+  return {ToText(node.schemaname), node.relname, ToPosition(node.location), !node.inh};
 }
 
 }  // namespace snapshard::sql

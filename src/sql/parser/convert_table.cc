@@ -39,8 +39,7 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_DropOf, "OF"},
       {AT_ReplicaIdentity, "REPLICA IDENTITY"},
       {AT_NoForceRowSecurity, "ROW LEVEL SECURITY"},
-      {AT_GenericOptions, "OPTIONS"},
-      {AT_DetachPartitionFinalize, "ATTACH or DETACH PARTITION"}};
+      {AT_GenericOptions, "OPTIONS"}, {AT_DetachPartitionFinalize, "DETACH PARTITION FINALIZE"}};
   for (const auto& [last_type, name] : kNamesByLastType) {
     if (type <= last_type) return name;
   }
@@ -50,17 +49,18 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
 }  // namespace
 
 ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
-  RefuseIf(node.partspec != nullptr, "PARTITION BY");
-  RefuseIf(node.partbound != nullptr, "PARTITION OF");
-  RefuseIf(node.inhRelations != nullptr, "INHERITS");
+  RefuseIf(node.inhRelations != nullptr && node.partbound == nullptr, "INHERITS");
   RefuseIf(node.ofTypename != nullptr, "CREATE TABLE OF");
   RefuseIf(node.accessMethod != nullptr, "a table access method");
   ast::CreateTable table{.name = ConvertRelationName(*node.relation),
                          .has_if_not_exists = node.if_not_exists,
                          .distribution = TakeDistribution()};
+  if (node.partspec != nullptr) ConvertPartitionKey(*node.partspec, table);
+  if (node.partbound != nullptr) table.partition_of = ConvertPartition(*GetElements<RangeVar>(node.inhRelations)[0], node.partbound);
   RefuseIf(node.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
   CheckStorageOptions(node.options, node.tablespacename);
   for (const Node* element : GetElements(node.tableElts)) {
+    RefuseIf(node.partbound != nullptr && element->type == T_ColumnDef, "PARTITION OF with options for a column");
     if (HasFailed()) break;
     if (element->type == T_ColumnDef) {
       table.columns.push_back(ConvertColumn(CastNode<ColumnDef>(element), table.constraints));
@@ -81,6 +81,26 @@ ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
     }
   }
   return {std::move(table), "CREATE TABLE"};
+}
+
+void TreeConverter::ConvertPartitionKey(const PartitionSpec& node, ast::CreateTable& table) {
+  const std::string strategy = node.strategy;
+  RefuseIf(strategy != "list" && strategy != "range", "PARTITION BY " + strategy);
+  const PartitionElem& key = *GetElements<PartitionElem>(node.partParams)[0];
+  RefuseIf(list_length(node.partParams) > 1 || key.name == nullptr || key.collation != nullptr || key.opclass != nullptr, "a partition key other than one column");
+  table.partition_column = ToText(key.name);
+  table.is_list_partitioned = strategy == "list";
+}
+
+ast::Partition TreeConverter::ConvertPartition(const RangeVar& table, const PartitionBoundSpec* bound) {
+  ast::Partition partition{ConvertRelationName(table)};
+  if (bound == nullptr) return partition;
+  RefuseIf(bound->strategy == PARTITION_STRATEGY_HASH, "a hash partition");
+  partition.is_list = bound->strategy == PARTITION_STRATEGY_LIST;
+  for (const List* list : {bound->listdatums, bound->lowerdatums, bound->upperdatums}) {
+    for (const Node* value : GetElements(list)) partition.values.push_back(ConvertExpression(value));
+  }
+  return partition;
 }
 
 ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node* query,
@@ -194,6 +214,13 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
     case AT_EnableTrigUser:
       action.kind = kSetTriggerMode;
       break;
+    case AT_AttachPartition:
+    case AT_DetachPartition: {
+      const auto& command = CastNode<PartitionCmd>(node.def);
+      action.kind = node.subtype == AT_AttachPartition ? kAttachPartition : kDetachPartition;
+      action.partition = ConvertPartition(*command.name, command.bound);
+      break;
+    }
     case AT_ChangeOwner:
       action.kind = kSetOwner;
       action.name = ConvertRole(*node.newowner);

@@ -125,6 +125,8 @@ class TreeConverter {
 
   // convert_table.cc
   ast::Ddl ConvertCreateTable(const CreateStmt& node);
+  void ConvertPartitionKey(const PartitionSpec& node, ast::CreateTable& table);
+  ast::Partition ConvertPartition(const RangeVar& table, const PartitionBoundSpec* bound);
   ast::Ddl ConvertCreateTableAs(const IntoClause& into, const Node* query, bool has_if_not_exists);
   ast::Ddl ConvertCreateIndex(const IndexStmt& node);
   ast::Ddl ConvertAlterTable(const AlterTableStmt& node);

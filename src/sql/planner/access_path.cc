@@ -61,6 +61,7 @@ class PathBuilder {
     const bool is_global = index != nullptr && index->is_global;
     path.route = ChooseRoute(is_global ? keys_[0] : GetDistributionKey());
     const bool is_ordered = index != nullptr && !is_global && ChooseDirection(*index, path);
+    if (table_.IsPartitioned()) AddPartitions(is_ordered && !preference_.order.empty(), path);
 
     path.estimate.row_count = ApplySelectivity(row_count, path.remaining_conjuncts);
     double scanned_count = row_count;
@@ -100,6 +101,16 @@ class PathBuilder {
     const KeyCondition* condition = FindEquality(key, true);
     if (condition == nullptr) return {.kind = RouteKind::kAllGroups};
     return {condition->is_array ? RouteKind::kKeyArray : RouteKind::kKey, condition->values[0]};
+  }
+
+  void AddPartitions(bool is_ordered, AccessPath& path) const {
+    PartitionScan& scan = path.scan.partitions.emplace(ListPartitionStorage(table_, path.scan.index));
+    scan.is_ordered = is_ordered;
+    if (!is_ordered) path.order.clear();
+    for (const KeyCondition& condition : conditions_) {
+      if (condition.keys.size() == 1 && GetColumn(condition.keys[0]) == source_.columns[*table_.partition_column])
+        scan.conditions.push_back({condition.comparison, condition.values[0], condition.is_array});
+    }
   }
 
   // Returns the number of rows in the range.

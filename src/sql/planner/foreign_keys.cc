@@ -81,6 +81,12 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
     if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
   }
+  for (const TableDefinition& partition : change.table->partitions) {
+    const bool can_enter = AffectsColumns(change, {&*change.table->partition_column, 1});
+    for (const ForeignKeyDefinition& key : partition.foreign_keys) {
+      if (change.new_row && partition.OwnsKey(key) && (can_enter || AffectsColumns(change, key.columns))) AddOutgoingKey(plan, change, key);
+    }
+  }
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_deferrable || !change.new_row) continue;
     const ForeignKeyDefinition key = *FindCheckedKey(*change.table, index.id);
@@ -109,13 +115,17 @@ ForeignKeyPlanner::StepKind ForeignKeyPlanner::GetNewKeyStepKind(const ForeignKe
 
 void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                        const ForeignKeyDefinition& key) {
-  Step step{.key = key, .child = change.table, .parent = GetTable(key.referenced_table_id, change)};
+  Step step{.key = key, .child = GetTable(key.table_id, change), .parent = GetTable(key.referenced_table_id, change)};
   std::vector<ColumnId> values = SelectColumns(*change.new_row, key.columns);
   const bool is_cascaded = current_action_ != nullptr && current_action_->key.id == key.id &&
                            current_action_->GetAction() == ReferentialAction::kCascade;
   // A cascade can round the new key to the old one, which then has no referenced row.
-  const ExpressionPtr is_changed =
+  ExpressionPtr is_changed =
       is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
+  if (step.child->parent_id == change.table->id) {
+    const ExpressionPtr is_moved = MakeChangeCondition(builder_, change, {&*change.table->partition_column, 1});
+    is_changed = MakeAnd({MakeOr({is_changed, is_moved}), BindToColumns(step.child->partition_condition, change.new_row->columns)});
+  }
   const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
   if (key.is_match_full && values.size() > 1) {
     step.kind = StepKind::kNullCheck;
@@ -403,9 +413,7 @@ std::pair<physical::ComputeKey, Route> ForeignKeyPlanner::LocateReferencedKey(
   for (size_t part = 0; part < step.key.columns.size(); ++part) {
     referenced_row.columns[step.key.referenced_columns[part]] = step.columns[part];
   }
-  physical::ComputeKey key{.storage_id = index.storage_id};
-  for (const IndexKey& part : index.keys)
-    key.parts.push_back({referenced_row.columns[*part.GetColumn()], part.order});
+  physical::ComputeKey key = MakeKeyComputation(parent, index, referenced_row);
   Route route = GetRowRoute(builder_, parent, referenced_row, &index);
   // Writers of a replicated row lock every replica, so the one beside the new row suffices.
   if (parent.IsReplicated() && step.child->IsReplicated()) {

@@ -36,6 +36,7 @@ bool NeedsEntryWrites(const RowChange& change, const IndexDefinition& index) {
 std::vector<ColumnPosition> ListMovingPositions(const RowChange& change) {
   ColumnSet positions;
   if (change.table->distribution_column) positions.insert(*change.table->distribution_column);
+  if (change.table->IsPartitioned()) positions.insert(*change.table->partition_column);
   const IndexDefinition* index = change.table->FindClusteredIndex();
   if (index != nullptr && DelaysRows(change)) AddColumns(ListKeyPositions(*index), positions);
   std::vector<ColumnPosition> assigned_positions = change.assigned_positions;
@@ -212,14 +213,23 @@ std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
   if (const IndexDefinition* clustered_index = table.FindClusteredIndex())
     AddColumns(ListKeyPositions(*clustered_index), positions);
   if (table.distribution_column) positions.insert(*table.distribution_column);
+  if (table.IsPartitioned()) positions.insert(*table.partition_column);
   return {positions.begin(), positions.end()};
+}
+
+physical::ComputeKey MakeKeyComputation(const TableDefinition& table, const IndexDefinition& index, const RowImage& row) {
+  physical::ComputeKey key{.storage_id = index.storage_id, .partitions = ListPartitionStorage(table, &index)};
+  for (const IndexKey& part : index.keys) {
+    if (part.GetColumn() == table.partition_column) key.partition_part_index = key.parts.size();
+    key.parts.push_back({row.columns[*part.GetColumn()], part.order});
+  }
+  return key;
 }
 
 void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row) {
   physical::ComputeKey key{.storage_id = table.storage_id};
   if (const IndexDefinition* index = table.FindClusteredIndex()) {
-    for (const IndexKey& part : index->keys)
-      key.parts.push_back({row.columns[*part.GetColumn()], part.order});
+    key = MakeKeyComputation(table, *index, row);
   } else {
     builder.Gather(plan);
   }
@@ -313,7 +323,13 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
     if (change.old_row) add_if_affected(key.referenced_columns);
   }
+  for (const TableDefinition& partition : table.partitions) {
+    for (const ForeignKeyDefinition& key : partition.foreign_keys) {
+      if (change.new_row && partition.OwnsKey(key)) add_if_affected(key.columns);
+    }
+  }
   if (positions.empty()) return std::nullopt;
+  if (table.IsPartitioned()) positions.push_back(*table.partition_column);
   if (table.distribution_column) positions.push_back(*table.distribution_column);
   ColumnSet columns;
   for (const std::optional<RowImage>* row : {&change.old_row, &change.new_row}) {
@@ -332,7 +348,7 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) 
   }
   if (change.new_row) AddNewKeys(builder, plan, change, /*is_delayed=*/false);
   if (change.insertion_time != InsertionTime::kWithRow) AddInsertionStep(builder, plan, change);
-  if (!table.foreign_keys.empty() || !table.incoming_foreign_keys.empty() ||
+  if (!table.foreign_keys.empty() || table.IsPartitioned() || !table.incoming_foreign_keys.empty() ||
       std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
   }

@@ -210,8 +210,6 @@ Result<bool> TestRole(int64_t role_id, std::string_view mode, const FunctionCall
 
 Value ReturnNull() { return {}; }
 
-Result<std::unique_ptr<RowGenerator>> ListNothing() { return MakeListGenerator({}); }
-
 // array_in is the only function that has an OID.
 Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
   if (const auto name = FormatRoutineReference(id, call)) return Value::FromNamedOid(id, *name);
@@ -291,6 +289,7 @@ std::optional<bool> IsCollationVisible(int64_t id) {
 
 void AddCatalogReaders(FunctionSet& set) {
   AddRoutineReaders(set);
+  AddPartitionReaders(set);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid}, kText);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
@@ -333,7 +332,7 @@ void AddFormatters(FunctionSet& set) {
 // one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
   for (const char* name :
-       {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody", "pg_get_partkeydef"}) {
+       {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   set.AddDefinition("pg_get_ruledef", {kOid, kBool}, kText, CallScalar<ReturnNull>,
@@ -347,8 +346,6 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
     set.Add<ReturnNull>(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool);
   }
   set.Add("pg_relation_is_publishable", {kRegclass}, kBool, [] { return false; });
-  set.AddSetReturning<ListNothing>("pg_partition_ancestors", {kRegclass}, kRegclass)
-      .SetColumns({{"relid", kRegclass}});
 }
 
 }  // namespace

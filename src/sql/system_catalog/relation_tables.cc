@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
@@ -27,6 +28,7 @@ std::vector<Relation> ListRelations(const Catalog& catalog) {
 }
 
 std::string_view GetKindLetter(const Relation& relation) {
+  if (relation.table != nullptr && relation.table->IsPartitioned()) return relation.IsTable() ? "p" : "I";
   if (relation.index != nullptr) return "i";
   if (relation.sequence != nullptr) return "S";
   const bool is_system_view =
@@ -157,6 +159,7 @@ void WriteKeyConstraint(RowWriter& writer, const TableDefinition& table,
                  {"convalidated", index.state == BuildState::kValid},
                  {"conrelid", table.id},
                  {"conindid", index.id},
+{"conislocal", index.parent_id == 0},
                  {"connoinherit", true},
                  {"conkey", Value::FromArray(ListKeyNumbers(index))}});
 }
@@ -175,12 +178,13 @@ void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefi
                  {"convalidated", check.state == BuildState::kValid},
                  {"conrelid", table.id},
                  {"conkey", ListColumnNumbers(positions)},
+{"conislocal", check.parent_id == 0},
                  {"conbin", FormatTree(writer, table, check.condition)}});
 }
 
 void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
                      const ForeignKeyDefinition& key) {
-  if (key.builder_id != kInvalidTransactionId) return;
+  if (key.builder_id != kInvalidTransactionId || !table.OwnsKey(key)) return;
   const auto get_letter = [](ReferentialAction action) {
     return std::string_view("arcnd").substr(static_cast<size_t>(action), 1);
   };
@@ -209,16 +213,20 @@ void WriteClasses(RowWriter& writer) {
     const OwnedObject& object = relation.GetOwnedObject();
     const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
     const std::string_view kind = GetKindLetter(relation);
+    const bool is_partition = table != nullptr && table->parent_id != 0;
     writer.AddRow(
         {{"oid", relation.GetId()},
          {"relname", relation.GetName()},
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-         {"relam", kind == "i"   ? kBtreeMethodId
+         {"relam", relation.index != nullptr ? kBtreeMethodId
                    : kind == "r" ? kHeapMethodId
                                  : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
+{"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
+{"relispartition", is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
+{"relpartbound", is_partition ? Value::FromString(FormatPartitionBound(writer.GetCatalog(), *table, writer.GetSettings())) : Value()},
          {"relhasrules", relation.view != nullptr},
          {"relnatts", ListColumns(relation).size()},
          {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
@@ -228,7 +236,7 @@ void WriteClasses(RowWriter& writer) {
          {"relhastriggers",
           table != nullptr && !(table->foreign_keys.empty() && table->triggers.empty() &&
                                 table->incoming_foreign_keys.empty())},
-         {"relacl", kind == "i" ? Value()
+         {"relacl", relation.index != nullptr ? Value()
                                 : FormatAccessList(writer.GetHost(), object,
                                                    kind == "S" ? kAllSequencePrivileges
                                                                : kAllTablePrivileges)}});
@@ -260,6 +268,7 @@ void WriteAttributes(RowWriter& writer) {
                                                                       : "d"},
            {"attgenerated", column.is_generated ? "s" : ""},
            {"attisdropped", column.is_dropped},
+{"attislocal", !relation.IsTable() || relation.table->parent_id == 0},
            {"attcollation", GetCollationId(column.type, column.collation)},
            {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }

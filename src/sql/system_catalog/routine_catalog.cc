@@ -136,7 +136,8 @@ void WriteTriggers(RowWriter& writer) {
       for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back(0);
       writer.AddRow({{"oid", trigger.id},
                      {"tgrelid", table->id},
-                     {"tgname", trigger.name},
+                     {"tgparentid", trigger.parent_id},
+{"tgname", trigger.name},
                      {"tgfoid", trigger.routine_id},
                      {"tgtype", trigger.flags},
                      {"tgenabled", std::string(1, static_cast<char>(trigger.firing_mode))},

@@ -78,7 +78,7 @@ std::span<const SystemTable> GetSystemTables() {
        "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool=t indislive:bool=t "
        "indisreplident:bool indkey:int2vector indcollation:oidvector indclass:oidvector "
        "indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree"},
-      {2611, "pg_inherits", nullptr,
+      {2611, "pg_inherits", WriteInheritance,
        "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
       {3394, "pg_init_privs", WriteInitialPrivileges,
        "objoid:oid classoid:oid objsubid:int4 privtype:char=i initprivs:_aclitem"},
@@ -99,7 +99,7 @@ std::span<const SystemTable> GetSystemTables() {
        "oprcode:regproc oprrest:regproc oprjoin:regproc"},
       {2753, "pg_opfamily", nullptr,
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
-      {3350, "pg_partitioned_table", nullptr,
+      {3350, "pg_partitioned_table", WritePartitionedTables,
        "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
        "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
       {3256, "pg_policy", nullptr,

@@ -133,6 +133,11 @@ void AddRoutineReaders(FunctionSet& set);
 std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call);
 Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall& call);
 
+// In partition_catalog.cc.
+void WriteInheritance(RowWriter& writer);
+void WritePartitionedTables(RowWriter& writer);
+void AddPartitionReaders(FunctionSet& set);
+
 // In type_tables.cc.
 void WriteDomainConstraints(RowWriter& writer);
 void WriteEnumLabels(RowWriter& writer);

@@ -17,7 +17,7 @@ constexpr SystemViewDefinition kViews[] = {
               pg_get_userbyid(c.relowner) AS tableowner, NULL::name AS tablespace,
               c.relhasindex AS hasindexes, c.relhasrules AS hasrules,
               c.relhastriggers AS hastriggers, c.relrowsecurity AS rowsecurity
-       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r')"},
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'p'))"},
     {kSystemSchemaId, "pg_views", R"(
        SELECT n.nspname AS schemaname, c.relname AS viewname,
               pg_get_userbyid(c.relowner) AS viewowner, pg_get_viewdef(c.oid) AS definition
@@ -43,7 +43,7 @@ constexpr SystemViewDefinition kViews[] = {
               NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit,
               NULL::int8 AS toast_blks_read, NULL::int8 AS toast_blks_hit,
               NULL::int8 AS tidx_blks_read, NULL::int8 AS tidx_blks_hit
-       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r')"},
+       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'p'))"},
     {kSystemSchemaId, "pg_user", R"(
        SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
               rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
@@ -55,8 +55,8 @@ constexpr SystemViewDefinition kViews[] = {
        FROM pg_namespace WHERE has_schema_privilege(oid, 'usage, create'))"},
     {kInformationSchemaId, "tables", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-              (CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar AS table_type
-       FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind IN ('r', 'v'))"},
+              (CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END)::varchar AS table_type
+       FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind IN ('r', 'p', 'v'))"},
     {kInformationSchemaId, "views", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
               (CASE WHEN pg_has_role(relowner, 'usage') THEN pg_get_viewdef(oid) END)::varchar
@@ -100,7 +100,7 @@ constexpr SystemViewDefinition kViews[] = {
        CROSS JOIN LATERAL (SELECT greatest(a.atttypmod, dt.typtypmod) AS typmod) m
        LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
        LEFT JOIN pg_collation co ON co.oid = a.attcollation AND co.collname <> 'default'
-       WHERE r.relkind IN ('r', 'v'))"},
+       WHERE r.relkind IN ('r', 'p', 'v'))"},
     {kInformationSchemaId, "table_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
               k.conname AS constraint_name, current_database() AS table_catalog,

@@ -175,6 +175,10 @@ Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
   if (read_view_ != nullptr && (plan.acquires_locks || plan.command != sql::CommandKind::kSelect))
     return MakeError(sql_state::kFeatureNotSupported,
                      "only SELECT without a locking clause is allowed in a non-volatile function");
+  const auto get_root_id = [&](ObjectId id) {
+    const auto* table = session_.GetCatalog().Find<sql::TableDefinition>(id);
+    return table != nullptr && table->parent_id != 0 ? table->parent_id : id;
+  };
   for (const TableAccess& access : sql::GetTableAccesses(*plan.plan).GetAccesses()) {
     if (is_within_ddl_)
       return MakeError(sql_state::kFeatureNotSupported,
@@ -182,7 +186,7 @@ Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
     const bool writes = (access.kinds & TableAccess::kWrite) != 0;
     if (!writes && (!has_queued_insertions_ || read_view_ != nullptr)) continue;
     for (const TableAccess& enclosing : enclosing_accesses_.GetAccesses()) {
-      if (enclosing.table_id != access.table_id || (enclosing.kinds & TableAccess::kWrite) == 0)
+      if (get_root_id(enclosing.table_id) != get_root_id(access.table_id) || (enclosing.kinds & TableAccess::kWrite) == 0)
         continue;
       return MakeError(sql_state::kFeatureNotSupported,
                        R"(a function cannot {} table "{}" while its calling statement modifies {})",

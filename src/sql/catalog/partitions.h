@@ -1,0 +1,43 @@
+#pragma once
+
+#include "sql/catalog/access.h"
+
+// The bounds of partitions: look-ups, conditions and their printed form.
+
+namespace snapshard::sql {
+
+// Whether some value within `bound`, which is not the default, satisfies `comparison` with `value`.
+bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value);
+bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right);
+
+// Returns the element whose `bound` admits `value`, or null. The elements are in the order of
+// TableDefinition::partitions.
+template <typename Partition>
+const Partition* FindPartition(const std::vector<Partition>& partitions, const Value& value) {
+  const Partition* default_partition = !partitions.empty() && partitions.back().bound.is_default ? &partitions.back() : nullptr;
+  auto candidates = std::span(partitions).first(partitions.size() - (default_partition ? 1 : 0));
+  if (!candidates.empty() && candidates[0].bound.values.empty() && !value.IsNull()) {
+    const auto next = std::ranges::partition_point(candidates.subspan(1), [&](const Partition& entry) {
+      return CompareValues(entry.bound.lower, value) <= 0;
+    });
+    candidates = {next - 1, next};
+  }
+  for (const Partition& candidate : candidates) {
+    if (CanSatisfy(candidate.bound, Comparison::kEqual, value)) return &candidate;
+  }
+  return default_partition;
+}
+
+// Holds for the rows of the partition of `parent` with that bound.
+ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const PartitionBound& bound);
+// The name of the partition for the partition column's `value`.
+ExpressionPtr MakePartitionName(const TableDefinition& parent, const ExpressionPtr& value);
+
+// Fails with 0A000 if `name` has ONLY and denotes a partitioned table.
+Status CheckIncludesPartitions(const ast::QualifiedName& name, const Relation& relation);
+
+std::string FormatPartitionKey(const TableDefinition& parent);  // "RANGE (posted_at)".
+// "FOR VALUES IN (1, 2)".
+std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& partition, const SessionSettings& settings = {});
+
+}  // namespace snapshard::sql
