@@ -19,6 +19,7 @@ struct ObjectAddress {
 constexpr std::string_view kNormal = "n";
 constexpr std::string_view kAutomatic = "a";
 constexpr std::string_view kInternal = "i";
+constexpr std::string_view kPartition = "P";
 
 ObjectAddress GetAddress(const Catalog& catalog, ObjectId id) {
   if (catalog.FindRelation(id).Exists()) return {kClassTableId, id};
@@ -53,6 +54,11 @@ void AddNamedObjects(RowWriter& writer, ObjectAddress dependent, const Expressio
 void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
   const ObjectAddress address{kClassTableId, table.id};
   for (const IndexDefinition& index : table.indexes) {
+    if (const IndexDefinition* parent = writer.GetCatalog().FindRelation(index.parent_id).index) {
+      AddDependency(writer, {kClassTableId, index.id}, {kClassTableId, parent->id}, kPartition);
+      if (index.constraint_id != 0)
+        AddDependency(writer, {kConstraintTableId, index.constraint_id}, {kConstraintTableId, parent->constraint_id}, kPartition);
+    }
     if (index.constraint == IndexConstraint::kNone) {
       AddDependency(writer, {kClassTableId, index.id}, address, kAutomatic);
       continue;

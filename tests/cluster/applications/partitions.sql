@@ -16,7 +16,7 @@ SELECT i % 10, timestamptz '2026-01-01Z' + i * interval '1 day', i, i FROM gener
 INSERT INTO monthly.entries VALUES (0, 1, '2026-02-05Z', 'new', 7)
 INSERT INTO monthly.entries VALUES (0, 2, '2026-02-05Z', 'new', 7)
 INSERT INTO monthly.february VALUES (0, 99, '2026-02-05Z', 'orphan', 7)
-INSERT INTO monthly.february VALUES (0, 1, '2026-03-05Z', 'outside', 7)
+UPDATE monthly.february SET posted_at = '2026-03-05Z'
 INSERT INTO monthly.archive VALUES (0, 1, '2026-03-05Z', 'zero', 0)
 SELECT count(*), sum(amount) FROM monthly.february
 SELECT id FROM monthly.entries WHERE amount IN (14, 80, 160)

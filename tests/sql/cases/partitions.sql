@@ -50,7 +50,7 @@ select * from other where id > 9000;
 create table invalid partition of entries ${bound};
 -- let invalid: create unique index on entries (id) ; alter table entries drop day ; alter table entries alter day type timestamp ; alter table march drop amount ; alter table march rename amount to total
 -- let invalid: drop index march_amount_idx ; alter table march drop constraint entries_amount_check ; alter table march drop constraint entries_account_fkey ; alter table accounts detach partition march
--- let invalid: alter table entries detach partition accounts ; alter table entries attach partition accounts default ; alter table entries add check (amount < 100) ; create unique index on entries (day)
+-- let invalid: alter table entries detach partition accounts ; alter table entries attach partition accounts for values from ('2050-01-01') to (maxvalue) ; alter table entries add check (amount < 100) ; create unique index on entries (day)
 ${invalid};
 
 alter table entries detach partition march;
@@ -76,8 +76,12 @@ create function record_origin() returns trigger language plpgsql as $$ begin new
 create trigger record_origin before insert on jobs for each row execute function record_origin();
 create unique index on jobs (owner, queue);
 -- let job: insert into jobs values (1, 'mail', 99), (2, null, 2), (3, 'daily', 3) ; insert into mail values (3, 'mail', 4) ; insert into jobs values (4, 'daily', 99) ; insert into jobs values (4, 'other', 1)
--- let job: update jobs set queue = 'weekly' where id = 1 ; update jobs set queue = 'weekly' where owner = 4 ; update jobs set queue = 'weekly' where owner in (2, 3) ; update jobs set owner = 98 where id = 2
-${job}; select *, (select count(*) from jobs where owner = 2 and queue = 'weekly') from jobs;
+${job}; select * from jobs;
+-- expect: 0A000
+update jobs set queue = 'weekly' where id = 2;
+alter table jobs disable trigger record_origin;
+-- let move: update jobs set queue = 'weekly' where id = 1 ; update jobs set queue = 'weekly' where owner = 4 ; update jobs set queue = 'weekly' where owner in (2, 3) ; update jobs set owner = 98 where id = 2
+${move}; select *, (select count(*) from jobs where owner = 2 and queue = 'weekly') from jobs;
 select * from jobs where queue > 'n' or queue is null;
 
 -- A foreign key that references a partitioned table.

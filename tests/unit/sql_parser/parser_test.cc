@@ -38,7 +38,7 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"SELECT xmlelement(name a)", "XML"},
       {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE TABLE t (a int[][])", "a multidimensional array"},
-      {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
+      {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY hash"},
       {"CREATE TABLE t (a int) WITH (oids)", "storage parameter \"oids\""},
       {"CREATE TABLE t (a int) DISTRIBUTE BY ROUNDROBIN", "DISTRIBUTE BY ROUNDROBIN"},
       {"CREATE INDEX ON t USING gin (a)", "index method \"gin\""},
