@@ -1,10 +1,10 @@
 #include <algorithm>
 
 #include "common/computation.h"
-#include "sql/catalog/partitions.h"
 #include "sql/binder/query_resolution.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/binder/text_views.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/functions/missing_names.h"

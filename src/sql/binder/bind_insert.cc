@@ -323,8 +323,13 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
           "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
     for (const TableDefinition& partition : table.partitions) {
-      if (std::ranges::any_of(partition.indexes, [](const auto& index) { return index.is_unique && index.parent_id == 0; }))
-        return MakeError(sql_state::kFeatureNotSupported, R"(ON CONFLICT without a target is not supported, because partition "{}" has its own unique index)", partition.name);
+      if (std::ranges::any_of(partition.indexes, [](const auto& index) {
+            return index.is_unique && index.parent_id == 0;
+          }))
+        return MakeError(
+            sql_state::kFeatureNotSupported,
+            R"(ON CONFLICT without a target is not supported, because partition "{}" has its own unique index)",
+            partition.name);
     }
     for (const IndexDefinition& index : table.indexes) {
       if (index.is_unique || index.is_deferrable) arbiters.push_back(index.id);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "sql/catalog/partitions.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 
 namespace snapshard::sql {
 

@@ -320,7 +320,8 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
             update_relation({.table = &table});
             for (const auto& index : table.indexes) {
               update_relation({&table, &index});
-              if (index.NeedsRebuild() && index.parent_id == 0) update(rebuild_index_ids_, index.id);
+              if (index.NeedsRebuild() && index.parent_id == 0)
+                update(rebuild_index_ids_, index.id);
             }
             VisitMembers(table, [&](const auto& member) {
               if (member.builder_id != kInvalidTransactionId) update(building_table_ids_, id);

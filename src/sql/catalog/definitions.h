@@ -281,7 +281,7 @@ struct TriggerDefinition {
 
 struct PartitionBound {
   bool is_default = false;
-  Row values;  // Of a list, which may include NULL. Empty for a range.
+  Row values;   // Of a list, which may include NULL. Empty for a range.
   Value lower;  // Inclusive. NULL is MINVALUE.
   Value upper;  // Exclusive. NULL is MAXVALUE.
 
@@ -307,7 +307,7 @@ struct TableDefinition : OwnedObject {
   std::optional<ColumnPosition> partition_column;
   bool is_list_partitioned = false;
   std::vector<TableDefinition> partitions;  // Copies, by lower bound. The default one is last.
-  ObjectId parent_id = 0;  // Of a partition.
+  ObjectId parent_id = 0;                   // Of a partition.
   PartitionBound bound;
   ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
@@ -327,7 +327,8 @@ struct TableDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
-  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions, parent_id, bound, partition_condition)
+  SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
+                         parent_id, bound, partition_condition)
 };
 
 struct NamedColumn {

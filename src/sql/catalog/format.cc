@@ -150,5 +150,4 @@ bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position) {
              index.keys, [&](const IndexKey& key) { return UsesColumn(key.expression, position); });
 }
 
-
 }  // namespace snapshard::sql

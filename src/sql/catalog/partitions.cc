@@ -10,9 +10,12 @@ namespace snapshard::sql {
 
 bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value) {
   using enum Comparison;
-  const bool accepts_less = comparison == kLess || comparison == kLessOrEqual || comparison == kNotEqual;
-  const bool accepts_greater = comparison == kGreater || comparison == kGreaterOrEqual || comparison == kNotEqual;
-  const bool accepts_equal = comparison == kEqual || comparison == kLessOrEqual || comparison == kGreaterOrEqual;
+  const bool accepts_less =
+      comparison == kLess || comparison == kLessOrEqual || comparison == kNotEqual;
+  const bool accepts_greater =
+      comparison == kGreater || comparison == kGreaterOrEqual || comparison == kNotEqual;
+  const bool accepts_equal =
+      comparison == kEqual || comparison == kLessOrEqual || comparison == kGreaterOrEqual;
   if (!bound.values.empty()) {
     return std::ranges::any_of(bound.values, [&](const Value& member) {
       if (member.IsNull() || value.IsNull()) return member.IsNull() && value.IsNull();
@@ -23,13 +26,16 @@ bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value&
   if (value.IsNull()) return false;
   const int lower_order = bound.lower.IsNull() ? -1 : CompareValues(bound.lower, value);
   const bool is_below_upper = bound.upper.IsNull() || CompareValues(value, bound.upper) < 0;
-  return (accepts_less && lower_order < 0) || (accepts_greater && is_below_upper) || (accepts_equal && lower_order <= 0 && is_below_upper);
+  return (accepts_less && lower_order < 0) || (accepts_greater && is_below_upper) ||
+         (accepts_equal && lower_order <= 0 && is_below_upper);
 }
 
 bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right) {
   if (left.is_default || right.is_default) return left.is_default && right.is_default;
   if (!left.values.empty())
-    return std::ranges::any_of(left.values, [&](const Value& value) { return CanSatisfy(right, Comparison::kEqual, value); });
+    return std::ranges::any_of(left.values, [&](const Value& value) {
+      return CanSatisfy(right, Comparison::kEqual, value);
+    });
   return (left.upper.IsNull() || CanSatisfy(right, Comparison::kLess, left.upper)) &&
          (right.upper.IsNull() || CanSatisfy(left, Comparison::kLess, right.upper));
 }
@@ -45,21 +51,25 @@ ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const Partit
     return MakeNot(MakeOr(std::move(terms)));
   }
   const auto add_comparison = [&](Comparison comparison, const Value& value) {
-    if (!value.IsNull()) terms.push_back(MakeComparison(comparison, column, MakeConstant(value, type)));
+    if (!value.IsNull())
+      terms.push_back(MakeComparison(comparison, column, MakeConstant(value, type)));
   };
   add_comparison(Comparison::kGreaterOrEqual, bound.lower);
   add_comparison(Comparison::kLess, bound.upper);
   for (const Value& value : bound.values) add_comparison(Comparison::kEqual, value);
-  const ExpressionPtr condition = MakeAnd({MakeIsNotNull(column), bound.values.empty() ? MakeAnd(terms) : MakeOr(terms)});
-  return std::ranges::any_of(bound.values, &Value::IsNull) ? MakeOr({MakeIsNull(column), condition}) : condition;
+  const ExpressionPtr condition =
+      MakeAnd({MakeIsNotNull(column), bound.values.empty() ? MakeAnd(terms) : MakeOr(terms)});
+  return std::ranges::any_of(bound.values, &Value::IsNull) ? MakeOr({MakeIsNull(column), condition})
+                                                           : condition;
 }
 
 ExpressionPtr MakePartitionName(const TableDefinition& parent, const ExpressionPtr& value) {
   Expression name{.kind = ExpressionKind::kCase, .type = TypeId::kName};
   for (const TableDefinition& partition : parent.partitions) {
-    name.arguments.push_back(RewriteExpression(partition.partition_condition, [&](const ExpressionPtr& node) {
-      return node->kind == ExpressionKind::kColumn ? value : nullptr;
-    }));
+    name.arguments.push_back(
+        RewriteExpression(partition.partition_condition, [&](const ExpressionPtr& node) {
+          return node->kind == ExpressionKind::kColumn ? value : nullptr;
+        }));
     name.arguments.push_back(MakeConstant(Value::FromString(partition.name), name.type));
   }
   name.arguments.push_back(MakeConstant(Value::FromString(parent.name), name.type));
@@ -68,14 +78,17 @@ ExpressionPtr MakePartitionName(const TableDefinition& parent, const ExpressionP
 
 Status CheckIncludesPartitions(const ast::QualifiedName& name, const Relation& relation) {
   if (!name.has_only || !relation.IsTable() || !relation.table->IsPartitioned()) return {};
-  return MakeError(sql_state::kFeatureNotSupported, R"(ONLY is not supported for the rows of partitioned table "{}")", name.name);
+  return MakeError(sql_state::kFeatureNotSupported,
+                   R"(ONLY is not supported for the rows of partitioned table "{}")", name.name);
 }
 
 std::string FormatPartitionKey(const TableDefinition& parent) {
-  return fmt::format("{} ({})", parent.is_list_partitioned ? "LIST" : "RANGE", QuoteIdentifier(parent.columns[*parent.partition_column].name));
+  return fmt::format("{} ({})", parent.is_list_partitioned ? "LIST" : "RANGE",
+                     QuoteIdentifier(parent.columns[*parent.partition_column].name));
 }
 
-std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& partition, const SessionSettings& settings) {
+std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& partition,
+                                 const SessionSettings& settings) {
   const PartitionBound& bound = partition.bound;
   if (bound.is_default) return "DEFAULT";
   const auto parent = catalog.GetTable(partition.parent_id);
@@ -83,11 +96,13 @@ std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& 
   const auto format_value = [&](const Value& value, const char* null_text) -> std::string {
     if (value.IsNull()) return null_text;
     if (type.Is(TypeId::kBool)) return value.AsBool() ? "true" : "false";
-    const std::string text = FormatValue(type, type.id == TypeId::kEnum ? UpdateEnumLabels(type, value) : value, settings);
+    const std::string text = FormatValue(
+        type, type.id == TypeId::kEnum ? UpdateEnumLabels(type, value) : value, settings);
     return type.Is(TypeId::kInt4) && value.AsInteger() >= 0 ? text : QuoteLiteral(text);
   };
   if (bound.values.empty())
-    return fmt::format("FOR VALUES FROM ({}) TO ({})", format_value(bound.lower, "MINVALUE"), format_value(bound.upper, "MAXVALUE"));
+    return fmt::format("FOR VALUES FROM ({}) TO ({})", format_value(bound.lower, "MINVALUE"),
+                       format_value(bound.upper, "MAXVALUE"));
   std::vector<std::string> texts;
   texts.reserve(bound.values.size());
   for (const Value& value : bound.values) texts.push_back(format_value(value, "NULL"));

@@ -14,12 +14,13 @@ bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right);
 // TableDefinition::partitions.
 template <typename Partition>
 const Partition* FindPartition(const std::vector<Partition>& partitions, const Value& value) {
-  const Partition* default_partition = !partitions.empty() && partitions.back().bound.is_default ? &partitions.back() : nullptr;
+  const Partition* default_partition =
+      !partitions.empty() && partitions.back().bound.is_default ? &partitions.back() : nullptr;
   auto candidates = std::span(partitions).first(partitions.size() - (default_partition ? 1 : 0));
   if (!candidates.empty() && candidates[0].bound.values.empty() && !value.IsNull()) {
-    const auto next = std::ranges::partition_point(candidates.subspan(1), [&](const Partition& entry) {
-      return CompareValues(entry.bound.lower, value) <= 0;
-    });
+    const auto next = std::ranges::partition_point(
+        candidates.subspan(1),
+        [&](const Partition& entry) { return CompareValues(entry.bound.lower, value) <= 0; });
     candidates = {next - 1, next};
   }
   for (const Partition& candidate : candidates) {
@@ -38,6 +39,7 @@ Status CheckIncludesPartitions(const ast::QualifiedName& name, const Relation& r
 
 std::string FormatPartitionKey(const TableDefinition& parent);  // "RANGE (posted_at)".
 // "FOR VALUES IN (1, 2)".
-std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& partition, const SessionSettings& settings = {});
+std::string FormatPartitionBound(const Catalog& catalog, const TableDefinition& partition,
+                                 const SessionSettings& settings = {});
 
 }  // namespace snapshard::sql

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/catalog/partitions.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -141,7 +141,8 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
   if (table.IsPartitioned() && trigger.Has(kRow)) {
     const ExpressionPtr& row = event == kInsert ? new_row : old_row;
     // TG_RELNAME and TG_TABLE_NAME.
-    inputs[7] = inputs[8] = MakePartitionName(table, ListTriggerRowValues(table, row)[*table.partition_column]);
+    inputs[7] = inputs[8] =
+        MakePartitionName(table, ListTriggerRowValues(table, row)[*table.partition_column]);
   }
   for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput),
                                     std::pair(trigger.new_table_name, kNewTableInput)}) {

@@ -331,7 +331,8 @@ Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constrai
   const bool is_primary = constraint.kind == ast::Constraint::Kind::kPrimaryKey;
   ASSIGN_OR_RETURN(const auto positions,
                    ResolveColumns(table, constraint.columns, "named in key "));
-  if (const IndexDefinition* key = table.FindPrimaryKey(); is_primary && key != nullptr && !(key->is_unnamed && GetKeyColumns(*key) == positions)) {
+  if (const IndexDefinition* key = table.FindPrimaryKey();
+      is_primary && key != nullptr && !(key->is_unnamed && GetKeyColumns(*key) == positions)) {
     return MakeErrorAt(constraint.position, sql_state::kInvalidTableDefinition,
                        "multiple primary keys for table \"{}\" are not allowed", table.name);
   }

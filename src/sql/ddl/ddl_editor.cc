@@ -118,8 +118,9 @@ void DdlEditor::StoreTable(TableDefinition table) {
     auto& keys = parent.incoming_foreign_keys;
     const std::string previous_keys = Encode(keys);
     std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
-    std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys),
-                         [&](const auto& key) { return table.OwnsKey(key) && key.referenced_table_id == parent_id; });
+    std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys), [&](const auto& key) {
+      return table.OwnsKey(key) && key.referenced_table_id == parent_id;
+    });
     std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
     // A needless change would abort the parent's writers.
     if (Encode(keys) != previous_keys) Store(parent_id, parent);

@@ -140,7 +140,8 @@ class DdlEditor {
   // partitions.cc
   Status SetPartitionKey(TableDefinition& table, const ast::CreateTable& statement) const;
   Result<const TableDefinition*> OpenPartitionedTable(const ast::QualifiedName& name);
-  Result<PartitionBound> BindPartitionBound(const TableDefinition& parent, const ast::Partition& node) const;
+  Result<PartitionBound> BindPartitionBound(const TableDefinition& parent,
+                                            const ast::Partition& node) const;
   Status ApplyPartitionAction(const ast::AlterTable& statement, const Relation& relation);
   Status AttachPartition(ObjectId parent_id, ObjectId table_id, const ast::Partition& node);
   // Gives `table` the column positions and the layout of `parent`, and stores it.
@@ -150,8 +151,10 @@ class DdlEditor {
   // partition_members.cc
   // Stores `parent`, and applies to its partitions what has changed since its stored definition.
   void StorePartitionedTable(TableDefinition parent);
-  void InheritColumns(const TableDefinition& old_parent, const TableDefinition& parent, TableDefinition& partition);
-  void InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent, TableDefinition& partition);
+  void InheritColumns(const TableDefinition& old_parent, const TableDefinition& parent,
+                      TableDefinition& partition);
+  void InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent,
+                      TableDefinition& partition);
   // Returns whether `table` has an unnamed index that equals `index`, which then takes its name.
   bool NameInheritedIndex(TableDefinition& table, const IndexDefinition& index);
   static ColumnDefinition CopyForPartition(ColumnDefinition column);
@@ -358,7 +361,7 @@ class DdlEditor {
   std::optional<UniformColumn> uniform_column_;  // While a constraint is added for it.
   std::set<ObjectId> changed_parent_ids_;
   Status inheritance_status_;  // An error of StorePartitionedTable().
-  bool has_only_ = false;  // The statement names its table with ONLY.
+  bool has_only_ = false;      // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>

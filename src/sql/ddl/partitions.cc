@@ -17,14 +17,17 @@ bool IsKeyword(const ast::Expression& expression, const char* keyword) {
 }
 
 // Returns, for each column of `table`, a reference to that of `parent`, or null if it is dropped.
-Result<std::vector<ExpressionPtr>> MatchColumns(const TableDefinition& parent, const TableDefinition& table) {
+Result<std::vector<ExpressionPtr>> MatchColumns(const TableDefinition& parent,
+                                                const TableDefinition& table) {
   std::vector<ExpressionPtr> columns(table.columns.size());
   std::optional<ColumnPosition> previous_position;
   const auto make_mismatch_error = [&](const std::string& name) {
-    return MakeError(sql_state::kDatatypeMismatch, R"(tables "{}" and "{}" differ in column "{}")", parent.name, table.name, name);
+    return MakeError(sql_state::kDatatypeMismatch, R"(tables "{}" and "{}" differ in column "{}")",
+                     parent.name, table.name, name);
   };
   for (const ColumnDefinition& column : table.columns) {
-    if (!column.is_dropped && !parent.FindColumn(column.name)) return make_mismatch_error(column.name);
+    if (!column.is_dropped && !parent.FindColumn(column.name))
+      return make_mismatch_error(column.name);
   }
   for (ColumnPosition position = 0; position < parent.columns.size(); ++position) {
     const ColumnDefinition& column = parent.columns[position];
@@ -32,17 +35,20 @@ Result<std::vector<ExpressionPtr>> MatchColumns(const TableDefinition& parent, c
     const std::optional<ColumnPosition> own_position = table.FindColumn(column.name);
     if (!own_position) return make_mismatch_error(column.name);
     const ColumnDefinition& own = table.columns[*own_position];
-    if (own.type != column.type || own.domain_id != column.domain_id || own.is_generated != column.is_generated || (column.is_not_null && !own.is_not_null))
+    if (own.type != column.type || own.domain_id != column.domain_id ||
+        own.is_generated != column.is_generated || (column.is_not_null && !own.is_not_null))
       return make_mismatch_error(column.name);
     if (own_position < std::exchange(previous_position, own_position))
-      return MakeError(sql_state::kFeatureNotSupported, "a partition with another order of columns is not supported");
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a partition with another order of columns is not supported");
     columns[*own_position] = MakeColumn(position, column.type);
   }
   return columns;
 }
 
 // `columns` is the result of MatchColumns().
-void RenumberColumns(const TableDefinition& parent, std::span<const ExpressionPtr> columns, TableDefinition& table) {
+void RenumberColumns(const TableDefinition& parent, std::span<const ExpressionPtr> columns,
+                     TableDefinition& table) {
   const auto renumber = [&](ExpressionPtr& expression) {
     if (expression != nullptr) expression = SubstituteColumns(expression, columns);
   };
@@ -63,7 +69,8 @@ void RenumberColumns(const TableDefinition& parent, std::span<const ExpressionPt
 }
 
 bool IsSameForeignKey(const ForeignKeyDefinition& left, ForeignKeyDefinition right) {
-  std::tie(right.id, right.name, right.table_id, right.comment) = std::tie(left.id, left.name, left.table_id, left.comment);
+  std::tie(right.id, right.name, right.table_id, right.comment) =
+      std::tie(left.id, left.name, left.table_id, left.comment);
   return Encode(left) == Encode(right);
 }
 
@@ -74,37 +81,49 @@ Status DdlEditor::SetPartitionKey(TableDefinition& table, const ast::CreateTable
   table.is_list_partitioned = statement.is_list_partitioned;
   const ColumnDefinition& column = table.columns[*table.partition_column];
   if (column.is_generated)
-    return MakeError(sql_state::kInvalidObjectDefinition, "cannot use generated column in partition key");
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "cannot use generated column in partition key");
   return CheckIndexKeys({{MakeColumn(*table.partition_column, column.type)}});
 }
 
 Result<const TableDefinition*> DdlEditor::OpenPartitionedTable(const ast::QualifiedName& name) {
   ASSIGN_OR_RETURN(const Relation relation, OpenRelation(name, ast::ObjectKind::kTable));
   if (relation.table->IsPartitioned()) return relation.table;
-  return MakeError(sql_state::kInvalidObjectDefinition, R"(table "{}" is not partitioned)", name.name);
+  return MakeError(sql_state::kInvalidObjectDefinition, R"(table "{}" is not partitioned)",
+                   name.name);
 }
 
-Result<PartitionBound> DdlEditor::BindPartitionBound(const TableDefinition& parent, const ast::Partition& node) const {
+Result<PartitionBound> DdlEditor::BindPartitionBound(const TableDefinition& parent,
+                                                     const ast::Partition& node) const {
   if (node.values.empty()) return PartitionBound{.is_default = true};
   if (node.is_list != parent.is_list_partitioned || (!node.is_list && node.values.size() != 2))
-    return MakeError(sql_state::kInvalidTableDefinition, "invalid bound specification for partition key {}", FormatPartitionKey(parent));
-  const Error range_error = MakeError(sql_state::kInvalidObjectDefinition, "the range of a partition cannot be empty or have a NULL bound");
+    return MakeError(sql_state::kInvalidTableDefinition,
+                     "invalid bound specification for partition key {}",
+                     FormatPartitionKey(parent));
+  const Error range_error =
+      MakeError(sql_state::kInvalidObjectDefinition,
+                "the range of a partition cannot be empty or have a NULL bound");
   Row values;
   for (const ast::ExpressionPointer& expression : node.values) {
     const bool is_lower = values.empty();
     Value& value = values.emplace_back();
     if (!node.is_list && IsKeyword(*expression, is_lower ? "minvalue" : "maxvalue")) continue;
-    if (!node.is_list && IsKeyword(*expression, is_lower ? "maxvalue" : "minvalue")) return range_error;
-    ASSIGN_OR_RETURN(const ExpressionPtr bound, BindDefault(parent, *parent.partition_column, *expression));
+    if (!node.is_list && IsKeyword(*expression, is_lower ? "maxvalue" : "minvalue"))
+      return range_error;
+    ASSIGN_OR_RETURN(const ExpressionPtr bound,
+                     BindDefault(parent, *parent.partition_column, *expression));
     if (bound != nullptr && bound->Has(Expression::kAsync))
-      return MakeError(sql_state::kFeatureNotSupported, "a sequence or a user-defined function is not supported in a partition bound");
+      return MakeError(
+          sql_state::kFeatureNotSupported,
+          "a sequence or a user-defined function is not supported in a partition bound");
     if (bound != nullptr) {
       ASSIGN_OR_RETURN(value, EvaluateWithBoundedCost(*bound, {}, options_.evaluation));
     }
     if (!node.is_list && value.IsNull()) return range_error;
   }
   if (node.is_list) return PartitionBound{.values = std::move(values)};
-  if (!values[0].IsNull() && !values[1].IsNull() && CompareValues(values[0], values[1]) >= 0) return range_error;
+  if (!values[0].IsNull() && !values[1].IsNull() && CompareValues(values[0], values[1]) >= 0)
+    return range_error;
   return PartitionBound{.lower = values[0], .upper = values[1]};
 }
 
@@ -114,13 +133,18 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
   if (statement.kind == ast::ObjectKind::kIndex) {
     // An index of the parent has that of each partition from its creation on.
     if (partition.index->parent_id == relation.GetId()) return {};
-    return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(cannot attach index "{}" as a partition of index "{}")", partition.GetName(), relation.GetName());
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     R"(cannot attach index "{}" as a partition of index "{}")",
+                     partition.GetName(), relation.GetName());
   }
   ASSIGN_OR_RETURN(const TableDefinition* parent, OpenPartitionedTable(statement.name));
   has_only_ = false;
-  if (action.kind == ast::AlterTableAction::Kind::kAttachPartition) return AttachPartition(parent->id, partition.GetId(), action.partition);
+  if (action.kind == ast::AlterTableAction::Kind::kAttachPartition)
+    return AttachPartition(parent->id, partition.GetId(), action.partition);
   if (partition.table->parent_id != parent->id)
-    return MakeError(sql_state::kUndefinedTable, R"(relation "{}" is not a partition of relation "{}")", partition.GetName(), parent->name);
+    return MakeError(sql_state::kUndefinedTable,
+                     R"(relation "{}" is not a partition of relation "{}")", partition.GetName(),
+                     parent->name);
   DetachPartition(partition.GetId());
   TableDefinition table = CopyTable(partition.GetId());
   for (ForeignKeyDefinition key : parent->foreign_keys) {
@@ -138,19 +162,26 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
 Status DdlEditor::ConformToParent(const TableDefinition& parent, TableDefinition table) {
   const auto old_table = catalog_->GetTable(table.id);
   ASSIGN_OR_RETURN(const std::vector<ExpressionPtr> columns, MatchColumns(parent, table));
-  const bool has_same_positions = std::ranges::equal(parent.columns, table.columns, {}, &ColumnDefinition::name, &ColumnDefinition::name);
+  const bool has_same_positions = std::ranges::equal(
+      parent.columns, table.columns, {}, &ColumnDefinition::name, &ColumnDefinition::name);
   if (!has_same_positions) {
-    if (!table.triggers.empty() || !ListDependentViews(table.id).empty() || !ListOwnedSequences(table.id).empty())
-      return MakeError(sql_state::kFeatureNotSupported, "attaching a table with triggers, views or sequences is not supported if it and the parent differ in their dropped columns");
+    if (!table.triggers.empty() || !ListDependentViews(table.id).empty() ||
+        !ListOwnedSequences(table.id).empty())
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "attaching a table with triggers, views or sequences is not supported if it "
+                       "and the parent differ in their dropped columns");
     RenumberColumns(parent, columns, table);
   }
   for (const CheckDefinition& check : parent.checks) {
-    if (table.id != new_table_id_ && check.state == BuildState::kValid && std::ranges::count(table.checks, check.name, &CheckDefinition::name) == 0)
-      return MakeError(sql_state::kDatatypeMismatch, R"(child table is missing constraint "{}")", check.name);
+    if (table.id != new_table_id_ && check.state == BuildState::kValid &&
+        std::ranges::count(table.checks, check.name, &CheckDefinition::name) == 0)
+      return MakeError(sql_state::kDatatypeMismatch, R"(child table is missing constraint "{}")",
+                       check.name);
   }
   const IndexDefinition* key = parent.FindClusteredIndex();
   const IndexDefinition* own_key = table.FindClusteredIndex();
-  const auto has_same_missing_value = [](const ColumnDefinition& left, const ColumnDefinition& right) {
+  const auto has_same_missing_value = [](const ColumnDefinition& left,
+                                         const ColumnDefinition& right) {
     return Encode(left.missing_value) == Encode(right.missing_value);
   };
   if (has_same_positions && table.distribution_column == parent.distribution_column &&
@@ -159,8 +190,12 @@ Status DdlEditor::ConformToParent(const TableDefinition& parent, TableDefinition
     return {};
 
   if (key != nullptr && table.FindPrimaryKey() == nullptr) {
-    table.indexes.push_back({.id = AllocateId(), .name = ChooseIndexName(table, *key), .keys = key->keys, .is_unique = true,
-                             .constraint = IndexConstraint::kPrimaryKey, .constraint_id = AllocateId()});
+    table.indexes.push_back({.id = AllocateId(),
+                             .name = ChooseIndexName(table, *key),
+                             .keys = key->keys,
+                             .is_unique = true,
+                             .constraint = IndexConstraint::kPrimaryKey,
+                             .constraint_id = AllocateId()});
   }
   table.distribution_column = parent.distribution_column;
   for (IndexDefinition& index : table.indexes) {
@@ -171,41 +206,56 @@ Status DdlEditor::ConformToParent(const TableDefinition& parent, TableDefinition
   std::vector<ExpressionPtr> row;
   row.reserve(table.columns.size());
   for (const ColumnDefinition& column : table.columns)
-    row.push_back(column.is_dropped ? MakeConstant({}, column.type) : MakeColumn(*old_table->FindColumn(column.name), column.type));
+    row.push_back(column.is_dropped ? MakeConstant({}, column.type)
+                                    : MakeColumn(*old_table->FindColumn(column.name), column.type));
   StoreTable(std::move(table));
   if (old_table->id != new_table_id_) AddRowWork(PlanRewrite(CopyCatalog(), old_table, row));
   return {};
 }
 
-Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id, const ast::Partition& node) {
+Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id,
+                                  const ast::Partition& node) {
   TableDefinition table = CopyTable(table_id);
   if (table.IsPartitioned())
-    return MakeError(sql_state::kFeatureNotSupported, "a partition that is partitioned itself is not supported");
-  if (table.parent_id != 0) return MakeError(sql_state::kWrongObjectType, R"("{}" is already a partition)", table.name);
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a partition that is partitioned itself is not supported");
+  if (table.parent_id != 0)
+    return MakeError(sql_state::kWrongObjectType, R"("{}" is already a partition)", table.name);
   RETURN_IF_ERROR(ConformToParent(*catalog_->GetTable(parent_id), std::move(table)));
   const auto standalone_table = catalog_->GetTable(table_id);
   table = *standalone_table;
   const auto has_key = [](const TableDefinition& owner, const ForeignKeyDefinition& key) {
     return std::ranges::any_of(owner.foreign_keys, std::bind_front(IsSameForeignKey, key));
   };
-  if (std::erase_if(table.foreign_keys, [&](const auto& key) { return has_key(*catalog_->GetTable(parent_id), key); }) > 0) StoreTable(table);
+  if (std::erase_if(table.foreign_keys, [&](const auto& key) {
+        return has_key(*catalog_->GetTable(parent_id), key);
+      }) > 0)
+    StoreTable(table);
 
   TableDefinition parent = CopyTable(parent_id);
   if (parent.partitions.size() == kMaxPartitionCount)
-    return MakeError(sql_state::kProgramLimitExceeded, "a table can have at most {} partitions", kMaxPartitionCount);
+    return MakeError(sql_state::kProgramLimitExceeded, "a table can have at most {} partitions",
+                     kMaxPartitionCount);
   ASSIGN_OR_RETURN(table.bound, BindPartitionBound(parent, node));
   const ExpressionPtr condition = MakePartitionCondition(parent, table.bound);
   for (const TableDefinition& other : parent.partitions) {
     if (HaveCommonValue(table.bound, other.bound))
-      return MakeError(sql_state::kInvalidObjectDefinition, R"(partition "{}" would overlap partition "{}")", table.name, other.name);
-    if (other.bound.is_default) AddRowWork(PlanBoundValidation(CopyCatalog(), other.id, MakeNot(condition)));
+      return MakeError(sql_state::kInvalidObjectDefinition,
+                       R"(partition "{}" would overlap partition "{}")", table.name, other.name);
+    if (other.bound.is_default)
+      AddRowWork(PlanBoundValidation(CopyCatalog(), other.id, MakeNot(condition)));
   }
-  if (table_id != new_table_id_) AddRowWork(PlanBoundValidation(CopyCatalog(), table_id, condition));
+  if (table_id != new_table_id_)
+    AddRowWork(PlanBoundValidation(CopyCatalog(), table_id, condition));
   const auto next = std::ranges::find_if(parent.partitions, [&](const TableDefinition& other) {
-    return other.bound.is_default || (!table.bound.upper.IsNull() && CanSatisfy(other.bound, Comparison::kGreaterOrEqual, table.bound.upper));
+    return other.bound.is_default ||
+           (!table.bound.upper.IsNull() &&
+            CanSatisfy(other.bound, Comparison::kGreaterOrEqual, table.bound.upper));
   });
   parent.partitions.insert(next, std::move(table));
-  VisitMembers(parent, [&](const auto& member) { depends_on_build_ |= member.builder_id != kInvalidTransactionId; });
+  VisitMembers(parent, [&](const auto& member) {
+    depends_on_build_ |= member.builder_id != kInvalidTransactionId;
+  });
   StorePartitionedTable(parent);
   for (const IndexDefinition& index : catalog_->Find<TableDefinition>(table_id)->indexes) {
     if (standalone_table->FindIndex(index.id) == nullptr) AddValidation(table_id, index.id);
@@ -227,10 +277,13 @@ void DdlEditor::DetachPartition(ObjectId id) {
   std::erase_if(table.triggers, [](const auto& trigger) { return trigger.parent_id != 0; });
   for (IndexDefinition& index : table.indexes) index.parent_id = 0;
   for (CheckDefinition& check : table.checks) check.parent_id = 0;
-  VisitMembers(parent, [&](const auto& member) { depends_on_build_ |= member.builder_id != kInvalidTransactionId; });
+  VisitMembers(parent, [&](const auto& member) {
+    depends_on_build_ |= member.builder_id != kInvalidTransactionId;
+  });
   StoreUnchanged(id, table);
   StorePartitionedTable(parent);
-  for (const ForeignKeyDefinition& key : parent.incoming_foreign_keys) AddValidation(key.table_id, key.id);
+  for (const ForeignKeyDefinition& key : parent.incoming_foreign_keys)
+    AddValidation(key.table_id, key.id);
 }
 
 }  // namespace snapshard::sql

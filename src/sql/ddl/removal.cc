@@ -160,7 +160,8 @@ void DdlEditor::RemoveTable(ObjectId id) {
   }
   RemoveForeignKeysIf(id, [](const ForeignKeyDefinition&) { return true; });
   std::vector<ObjectId> partition_ids;
-  for (const auto parent = catalog_->GetTable(id); const TableDefinition& partition : parent->partitions) {
+  for (const auto parent = catalog_->GetTable(id);
+       const TableDefinition& partition : parent->partitions) {
     // Detaching each one would take quadratic time.
     TableDefinition detached = CopyTable(partition.id);
     detached.parent_id = 0;

@@ -165,12 +165,14 @@ RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId ta
                          AddDomainChecks(domain, MakeColumn(position, type)));
 }
 
-RowWork PlanBoundValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id, const ExpressionPtr& condition) {
+RowWork PlanBoundValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                            const ExpressionPtr& condition) {
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   PlanCheck(scan, {.condition = condition}, work);
   work.make_error = [name = scan.alias](RowView, const SessionSettings&) {
-    return MakeError(sql_state::kCheckViolation, R"(partition constraint of relation "{}" is violated by some row)", name);
+    return MakeError(sql_state::kCheckViolation,
+                     R"(partition constraint of relation "{}" is violated by some row)", name);
   };
   return work;
 }
@@ -198,10 +200,11 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
   target->triggers.clear();
   const auto remove_constraints = [](TableDefinition& table) {
-  table.foreign_keys.clear();
-  table.incoming_foreign_keys.clear();
-  std::erase_if(table.checks,
-                [](const CheckDefinition& check) { return check.state == BuildState::kNotValid; });
+    table.foreign_keys.clear();
+    table.incoming_foreign_keys.clear();
+    std::erase_if(table.checks, [](const CheckDefinition& check) {
+      return check.state == BuildState::kNotValid;
+    });
   };
   remove_constraints(*target);
   std::ranges::for_each(target->partitions, remove_constraints);

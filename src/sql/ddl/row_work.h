@@ -31,7 +31,8 @@ RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId ta
                              ColumnPosition position, const UserTypeDefinition& domain);
 
 // Fails with 23514 if a row does not satisfy `condition`, that of a partition.
-RowWork PlanBoundValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id, const ExpressionPtr& condition);
+RowWork PlanBoundValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
+                            const ExpressionPtr& condition);
 
 // Fails with 21000 if the table has a row.
 RowWork PlanEmptinessCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_id);

@@ -138,7 +138,8 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
   if (!relation.Exists()) return {};
   for (const ast::AlterTableAction& action : statement.actions) {
     // The grammar admits no other action beside these.
-    if (action.kind == ActionKind::kAttachPartition || action.kind == ActionKind::kDetachPartition) return ApplyPartitionAction(statement, relation);
+    if (action.kind == ActionKind::kAttachPartition || action.kind == ActionKind::kDetachPartition)
+      return ApplyPartitionAction(statement, relation);
     if (!relation.IsTable() && (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
   }

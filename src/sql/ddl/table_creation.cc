@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/types/enum_type.h"
@@ -218,7 +218,9 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
       RETURN_IF_ERROR(DeclareColumn(table, statement.columns[index]));
   }
   if (statement.partition_of) {
-    if (statement.distribution) return MakeError(sql_state::kInvalidTableDefinition, "a partition has the distribution of its parent");
+    if (statement.distribution)
+      return MakeError(sql_state::kInvalidTableDefinition,
+                       "a partition has the distribution of its parent");
     ASSIGN_OR_RETURN(parent, OpenPartitionedTable(statement.partition_of->table));
     table.columns = parent->columns;
     for (ColumnDefinition& column : table.columns) column = CopyForPartition(column);
@@ -232,7 +234,8 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   StoreTable(std::move(table));
   if (source != nullptr) RETURN_IF_ERROR(CopyMembers(*statement.like, *source, header->id));
   RETURN_IF_ERROR(AddConstraints(header->id, statement.constraints));
-  return parent == nullptr ? Status() : AttachPartition(parent->id, header->id, *statement.partition_of);
+  return parent == nullptr ? Status()
+                           : AttachPartition(parent->id, header->id, *statement.partition_of);
 }
 
 Status DdlEditor::Apply(const ast::CreateTableAs& statement) {

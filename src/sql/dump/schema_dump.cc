@@ -4,9 +4,9 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
-#include "sql/catalog/partitions.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
@@ -93,7 +93,9 @@ class SchemaDumper {
     std::ranges::move(expressions, std::back_inserter(before_));
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
       for (const TableDefinition& partition : table->partitions) {
-        before_.push_back(fmt::format("ALTER TABLE {} ATTACH PARTITION {} {}", FormatName(*table), FormatName(partition), FormatPartitionBound(catalog_, partition)));
+        before_.push_back(fmt::format("ALTER TABLE {} ATTACH PARTITION {} {}", FormatName(*table),
+                                      FormatName(partition),
+                                      FormatPartitionBound(catalog_, partition)));
       }
     }
   }

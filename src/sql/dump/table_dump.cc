@@ -1,7 +1,7 @@
 #include "sql/dump/table_dump.h"
 
-#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
@@ -31,12 +31,15 @@ class TableDumper {
       if (index.state != BuildState::kBuilding) AddIndex(index, index_statements);
     }
     for (const CheckDefinition& check : table_.checks) {
-      if (check.parent_id == 0 || check.state == BuildState::kValid) AddConstraint(check, statements_.expressions);
+      if (check.parent_id == 0 || check.state == BuildState::kValid)
+        AddConstraint(check, statements_.expressions);
     }
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
     for (const TriggerDefinition& trigger : table_.triggers) AddTrigger(trigger);
-    statements_.creation.push_back(fmt::format("CREATE TABLE {} ({}){}{}", name_,
-                                               fmt::join(elements_, ", "), table_.IsPartitioned() ? " PARTITION BY " + FormatPartitionKey(table_) : "", FormatDistribution()));
+    statements_.creation.push_back(
+        fmt::format("CREATE TABLE {} ({}){}{}", name_, fmt::join(elements_, ", "),
+                    table_.IsPartitioned() ? " PARTITION BY " + FormatPartitionKey(table_) : "",
+                    FormatDistribution()));
     if (const IndexDefinition* key = table_.FindPrimaryKey())
       AddViolationQuery(statements_.creation.back(), *key);
     std::ranges::move(index_statements, std::back_inserter(statements_.creation));

@@ -100,9 +100,12 @@ class NodeDescriber : NodeFormatter {
     if (!scan.partitions) return DescribeScan(scan);
     std::vector<std::string> conditions;
     for (const auto& [comparison, value, is_array] : scan.partitions->conditions) {
-      conditions.push_back(fmt::format("{} {} {}", scan.table->columns[*scan.table->partition_column].name, GetOperatorName(comparison), is_array ? "ANY (" + Format(value) + ")" : Format(value)));
+      conditions.push_back(fmt::format(
+          "{} {} {}", scan.table->columns[*scan.table->partition_column].name,
+          GetOperatorName(comparison), is_array ? "ANY (" + Format(value) + ")" : Format(value)));
     }
-    return fmt::format("{} ({} partitions{}{})", DescribeScan(scan), scan.table->partitions.size(), conditions.empty() ? "" : ", pruned by ", fmt::join(conditions, " AND "));
+    return fmt::format("{} ({} partitions{}{})", DescribeScan(scan), scan.table->partitions.size(),
+                       conditions.empty() ? "" : ", pruned by ", fmt::join(conditions, " AND "));
   }
 
   std::string DescribeScan(const Scan& scan) const {

@@ -38,25 +38,31 @@ class ConcatenatingCursor final : public RowCursor {
 
 class MergingCursor final : public RowCursor {
  public:
-  MergingCursor(ShardAccess& shard, const KeyRange& range, std::span<const StorageId> storage_ids) : is_reverse_(range.is_reverse) {
-    for (const StorageId id : storage_ids) drained_inputs_.push_back({OpenCursor(shard, range, id)});
+  MergingCursor(ShardAccess& shard, const KeyRange& range, std::span<const StorageId> storage_ids)
+      : is_reverse_(range.is_reverse) {
+    for (const StorageId id : storage_ids)
+      drained_inputs_.push_back({OpenCursor(shard, range, id)});
   }
 
   Task<Result<std::span<const KeyValue>>> ReadRows(size_t max_row_count) override {
     const auto is_later = [this](const Input& left, const Input& right) {
-      const int order = left.rows[0].key.substr(sizeof(StorageId)).compare(right.rows[0].key.substr(sizeof(StorageId)));
+      const int order = left.rows[0]
+                            .key.substr(sizeof(StorageId))
+                            .compare(right.rows[0].key.substr(sizeof(StorageId)));
       return is_reverse_ ? order < 0 : order > 0;
     };
     const size_t input_count = heap_.size() + drained_inputs_.size();
     for (; !drained_inputs_.empty(); drained_inputs_.pop_back()) {
       Input& input = drained_inputs_.back();
-      CO_ASSIGN_OR_RETURN(input.rows, co_await input.cursor->ReadRows(max_row_count / input_count + 1));
+      CO_ASSIGN_OR_RETURN(input.rows,
+                          co_await input.cursor->ReadRows(max_row_count / input_count + 1));
       if (input.rows.empty()) continue;
       heap_.push_back(std::move(input));
       std::ranges::push_heap(heap_, is_later);
     }
     // Refilling an input would invalidate the rows that it has contributed.
-    for (rows_.clear(); !heap_.empty() && drained_inputs_.empty() && rows_.size() < max_row_count;) {
+    for (rows_.clear();
+         !heap_.empty() && drained_inputs_.empty() && rows_.size() < max_row_count;) {
       std::ranges::pop_heap(heap_, is_later);
       Input& input = heap_.back();
       rows_.push_back(input.rows[0]);
@@ -84,22 +90,28 @@ class MergingCursor final : public RowCursor {
 };
 
 // Whether adjacent ranges hold all values from `lower` to `upper`, with which `comparison` holds.
-bool AreValuesCovered(std::span<const PartitionStorage> partitions, Value lower, Comparison comparison, const Value& upper) {
+bool AreValuesCovered(std::span<const PartitionStorage> partitions, Value lower,
+                      Comparison comparison, const Value& upper) {
   for (const auto& [bound, storage_id] : partitions) {
-    if (bound.is_default || !bound.values.empty() || !CanSatisfy(bound, Comparison::kEqual, lower)) continue;
+    if (bound.is_default || !bound.values.empty() || !CanSatisfy(bound, Comparison::kEqual, lower))
+      continue;
     lower = bound.upper;
-    if (lower.IsNull() || (!upper.IsNull() && !CanSatisfy({.lower = lower}, comparison, upper))) return true;
+    if (lower.IsNull() || (!upper.IsNull() && !CanSatisfy({.lower = lower}, comparison, upper)))
+      return true;
   }
   return false;
 }
 
 }  // namespace
 
-std::vector<PartitionStorage> ListPartitionStorage(const TableDefinition& table, const IndexDefinition* index) {
+std::vector<PartitionStorage> ListPartitionStorage(const TableDefinition& table,
+                                                   const IndexDefinition* index) {
   std::vector<PartitionStorage> result;
   result.reserve(table.partitions.size());
   for (const TableDefinition& partition : table.partitions)
-    result.push_back({partition.bound, index == nullptr ? partition.storage_id : partition.FindIndex(index->id)->storage_id});
+    result.push_back({partition.bound, index == nullptr
+                                           ? partition.storage_id
+                                           : partition.FindIndex(index->id)->storage_id});
   return result;
 }
 
@@ -116,28 +128,36 @@ std::vector<StorageId> PartitionScan::SelectStorage(const EvaluationContext& con
     if (!value.IsOk()) continue;
     if (value->IsNull() || (is_array && value->GetKind() != ValueKind::kArray)) return {};
     const auto add_match = [&](const PartitionStorage* partition) {
-      if (partition != nullptr && match_counts[partition - partitions.data()] == condition_count) ++match_counts[partition - partitions.data()];
+      if (partition != nullptr && match_counts[partition - partitions.data()] == condition_count)
+        ++match_counts[partition - partitions.data()];
     };
     if (comparison == kEqual) {
-      for (const Value& key : is_array ? RowView(value->AsArray().elements) : RowView(&*value, 1)) add_match(FindPartition(partitions, key));
+      for (const Value& key : is_array ? RowView(value->AsArray().elements) : RowView(&*value, 1))
+        add_match(FindPartition(partitions, key));
     } else {
       for (const PartitionStorage& partition : partitions) {
-        if (partition.bound.is_default || CanSatisfy(partition.bound, comparison, *value)) add_match(&partition);
+        if (partition.bound.is_default || CanSatisfy(partition.bound, comparison, *value))
+          add_match(&partition);
       }
       if (comparison == kGreater || comparison == kGreaterOrEqual) lower = *value;
-      if (comparison == kLess || comparison == kLessOrEqual) std::tie(upper, upper_comparison) = std::tie(*value, comparison);
+      if (comparison == kLess || comparison == kLessOrEqual)
+        std::tie(upper, upper_comparison) = std::tie(*value, comparison);
     }
     ++condition_count;
   }
   std::vector<StorageId> storage_ids;
   for (size_t index = 0; index < partitions.size(); ++index) {
-    if (match_counts[index] == condition_count && !(partitions[index].bound.is_default && AreValuesCovered(partitions, lower, upper_comparison, upper)))
+    if (match_counts[index] == condition_count &&
+        !(partitions[index].bound.is_default &&
+          AreValuesCovered(partitions, lower, upper_comparison, upper)))
       storage_ids.push_back(partitions[index].storage_id);
   }
   return storage_ids;
 }
 
-std::unique_ptr<RowCursor> OpenPartitionCursor(ShardAccess& shard, KeyRange range, std::vector<StorageId> storage_ids, bool is_ordered) {
+std::unique_ptr<RowCursor> OpenPartitionCursor(ShardAccess& shard, KeyRange range,
+                                               std::vector<StorageId> storage_ids,
+                                               bool is_ordered) {
   if (is_ordered) return std::make_unique<MergingCursor>(shard, range, storage_ids);
   return std::make_unique<ConcatenatingCursor>(shard, std::move(range), std::move(storage_ids));
 }

@@ -16,7 +16,8 @@ struct PartitionStorage {
 };
 
 // `index` belongs to `table`, or is null for its rows.
-std::vector<PartitionStorage> ListPartitionStorage(const TableDefinition& table, const IndexDefinition* index);
+std::vector<PartitionStorage> ListPartitionStorage(const TableDefinition& table,
+                                                   const IndexDefinition* index);
 
 struct PartitionScan {
   // A comparison of the partition column that every needed row satisfies.
@@ -38,6 +39,7 @@ struct PartitionScan {
 };
 
 // Reads `range` with each of `storage_ids` in place of its own.
-std::unique_ptr<RowCursor> OpenPartitionCursor(ShardAccess& shard, KeyRange range, std::vector<StorageId> storage_ids, bool is_ordered);
+std::unique_ptr<RowCursor> OpenPartitionCursor(ShardAccess& shard, KeyRange range,
+                                               std::vector<StorageId> storage_ids, bool is_ordered);
 
 }  // namespace snapshard::sql

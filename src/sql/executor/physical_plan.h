@@ -116,8 +116,8 @@ struct Scan {
   std::shared_ptr<const TableDefinition> table;
   const IndexDefinition* index = nullptr;
 
-  SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
-                   is_reverse, fetches_rows, is_repeated, columns, yields_key)
+  SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key,
+                   is_point, is_reverse, fetches_rows, is_repeated, columns, yields_key)
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.

@@ -14,7 +14,8 @@ constexpr size_t kMaxSkippedRowCount = 128;
 
 void RangeReader::StartRange(KeyRange range) {
   const bool is_ascending = !range.is_reverse && range.begin >= previous_end_ &&
-      (!is_shared_ || range.begin.compare(0, sizeof(StorageId), range_.begin, 0, sizeof(StorageId)) == 0);
+                            (!is_shared_ || range.begin.compare(0, sizeof(StorageId), range_.begin,
+                                                                0, sizeof(StorageId)) == 0);
   if (is_shared_ && !is_ascending) StopSharing();
   ascending_range_count_ = is_ascending ? ascending_range_count_ + 1 : 0;
   // A single range is the common case, and needs no copy of its end.

@@ -145,10 +145,11 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     if (!std::exchange(is_range_started_, true)) {
       const std::string& prefix = MakePrefix(next_prefix_);
       KeyRange range{.begin = prefix + begin_suffix_,
-                         .end = prefix + end_suffix_,
-                         .is_reverse = operation_.is_reverse};
+                     .end = prefix + end_suffix_,
+                     .is_reverse = operation_.is_reverse};
       if (storage_ids_.size() > 1) {
-        reader.StartCursor(OpenPartitionCursor(*state_.shard, std::move(range), storage_ids_, operation_.partitions->is_ordered));
+        reader.StartCursor(OpenPartitionCursor(*state_.shard, std::move(range), storage_ids_,
+                                               operation_.partitions->is_ordered));
       } else {
         reader.StartRange(std::move(range));
       }

@@ -25,9 +25,13 @@ bool IsWellFormed(const TableDefinition& table) {
   };
   const auto is_valid_partition = [&](const TableDefinition& partition) {
     return partition.columns.size() == column_count && IsWellFormed(partition) &&
-           std::ranges::all_of(table.indexes, [&](const auto& index) { return partition.FindIndex(index.id) != nullptr; });
+           std::ranges::all_of(table.indexes, [&](const auto& index) {
+             return partition.FindIndex(index.id) != nullptr;
+           });
   };
-  if (table.IsPartitioned() && (*table.partition_column >= column_count || !std::ranges::all_of(table.partitions, is_valid_partition))) return false;
+  if (table.IsPartitioned() && (*table.partition_column >= column_count ||
+                                !std::ranges::all_of(table.partitions, is_valid_partition)))
+    return false;
   return (table.IsReplicated() || *table.distribution_column < column_count) &&
          std::ranges::all_of(table.indexes, is_valid_index) &&
          std::ranges::count(table.domain_checks, nullptr) == 0 &&
@@ -97,19 +101,23 @@ void StoredTable::DecodeFrom(Decoder& decoder) {
   if (!decoder.HasFailed()) *this = StoredTable(std::move(definition));
 }
 
-Result<const StoredTable*> StoredTable::GetPartitionOfRow(RowView row, const EvaluationContext& context) const {
+Result<const StoredTable*> StoredTable::GetPartitionOfRow(RowView row,
+                                                          const EvaluationContext& context) const {
   const TableDefinition& table = GetDefinition();
   if (!table.IsPartitioned()) return this;
   if (const auto* partition = FindPartition(table.partitions, row[*table.partition_column]))
     return &state_->partitions[partition - table.partitions.data()];
-  return AddFailingRow(MakeError(sql_state::kCheckViolation, R"(no partition of relation "{}" found for row)", table.name), row, context);
+  return AddFailingRow(MakeError(sql_state::kCheckViolation,
+                                 R"(no partition of relation "{}" found for row)", table.name),
+                       row, context);
 }
 
 Result<const StoredTable*> StoredTable::GetPartitionOfKey(std::string_view row_key) const {
   if (!GetDefinition().IsPartitioned()) return this;
   const auto entry = state_->partition_indexes.find(row_key.substr(0, sizeof(StorageId)));
   if (entry != state_->partition_indexes.end()) return &state_->partitions[entry->second];
-  return MakeError(sql_state::kDataCorrupted, "a row key belongs to no partition of table {}", GetDefinition().id);
+  return MakeError(sql_state::kDataCorrupted, "a row key belongs to no partition of table {}",
+                   GetDefinition().id);
 }
 
 bool StoredTable::UsesSettings() const {
@@ -181,9 +189,13 @@ Status StoredTable::CheckRow(RowView row, const EvaluationContext& context,
     return AddFailingRow(std::move(error), row, context);
   }
   if (table.partition_condition == nullptr) return {};
-  ASSIGN_OR_RETURN(const bool is_within_bound, EvaluatePredicate(*table.partition_condition, row, context));
+  ASSIGN_OR_RETURN(const bool is_within_bound,
+                   EvaluatePredicate(*table.partition_condition, row, context));
   if (is_within_bound) return {};
-  return AddFailingRow(MakeError(sql_state::kCheckViolation, R"(new row for relation "{}" violates partition constraint)", table.name), row, context);
+  return AddFailingRow(
+      MakeError(sql_state::kCheckViolation,
+                R"(new row for relation "{}" violates partition constraint)", table.name),
+      row, context);
 }
 
 void StoredTable::ComputeRowKey(RowView row, std::string& key) const {

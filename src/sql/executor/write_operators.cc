@@ -139,9 +139,11 @@ class ComputeKeyOperator final : public PerRowOperator<physical::ComputeKey> {
  private:
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
     StartKey(operation_.storage_id, key_);
-    if (!operation_.partitions.empty() && operation_.partition_part_index < operation_.parts.size()) {
+    if (!operation_.partitions.empty() &&
+        operation_.partition_part_index < operation_.parts.size()) {
       const Value& value = row[operation_.parts[operation_.partition_part_index].position];
-      if (const auto* partition = FindPartition(operation_.partitions, value)) StartKey(partition->storage_id, key_);
+      if (const auto* partition = FindPartition(operation_.partitions, value))
+        StartKey(partition->storage_id, key_);
     }
     for (const OrderedPosition& part : operation_.parts) {
       AppendKey(row[part.position], part.order, key_);
@@ -227,7 +229,8 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
     const TableDefinition& table = operation_.table.GetDefinition();
     Row new_row(table.columns.size());
     AssignColumns(operation_.values, row, new_row);
-    CO_ASSIGN_OR_RETURN(const StoredTable* partition, operation_.table.GetPartitionOfRow(new_row, state_.context));
+    CO_ASSIGN_OR_RETURN(const StoredTable* partition,
+                        operation_.table.GetPartitionOfRow(new_row, state_.context));
     const IndexDefinition& index = *partition->GetDefinition().FindIndex(operation_.index_id);
     // As in PostgreSQL, the proposed row must be valid even if it is not inserted.
     const auto is_assigned = [](ColumnPosition) { return true; };
@@ -325,7 +328,8 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
   // An update stays in its partition, because the partition column is a moving position.
   Result<const StoredTable*> FindRowPartition(RowView input) {
     const StoredTable& parent = operation_.table;
-    if (operation_.kind != WriteKind::kInsert) return parent.GetPartitionOfKey(input[*operation_.key].AsString());
+    if (operation_.kind != WriteKind::kInsert)
+      return parent.GetPartitionOfKey(input[*operation_.key].AsString());
     row_.resize(parent.GetDefinition().columns.size());
     AssignColumns(operation_.values, input, row_);
     return parent.GetPartitionOfRow(row_, state_.context);
@@ -430,7 +434,10 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     const StoredTable& table = *partition_;
     for (const IndexDefinition& index : table.GetDefinition().indexes) {
       if (index.is_clustered || index.is_global ||
-          std::ranges::count(operation_.skipped_index_ids, table.GetDefinition().id == operation_.table.GetDefinition().id ? index.id : index.parent_id) > 0)
+          std::ranges::count(operation_.skipped_index_ids,
+                             table.GetDefinition().id == operation_.table.GetDefinition().id
+                                 ? index.id
+                                 : index.parent_id) > 0)
         continue;
       std::optional<IndexEntry> old_entry;
       std::optional<IndexEntry> new_entry;
@@ -465,11 +472,13 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
   Task<Result<bool>> HandleRow(std::span<Value> row) override {
     row_.resize(operation_.table.GetDefinition().columns.size());
     AssignColumns(operation_.values, row, row_);
-    CO_ASSIGN_OR_RETURN(const StoredTable* partition, operation_.table.GetPartitionOfRow(row_, state_.context));
+    CO_ASSIGN_OR_RETURN(const StoredTable* partition,
+                        operation_.table.GetPartitionOfRow(row_, state_.context));
     const StoredTable& table = *partition;
     const IndexDefinition& index = *table.GetDefinition().FindIndex(operation_.index_id);
     row_key_ = row[operation_.key].AsString();
-    if (partition != &operation_.table) ReplaceStorageId(table.GetDefinition().storage_id, row_key_);
+    if (partition != &operation_.table)
+      ReplaceStorageId(table.GetDefinition().storage_id, row_key_);
     auto result = table.ComputeEntry(index, row_, row_key_, state_.context);
     if (operation_.action == EntryAction::kDelete)
       result = IgnoreStaleKeyError(index, std::move(result));

@@ -39,7 +39,8 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_DropOf, "OF"},
       {AT_ReplicaIdentity, "REPLICA IDENTITY"},
       {AT_NoForceRowSecurity, "ROW LEVEL SECURITY"},
-      {AT_GenericOptions, "OPTIONS"}, {AT_DetachPartitionFinalize, "DETACH PARTITION FINALIZE"}};
+      {AT_GenericOptions, "OPTIONS"},
+      {AT_DetachPartitionFinalize, "DETACH PARTITION FINALIZE"}};
   for (const auto& [last_type, name] : kNamesByLastType) {
     if (type <= last_type) return name;
   }
@@ -56,11 +57,14 @@ ast::Ddl TreeConverter::ConvertCreateTable(const CreateStmt& node) {
                          .has_if_not_exists = node.if_not_exists,
                          .distribution = TakeDistribution()};
   if (node.partspec != nullptr) ConvertPartitionKey(*node.partspec, table);
-  if (node.partbound != nullptr) table.partition_of = ConvertPartition(*GetElements<RangeVar>(node.inhRelations)[0], node.partbound);
+  if (node.partbound != nullptr)
+    table.partition_of =
+        ConvertPartition(*GetElements<RangeVar>(node.inhRelations)[0], node.partbound);
   RefuseIf(node.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
   CheckStorageOptions(node.options, node.tablespacename);
   for (const Node* element : GetElements(node.tableElts)) {
-    RefuseIf(node.partbound != nullptr && element->type == T_ColumnDef, "PARTITION OF with options for a column");
+    RefuseIf(node.partbound != nullptr && element->type == T_ColumnDef,
+             "PARTITION OF with options for a column");
     if (HasFailed()) break;
     if (element->type == T_ColumnDef) {
       table.columns.push_back(ConvertColumn(CastNode<ColumnDef>(element), table.constraints));
@@ -87,18 +91,22 @@ void TreeConverter::ConvertPartitionKey(const PartitionSpec& node, ast::CreateTa
   const std::string strategy = node.strategy;
   RefuseIf(strategy != "list" && strategy != "range", "PARTITION BY " + strategy);
   const PartitionElem& key = *GetElements<PartitionElem>(node.partParams)[0];
-  RefuseIf(list_length(node.partParams) > 1 || key.name == nullptr || key.collation != nullptr || key.opclass != nullptr, "a partition key other than one column");
+  RefuseIf(list_length(node.partParams) > 1 || key.name == nullptr || key.collation != nullptr ||
+               key.opclass != nullptr,
+           "a partition key other than one column");
   table.partition_column = ToText(key.name);
   table.is_list_partitioned = strategy == "list";
 }
 
-ast::Partition TreeConverter::ConvertPartition(const RangeVar& table, const PartitionBoundSpec* bound) {
+ast::Partition TreeConverter::ConvertPartition(const RangeVar& table,
+                                               const PartitionBoundSpec* bound) {
   ast::Partition partition{ConvertRelationName(table)};
   if (bound == nullptr) return partition;
   RefuseIf(bound->strategy == PARTITION_STRATEGY_HASH, "a hash partition");
   partition.is_list = bound->strategy == PARTITION_STRATEGY_LIST;
   for (const List* list : {bound->listdatums, bound->lowerdatums, bound->upperdatums}) {
-    for (const Node* value : GetElements(list)) partition.values.push_back(ConvertExpression(value));
+    for (const Node* value : GetElements(list))
+      partition.values.push_back(ConvertExpression(value));
   }
   return partition;
 }

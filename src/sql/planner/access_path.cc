@@ -104,11 +104,13 @@ class PathBuilder {
   }
 
   void AddPartitions(bool is_ordered, AccessPath& path) const {
-    PartitionScan& scan = path.scan.partitions.emplace(ListPartitionStorage(table_, path.scan.index));
+    PartitionScan& scan =
+        path.scan.partitions.emplace(ListPartitionStorage(table_, path.scan.index));
     scan.is_ordered = is_ordered;
     if (!is_ordered) path.order.clear();
     for (const KeyCondition& condition : conditions_) {
-      if (condition.keys.size() == 1 && GetColumn(condition.keys[0]) == source_.columns[*table_.partition_column])
+      if (condition.keys.size() == 1 &&
+          GetColumn(condition.keys[0]) == source_.columns[*table_.partition_column])
         scan.conditions.push_back({condition.comparison, condition.values[0], condition.is_array});
     }
   }

@@ -84,7 +84,9 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
   for (const TableDefinition& partition : change.table->partitions) {
     const bool can_enter = AffectsColumns(change, {&*change.table->partition_column, 1});
     for (const ForeignKeyDefinition& key : partition.foreign_keys) {
-      if (change.new_row && partition.OwnsKey(key) && (can_enter || AffectsColumns(change, key.columns))) AddOutgoingKey(plan, change, key);
+      if (change.new_row && partition.OwnsKey(key) &&
+          (can_enter || AffectsColumns(change, key.columns)))
+        AddOutgoingKey(plan, change, key);
     }
   }
   for (const IndexDefinition& index : change.table->indexes) {
@@ -115,7 +117,9 @@ ForeignKeyPlanner::StepKind ForeignKeyPlanner::GetNewKeyStepKind(const ForeignKe
 
 void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
                                        const ForeignKeyDefinition& key) {
-  Step step{.key = key, .child = GetTable(key.table_id, change), .parent = GetTable(key.referenced_table_id, change)};
+  Step step{.key = key,
+            .child = GetTable(key.table_id, change),
+            .parent = GetTable(key.referenced_table_id, change)};
   std::vector<ColumnId> values = SelectColumns(*change.new_row, key.columns);
   const bool is_cascaded = current_action_ != nullptr && current_action_->key.id == key.id &&
                            current_action_->GetAction() == ReferentialAction::kCascade;
@@ -123,8 +127,10 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   ExpressionPtr is_changed =
       is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
   if (step.child->parent_id == change.table->id) {
-    const ExpressionPtr is_moved = MakeChangeCondition(builder_, change, {&*change.table->partition_column, 1});
-    is_changed = MakeAnd({MakeOr({is_changed, is_moved}), BindToColumns(step.child->partition_condition, change.new_row->columns)});
+    const ExpressionPtr is_moved =
+        MakeChangeCondition(builder_, change, {&*change.table->partition_column, 1});
+    is_changed = MakeAnd({MakeOr({is_changed, is_moved}),
+                          BindToColumns(step.child->partition_condition, change.new_row->columns)});
   }
   const std::vector<ExpressionPtr> not_null_tests = MakeNullTests(values, false);
   if (key.is_match_full && values.size() > 1) {

@@ -123,7 +123,8 @@ void AddMovedRowId(PlanBuilder& builder, Subplan& plan, RowChange& change) {
   RowImage& row = *change.new_row;
   const ExpressionPtr unchanged_key = analysis.MakeReference(*row.key);
   AddRowKey(builder, plan, *change.table, row);
-  const ExpressionPtr is_moved = MakeGuard({change.is_update, MakeChangeCondition(builder, change, ListMovingPositions(change))});
+  const ExpressionPtr is_moved = MakeGuard(
+      {change.is_update, MakeChangeCondition(builder, change, ListMovingPositions(change))});
   const ExpressionPtr key =
       MakeConditional(is_moved, analysis.MakeReference(*row.key), unchanged_key);
   row.key = builder.ComputeColumns(plan, {&key, 1}).front();
@@ -229,8 +230,10 @@ std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
   return {positions.begin(), positions.end()};
 }
 
-physical::ComputeKey MakeKeyComputation(const TableDefinition& table, const IndexDefinition& index, const RowImage& row) {
-  physical::ComputeKey key{.storage_id = index.storage_id, .partitions = ListPartitionStorage(table, &index)};
+physical::ComputeKey MakeKeyComputation(const TableDefinition& table, const IndexDefinition& index,
+                                        const RowImage& row) {
+  physical::ComputeKey key{.storage_id = index.storage_id,
+                           .partitions = ListPartitionStorage(table, &index)};
   for (const IndexKey& part : index.keys) {
     if (part.GetColumn() == table.partition_column) key.partition_part_index = key.parts.size();
     key.parts.push_back({row.columns[*part.GetColumn()], part.order});
@@ -362,7 +365,8 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   }
   if (change.new_row) AddNewKeys(builder, plan, change, /*is_delayed=*/false);
   if (change.insertion_time != InsertionTime::kWithRow) AddInsertionStep(builder, plan, change);
-  if (!table.foreign_keys.empty() || table.IsPartitioned() || !table.incoming_foreign_keys.empty() ||
+  if (!table.foreign_keys.empty() || table.IsPartitioned() ||
+      !table.incoming_foreign_keys.empty() ||
       std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
   }

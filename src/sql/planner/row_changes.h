@@ -52,7 +52,8 @@ std::vector<ColumnPosition> ListEntryPositions(const TableDefinition& table,
                                                const IndexDefinition& index);
 
 // Computes the key of `row` in a unique index of plain columns.
-physical::ComputeKey MakeKeyComputation(const TableDefinition& table, const IndexDefinition& index, const RowImage& row);
+physical::ComputeKey MakeKeyComputation(const TableDefinition& table, const IndexDefinition& index,
+                                        const RowImage& row);
 // Adds the key of `row`: that of its clustered index, or else a new row ID.
 void AddRowKey(PlanBuilder& builder, Subplan& plan, const TableDefinition& table, RowImage& row);
 

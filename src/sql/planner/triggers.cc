@@ -127,20 +127,30 @@ class EventPlanner {
   // PostgreSQL fires the row triggers of a deletion and an insertion for such a row.
   void RefusePartitionChange() {
     const ColumnPosition position = *table_.partition_column;
-    if (std::ranges::count(change_.assigned_positions, position) == 0 || std::ranges::none_of(table_.triggers, [](const TriggerDefinition& trigger) {
-          return trigger.IsEnabled() && trigger.Has(kRow) && trigger.flags != (kRow | kBefore | kUpdate);
+    if (std::ranges::count(change_.assigned_positions, position) == 0 ||
+        std::ranges::none_of(table_.triggers, [](const TriggerDefinition& trigger) {
+          return trigger.IsEnabled() && trigger.Has(kRow) &&
+                 trigger.flags != (kRow | kBefore | kUpdate);
         }))
       return;
     const auto make_name = [&](const RowImage& row) {
       return MakePartitionName(table_, builder_.GetAnalysis().MakeReference(row.columns[position]));
     };
-    const ExpressionPtr is_moved = MakeComparison(Comparison::kNotEqual, make_name(*change_.old_row), make_name(*change_.new_row));
-    builder_.AddApply(plan_, physical::ApplyKind::kLeft, ApplyGuard(change_.is_update, is_moved, MakeBoolConstant(false)), [&] {
-      Subplan row = builder_.MakeSingleRow();
-      builder_.AddNode(row, physical::RaiseError{.error = MakeError(sql_state::kFeatureNotSupported,
-          R"(moving a row to another partition is not supported, because table "{}" has row triggers)", table_.name)});
-      return row;
-    });
+    const ExpressionPtr is_moved = MakeComparison(
+        Comparison::kNotEqual, make_name(*change_.old_row), make_name(*change_.new_row));
+    builder_.AddApply(
+        plan_, physical::ApplyKind::kLeft,
+        ApplyGuard(change_.is_update, is_moved, MakeBoolConstant(false)), [&] {
+          Subplan row = builder_.MakeSingleRow();
+          builder_.AddNode(
+              row,
+              physical::RaiseError{
+                  .error = MakeError(
+                      sql_state::kFeatureNotSupported,
+                      R"(moving a row to another partition is not supported, because table "{}" has row triggers)",
+                      table_.name)});
+          return row;
+        });
   }
 
   void AddTransitionRows(Event event) {

@@ -95,7 +95,8 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
 std::string DefinitionFormatter::FormatIndex(const IndexDefinition& index) const {
   return fmt::format(
       "CREATE {}INDEX {} ON {}{} USING btree {}{}{}",
-      index.is_unique || index.is_deferrable ? "UNIQUE " : "", QuoteIdentifier(index.name), table_.IsPartitioned() ? "ONLY " : "",
+      index.is_unique || index.is_deferrable ? "UNIQUE " : "", QuoteIdentifier(index.name),
+      table_.IsPartitioned() ? "ONLY " : "",
       FormatRelationName(catalog_, is_pretty_ ? access_ : AccessContext{.search_path = {}},
                          {.table = &table_}),
       FormatIndexColumns(index), FormatNullTreatment(index),

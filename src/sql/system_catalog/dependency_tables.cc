@@ -57,7 +57,8 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
     if (const IndexDefinition* parent = writer.GetCatalog().FindRelation(index.parent_id).index) {
       AddDependency(writer, {kClassTableId, index.id}, {kClassTableId, parent->id}, kPartition);
       if (index.constraint_id != 0)
-        AddDependency(writer, {kConstraintTableId, index.constraint_id}, {kConstraintTableId, parent->constraint_id}, kPartition);
+        AddDependency(writer, {kConstraintTableId, index.constraint_id},
+                      {kConstraintTableId, parent->constraint_id}, kPartition);
     }
     if (index.constraint == IndexConstraint::kNone) {
       AddDependency(writer, {kClassTableId, index.id}, address, kAutomatic);

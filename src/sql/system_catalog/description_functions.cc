@@ -331,8 +331,7 @@ void AddFormatters(FunctionSet& set) {
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
 // one. A size is NULL because it is not tracked.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
-  for (const char* name :
-       {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"}) {
+  for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   set.AddDefinition("pg_get_ruledef", {kOid, kBool}, kText, CallScalar<ReturnNull>,

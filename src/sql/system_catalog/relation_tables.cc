@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/catalog/partitions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
@@ -28,7 +28,8 @@ std::vector<Relation> ListRelations(const Catalog& catalog) {
 }
 
 std::string_view GetKindLetter(const Relation& relation) {
-  if (relation.table != nullptr && relation.table->IsPartitioned()) return relation.IsTable() ? "p" : "I";
+  if (relation.table != nullptr && relation.table->IsPartitioned())
+    return relation.IsTable() ? "p" : "I";
   if (relation.index != nullptr) return "i";
   if (relation.sequence != nullptr) return "S";
   const bool is_system_view =
@@ -159,7 +160,7 @@ void WriteKeyConstraint(RowWriter& writer, const TableDefinition& table,
                  {"convalidated", index.state == BuildState::kValid},
                  {"conrelid", table.id},
                  {"conindid", index.id},
-{"conislocal", index.parent_id == 0},
+                 {"conislocal", index.parent_id == 0},
                  {"connoinherit", true},
                  {"conkey", Value::FromArray(ListKeyNumbers(index))}});
 }
@@ -178,7 +179,7 @@ void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefi
                  {"convalidated", check.state == BuildState::kValid},
                  {"conrelid", table.id},
                  {"conkey", ListColumnNumbers(positions)},
-{"conislocal", check.parent_id == 0},
+                 {"conislocal", check.parent_id == 0},
                  {"conbin", FormatTree(writer, table, check.condition)}});
 }
 
@@ -220,13 +221,16 @@ void WriteClasses(RowWriter& writer) {
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
          {"relam", relation.index != nullptr ? kBtreeMethodId
-                   : kind == "r" ? kHeapMethodId
-                                 : 0},
+                   : kind == "r"             ? kHeapMethodId
+                                             : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
-{"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
-{"relispartition", is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
-{"relpartbound", is_partition ? Value::FromString(FormatPartitionBound(writer.GetCatalog(), *table, writer.GetSettings())) : Value()},
+         {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
+         {"relispartition",
+          is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
+         {"relpartbound", is_partition ? Value::FromString(FormatPartitionBound(
+                                             writer.GetCatalog(), *table, writer.GetSettings()))
+                                       : Value()},
          {"relhasrules", relation.view != nullptr},
          {"relnatts", ListColumns(relation).size()},
          {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
@@ -236,10 +240,11 @@ void WriteClasses(RowWriter& writer) {
          {"relhastriggers",
           table != nullptr && !(table->foreign_keys.empty() && table->triggers.empty() &&
                                 table->incoming_foreign_keys.empty())},
-         {"relacl", relation.index != nullptr ? Value()
-                                : FormatAccessList(writer.GetHost(), object,
-                                                   kind == "S" ? kAllSequencePrivileges
-                                                               : kAllTablePrivileges)}});
+         {"relacl",
+          relation.index != nullptr
+              ? Value()
+              : FormatAccessList(writer.GetHost(), object,
+                                 kind == "S" ? kAllSequencePrivileges : kAllTablePrivileges)}});
   }
 }
 
@@ -268,7 +273,7 @@ void WriteAttributes(RowWriter& writer) {
                                                                       : "d"},
            {"attgenerated", column.is_generated ? "s" : ""},
            {"attisdropped", column.is_dropped},
-{"attislocal", !relation.IsTable() || relation.table->parent_id == 0},
+           {"attislocal", !relation.IsTable() || relation.table->parent_id == 0},
            {"attcollation", GetCollationId(column.type, column.collation)},
            {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }

@@ -137,7 +137,7 @@ void WriteTriggers(RowWriter& writer) {
       writer.AddRow({{"oid", trigger.id},
                      {"tgrelid", table->id},
                      {"tgparentid", trigger.parent_id},
-{"tgname", trigger.name},
+                     {"tgname", trigger.name},
                      {"tgfoid", trigger.routine_id},
                      {"tgtype", trigger.flags},
                      {"tgenabled", std::string(1, static_cast<char>(trigger.firing_mode))},

@@ -186,7 +186,8 @@ Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
     const bool writes = (access.kinds & TableAccess::kWrite) != 0;
     if (!writes && (!has_queued_insertions_ || read_view_ != nullptr)) continue;
     for (const TableAccess& enclosing : enclosing_accesses_.GetAccesses()) {
-      if (get_root_id(enclosing.table_id) != get_root_id(access.table_id) || (enclosing.kinds & TableAccess::kWrite) == 0)
+      if (get_root_id(enclosing.table_id) != get_root_id(access.table_id) ||
+          (enclosing.kinds & TableAccess::kWrite) == 0)
         continue;
       return MakeError(sql_state::kFeatureNotSupported,
                        R"(a function cannot {} table "{}" while its calling statement modifies {})",
