@@ -65,6 +65,7 @@ class PendingChecks {
   void MarkAsChecked(ObjectId key_id);
 
   void AddEvent(TriggerEvent event);
+  const std::vector<TriggerEvent>& GetEvents() const { return events_; }
   size_t GetEventCount() const { return events_.size(); }
   // Returns nothing if the event has fired or stays deferred. Otherwise it counts as fired.
   std::optional<TriggerEvent> TakeEventIfDue(size_t index, bool is_commit);

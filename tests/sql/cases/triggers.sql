@@ -55,6 +55,8 @@ begin;
 insert into entries values (4, 1, 2, 7);
 insert into entries values (5, 2, 2, -7);
 commit;
+-- let pending: alter table entries add note text ; truncate entries ; drop table entries ; alter table entries disable trigger check_batch
+insert into entries values (90, 1, 90, 1); ${pending};
 insert into entries values (5, 2, 2, -7), (6, 1, 3, 0) on conflict (id) do update set amount = excluded.amount;
 update accounts set id = 12 where id = 2;
 delete from accounts where id <> 1 returning id;
