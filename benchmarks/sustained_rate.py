@@ -8,17 +8,16 @@ The exit status is 1 after a failed check or another error.
 """
 
 import argparse
-import contextlib
-import json
+import functools
 import sys
 from collections import defaultdict
-from pathlib import Path
 
-from commands import BenchmarkError, run_command
-from local_cluster import Json
-from options import DEFAULT_BINARY, add_integer_options
-from servers import Server, start_postgres, start_snapshard
+import wallet_comparison
+from commands import BenchmarkError
+from options import add_integer_options
+from servers import Server
 from system_comparison import add_system_options, print_table
+from wallet_comparison import add_load_options, start_wallet_server
 
 
 def parse_options() -> argparse.Namespace:
@@ -26,48 +25,23 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_system_options(parser)
-    parser.add_argument("--client", type=Path, default=DEFAULT_BINARY, help="the load generator")
+    add_load_options(parser)
     add_integer_options(
         parser,
         ("--limit-ms", 50, "of the transfer p99"),
-        ("--accounts", 4_000_000, "number of accounts"),
         ("--first-percent", 100, "the first rate, in percent of a closed loop's throughput"),
         ("--step", 5, "percentage points by which each further rate is lower"),
-        ("--warmup", 2, "seconds before each measurement"),
         ("--duration", 10, "measured seconds of each rate"),
-        ("--threads", 10, "of the load generator; each carries about 8,000 transactions/s"),
         ("--snapshard-clients", 1000, "connections"),
         ("--postgres-clients", 200, "connections"),
     )
     return parser.parse_args()
 
 
-def start_server(
-    system: str, options: argparse.Namespace
-) -> contextlib.AbstractContextManager[Server]:
-    if system != "postgres":
-        return start_snapshard(
-            Path(system), "--port", options.port, "--groups", 4, "--coordinators", 2
-        )
-    settings = {
-        "shared_buffers": "8GB",
-        "max_connections": str(options.postgres_clients + 20),
-        "synchronous_standby_names": "ANY 2 (*)",
-    }
-    return start_postgres(options.port, 2, settings)
-
-
 def measure_system(system: str, server: Server, options: argparse.Namespace) -> dict[str, str]:
     """Returns the system's cell in each row of the table."""
     client_count = options.postgres_clients if system == "postgres" else options.snapshard_clients
-
-    def run_wallet(*arguments: object) -> Json:
-        output = run_command(
-            options.client, "bench", "wallet", "--url", " ".join(server.urls), "--json", "--quiet",
-            "--accounts", options.accounts, "--threads", options.threads, *arguments,
-        )  # fmt: skip
-        result: Json = json.loads(output)
-        return result
+    run_wallet = functools.partial(wallet_comparison.run_wallet, server, options)
 
     def is_sustained(rate: int) -> bool:
         result = run_wallet(
@@ -101,8 +75,8 @@ def main() -> None:
     options = parse_options()
     results = defaultdict(list)
     for system in options.systems * options.rounds:
-        with start_server(system, options) as server:
-            cells = measure_system(system, server.with_sslmode("require"), options)
+        with start_wallet_server(system, options.port, options.postgres_clients, 2) as server:
+            cells = measure_system(system, server, options)
         for name, cell in cells.items():
             results[name, system].append(cell)
     print_table(options.systems, results)

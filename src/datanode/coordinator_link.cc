@@ -264,6 +264,14 @@ Status CoordinatorLink::Handle(const protocol::Proceed& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::HandOverLocks& message) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
+    transaction->handover.is_requested = true;
+    context_.transactions.GetHandovers().HandOverLocks(*transaction);
+  }
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Cancel& message) {
   if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
     entry->second->Cancel();

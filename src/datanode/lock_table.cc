@@ -1,11 +1,11 @@
 #include "datanode/lock_table.h"
 
-#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <ranges>
 
 #include "common/metrics.h"
 
@@ -17,6 +17,11 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 // Bounds the aborts that one abort causes, and the work of a reader that skips the chain's
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
+// The next holder runs its fragment once for each combination of their outcomes.
+constexpr size_t kMaxHandoverCount = 6;
+// This many waiters in a row can get a lock that is handed over before an older one in another
+// mode.
+constexpr uint8_t kMaxBatchSize = 16;
 constexpr size_t kMaxBlockerCandidateCount = 32;
 constexpr size_t kMaxRevokedClaimCount = 256;
 // The locks of an owner with up to this many are found without the table.
@@ -108,9 +113,25 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
+bool IsHandedOver(const LockHolder& holder) {
+  return holder.owner->has_handed_over && holder.mode >= LockMode::kNoKeyUpdate;
+}
+
+// A row with a handover has no chain and no claim.
+auto GetExclusiveHolders(const RowLock& lock) {
+  return lock.holders | std::views::take_while([](const LockHolder& holder) {
+           return holder.mode >= LockMode::kNoKeyUpdate &&
+                  holder.owner->chain_position == LockOwner::kNotChained;
+         });
+}
+
+size_t CountHandovers(const RowLock& lock) {
+  return std::ranges::count_if(GetExclusiveHolders(lock), IsHandedOver);
+}
+
 bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
   return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims
-                                 : bypass != LockBypass::kNone && IsChainMember(holder);
+                                 : bypass >= LockBypass::kChain && IsChainMember(holder);
 }
 
 bool IsOwnLock(const LockOwner& holder, const LockOwner& requester) {
@@ -129,7 +150,8 @@ void VisitConflictingOwners(const LockRequest& request, LockBypass bypass, auto 
     if (IsBypassed(*holder, bypass)) {
       const LockOwner before_chain{.chain_position = 0};
       holder = holders.lower_bound({&before_chain, holder->mode});
-    } else if (IsOwnLock(*owner, *request.owner)) {
+    } else if (IsOwnLock(*owner, *request.owner) ||
+               (bypass == LockBypass::kHandover && IsHandedOver(*holder))) {
       ++holder;
     } else {
       if (!visit(owner)) return;
@@ -149,8 +171,18 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass byp
   return earliest;
 }
 
-bool CanJoinChain(const LockRequest& request) {
+bool CanTakeOver(const LockRequest& request) {
   RowLock& lock = *request.lock;
+  for (auto head = lock.waiters.begin(); head != lock.waiters.end(); head = FindNextQueue(*head)) {
+    if (head->bypass != LockBypass::kHandover && head->owner->age < request.owner->age)
+      return false;
+  }
+  return CountHandovers(lock) <= kMaxHandoverCount;
+}
+
+bool CanBypassHolders(const LockRequest& request) {
+  RowLock& lock = *request.lock;
+  if (request.bypass == LockBypass::kHandover) return CanTakeOver(request);
   if (request.bypass == LockBypass::kChainAndClaimsAlways) return true;
   // A claim waits for a full chain later, when that wait cannot be part of a cycle.
   if ((request.bypass == LockBypass::kChain && lock.chain_length >= kMaxChainLength) ||
@@ -165,7 +197,7 @@ bool CanJoinChain(const LockRequest& request) {
 }
 
 bool IsGrantable(const LockRequest& request) {
-  const LockBypass bypass = CanJoinChain(request) ? request.bypass : LockBypass::kNone;
+  const LockBypass bypass = CanBypassHolders(request) ? request.bypass : LockBypass::kNone;
   return FindConflictingOwner(request, bypass) == nullptr;
 }
 
@@ -195,7 +227,19 @@ const LockOwner* FindFirstClaim(const RowLock& lock) {
   return first;
 }
 
-// Returns the oldest waiter that conflicts with no holder, or null.
+// FOR UPDATE must await the outcomes of earlier updates, so each change of the mode delays the row.
+bool ContinuesBatch(const LockRequest& request) {
+  const RowLock& lock = *request.lock;
+  return request.bypass == LockBypass::kHandover && request.mode == lock.batch_mode &&
+         lock.batch_size < kMaxBatchSize && CountHandovers(lock) > 0;
+}
+
+void AddToBatch(RowLock& lock, LockMode mode) {
+  if (std::exchange(lock.batch_mode, mode) != mode) lock.batch_size = 0;
+  if (lock.batch_size < kMaxBatchSize) ++lock.batch_size;
+}
+
+// Returns a waiter that conflicts with no holder, or null: the next of a batch, or else the oldest.
 LockRequest* FindGrantableWaiter(RowLock& lock) {
   LockRequest* oldest = nullptr;
   for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
@@ -209,6 +253,7 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
       continue;
     }
     position = FindNextQueue(head);
+    if (ContinuesBatch(head) && IsGrantable(head)) return &head;
     if (oldest != nullptr && oldest->owner->age <= head.owner->age) continue;
     if (IsGrantable(head)) oldest = &head;
   }
@@ -219,6 +264,7 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
 
 void LockTable::ServeWaiters(RowLock& lock) {
   while (LockRequest* request = FindGrantableWaiter(lock)) {
+    if (request->bypass == LockBypass::kHandover) AddToBatch(lock, request->mode);
     GrantLock(lock, *request->owner, request->mode);
     request->Complete(LockResult::kGranted);
   }
@@ -290,6 +336,21 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
 }
 
 void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
+
+void LockTable::HandOverLocks(LockOwner& owner) {
+  owner.has_handed_over = true;
+  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index)
+    ServeWaiters(*owner.acquisitions[index].lock);
+}
+
+absl::InlinedVector<const LockOwner*, 8> LockTable::ListExclusiveOwners(
+    std::string_view key) const {
+  absl::InlinedVector<const LockOwner*, 8> owners;
+  if (const RowLock* lock = FindLock({HashKey(key), key})) {
+    for (const LockHolder& holder : GetExclusiveHolders(*lock)) owners.push_back(holder.owner);
+  }
+  return owners;
+}
 
 void LockTable::OrderClaims(LockOwner& owner, std::optional<uint64_t> timestamp) {
   const uint64_t position =

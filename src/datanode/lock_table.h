@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 #include <boost/intrusive/set.hpp>
 
 #include <array>
@@ -48,6 +49,7 @@ struct LockOwner {
   bool is_reservation = false;
   bool is_revocable = false;                  // As in data_protocol::ReserveRow.
   bool is_releasing = false;                  // Its end or a rollback releases its locks in slices.
+  bool has_handed_over = false;               // From LockTable::HandOverLocks() until its outcome.
   bool closes_chains = false;                 // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Changed by AppendToChains() and OrderClaims().
@@ -83,6 +85,9 @@ enum class LockResult : uint8_t {
 // The exclusive holders that a request does not wait for.
 enum class LockBypass : uint8_t {
   kNone,
+  // Those that have handed their locks over, unless they are many, or an older request waits that
+  // has another bypass. The next values do not include this one.
+  kHandover,
   // These two apply unless the chain is closed, or an older request waits that bypasses less.
   kChain,
   kChainAndClaims,
@@ -126,6 +131,9 @@ struct RowLock {
   uint32_t chain_length = 0;
   uint32_t claim_count = 0;
   uint32_t closing_member_count = 0;  // The chain grows only while it is 0.
+  // Of the latest consecutive waiters with LockBypass::kHandover that got the lock in one mode.
+  LockMode batch_mode = LockMode::kNoKeyUpdate;
+  uint8_t batch_size = 0;
   // Never empty. Equal holders are a transaction and its spilled batches or late requests.
   absl::btree_multiset<LockHolder> holders;
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
@@ -170,6 +178,12 @@ class LockTable {
   // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
   // null.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
+
+  // Lets requests with LockBypass::kHandover share the exclusive locks of `owner`. Requires:
+  // `owner` acquires no further lock.
+  void HandOverLocks(LockOwner& owner);
+  // Returns the exclusive holders of `key`, unless they are chained or claims.
+  absl::InlinedVector<const LockOwner*, 8> ListExclusiveOwners(std::string_view key) const;
 
   // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
   // new lock, and the owners have the same ID and age.

@@ -78,9 +78,11 @@ struct Commit {
   TableIds read_table_ids;
   // For each participant that has logged something.
   boost::container::small_vector<WritePosition, 2> write_positions;
+  bool survives_predecessors = false;  // The abort of one only drops this request.
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
-  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions)
+  SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions,
+                         survives_predecessors)
 };
 
 // Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
@@ -170,6 +172,7 @@ enum class RejectionReason : uint8_t {
   kPredecessorAborted,
   kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
   kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
+  kDropped,        // Still in flight: a predecessor has aborted, and it has survives_predecessors.
 };
 
 struct Rejection {

@@ -174,6 +174,8 @@ class AccountChecker {
                      kInitialBalance + SumAmounts(own_tokens) + SumAmounts(expected_tokens)));
     if (newest != all_tokens.end())
       RETURN_IF_ERROR(order_.RequireVisibility(record, GetWriter(*newest), true, *newest));
+    if (newest != all_tokens.end() && reader.is_read_committed && !record.result.is_lost)
+      RETURN_IF_ERROR(order_.RequireCommitBefore(GetWriter(*newest), record.response_event));
     if (newest == all_tokens.begin()) return {};
     const Token next_token = *std::prev(newest);
     RETURN_IF_ERROR(order_.RequireVisibility(record, GetWriter(next_token), false, next_token));

@@ -152,6 +152,28 @@ Statements TransactionGenerator::GenerateTransfer() {
   return statements;
 }
 
+Statements TransactionGenerator::GenerateOrderedPayment() {
+  Statements statements = {{"SELECT pg_current_xact_id()"}};
+  for (const int64_t account_id : {1, 2}) {
+    if (random_.IsOneIn(3)) continue;
+    const Row update = GenerateUpdate(account_id, GenerateInteger(-max_amount_, max_amount_));
+    Statements step = {random_.IsOneIn(4)
+                           ? MakeAccountRead({&Row::id, account_id}, kLockAccountExclusive)
+                           : MakeAccountUpdate(update, /*returns_row=*/random_.IsOneIn(8))};
+    if (random_.IsOneIn(10)) AddSavepoint(step);
+    Append(statements, std::move(step));
+  }
+  if (random_.IsOneIn(6))
+    Append(statements, random_.IsOneIn(2) ? GenerateRead() : GenerateChange());
+  statements.push_back(MakeInsert(kEntries, GenerateNewRow(0)));
+  // Such a commit often aborts after it has handed its locks over.
+  if (random_.IsOneIn(3))
+    statements.push_back(
+        {fmt::format("SET LOCAL {}_timeout = {}", random_.IsOneIn(2) ? "lock" : "statement",
+                     GenerateInteger(1, 3))});
+  return statements;
+}
+
 Statements TransactionGenerator::GenerateAccountUpdate() {
   const int64_t amount = GenerateInteger(-max_amount_, max_amount_);
   const Row update = GenerateUpdate(ChooseAccount(), amount);

@@ -16,6 +16,8 @@ class TransactionGenerator {
 
   Statements GenerateTransaction();
   Statements GenerateTransfer();
+  // Locks its accounts in the order of their IDs, and is never whole at READ COMMITTED.
+  Statements GenerateOrderedPayment();
   Statements GenerateReport();
   // Reads every table, and through every key.
   Statements GenerateFullRead();

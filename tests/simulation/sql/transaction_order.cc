@@ -37,6 +37,15 @@ EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const Writ
   return transaction.end_event;
 }
 
+// A READ COMMITTED statement can return while the earlier holders of its transaction's locks
+// commit, if its result is the same under a later snapshot. AccountChecker requires each update
+// that a statement returns to have committed before the response.
+bool MayPrecedeItsSnapshot(const StatementRecord& record) {
+  const StatementType type = record.statement.type;
+  return !record.result.IsCompleted() ||
+         (type != StatementType::kRead && type != StatementType::kReadAccounts);
+}
+
 }  // namespace
 
 TransactionOrder::TransactionOrder(const History& history, const WriteIndex& writes) {
@@ -48,9 +57,10 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
       continue;
     }
     for (const StatementRecord& record : transaction.statements) {
-      instants_.push_back({record.request_event, record.result.is_lost
-                                                     ? GetEndDeadline(transaction, writes)
-                                                     : record.response_event});
+      instants_.push_back(
+          {record.request_event, record.result.is_lost || MayPrecedeItsSnapshot(record)
+                                     ? GetEndDeadline(transaction, writes)
+                                     : record.response_event});
       if (&record != &transaction.statements.front())
         CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
     }
