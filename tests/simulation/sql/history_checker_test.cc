@@ -139,6 +139,28 @@ TEST_P(SqlHistoryTest, ReadCommittedSnapshotGoesBackward) {
   ExpectVerdict({ReadAccount(1, "1 ")}, "isolation");
 }
 
+TEST_P(SqlHistoryTest, ReadCommittedLockReturnsAnUndecidedUpdate) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  if (Select(false, true))
+    AddRequest(successor, {ReadAccount(1, "1 ", kInitialBalance, kLockAccountExclusive)});
+  AddRequest(successor, {UpdateAccount(1, 2)});
+  AddTransaction({ReadAccount(1, "")});
+  End(writer);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedReadMissesTheEarlierWriterOfAnOwnRow) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1), UpdateAccount(2, 3)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  AddRequest(successor, {UpdateAccount(1, 2)});
+  AddRequest(successor, {ReadAccount(2, Select("3 ", ""))});
+  End(writer);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, "2 1 "), ReadAccount(2, "3 ")}, "isolation");
+}
+
 TEST_P(SqlHistoryTest, ReadCommittedStatementFailsOnAConcurrentUpdate) {
   Step update = Fail(MakeAccountUpdate({1, 0, 1}, false), sql_state::kSerializationFailure);
   update.result.status = MakeError(sql_state::kSerializationFailure, "due to concurrent update");

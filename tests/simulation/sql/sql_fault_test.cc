@@ -21,12 +21,30 @@ struct RunSummary {
   SNAPSHARD_FIELDS(violation, trace_hash, counts)
 };
 
+// Delays the commits of one coordinator at a time, so that the successors of handovers prepare
+// before their predecessors time out.
+void DelayCommits(SqlCluster& cluster) {
+  using namespace std::chrono_literals;
+  Simulation& simulation = cluster.simulation;
+  Random& random = simulation.GetRandom();
+  for (const Duration end_time = simulation.GetTime() + 4s; simulation.GetTime() < end_time;) {
+    SimulatedNode& coordinator = cluster.GetNode(
+        GetCoordinatorId(random.GenerateBelow(cluster.GetOptions().coordinator_count)));
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      simulation.Block(coordinator, cluster.GetNode(GetManagerId(index)));
+    simulation.RunFor(random.GenerateDuration(5ms, 80ms));
+    simulation.HealNetwork();
+    simulation.RunFor(random.GenerateDuration(5ms, 40ms));
+  }
+}
+
 RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels) {
   RunSummary summary;
   SqlCluster cluster(GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, mixes_isolation_levels);
   if (has_faults) {
+    if (workload.HasHandoverClients()) DelayCommits(cluster);
     // Most statements need every group, so frequent faults would leave few of them to meet.
     InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
     summary.violation = workload.CheckRecovery();

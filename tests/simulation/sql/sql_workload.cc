@@ -62,8 +62,9 @@ void SqlWorkload::StartClients(bool mixes_isolation_levels) {
     tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransfer)).Start();
   }
   // These queue on the accounts, so that they hand their locks over.
-  const bool has_handovers = mixes_isolation_levels && random.IsOneIn(2);
-  for (uint64_t count = has_handovers ? random.GenerateBetween(4, 10) : 0; count > 0; --count) {
+  has_handover_clients_ = mixes_isolation_levels && random.IsOneIn(2);
+  for (uint64_t count = has_handover_clients_ ? random.GenerateBetween(4, 10) : 0; count > 0;
+       --count) {
     RecordingClient& client = AddClient(
         {.interruption_period = uint64_t{4} << random.GenerateBelow(5), .is_read_committed = true});
     tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateOrderedPayment)).Start();

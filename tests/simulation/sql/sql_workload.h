@@ -16,6 +16,8 @@ class SqlWorkload {
   SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels);
   ~SqlWorkload() { process_->is_alive = false; }
 
+  bool HasHandoverClients() const { return has_handover_clients_; }
+
   // These require that the faults have ended, and return the first violation.
   //
   // Checks that writes resume. Then promotes each data member in turn, and reads all its rows.
@@ -57,6 +59,7 @@ class SqlWorkload {
   History history_;
   TransactionGenerator generator_;
   bool is_stopped_ = false;
+  bool has_handover_clients_ = false;
   std::list<RecordingClient> clients_;
   std::list<Task<>> tasks_;
 };

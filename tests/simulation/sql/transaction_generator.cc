@@ -170,7 +170,7 @@ Statements TransactionGenerator::GenerateOrderedPayment() {
   if (random_.IsOneIn(3))
     statements.push_back(
         {fmt::format("SET LOCAL {}_timeout = {}", random_.IsOneIn(2) ? "lock" : "statement",
-                     GenerateInteger(1, 3))});
+                     GenerateInteger(1, 30))});
   return statements;
 }
 
