@@ -209,6 +209,7 @@ Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit
     if (rejection->reason == RejectionReason::kWritesLost) {
       co_return MakeConflictError("the loss of the transaction's prepared writes on a data group");
     }
+    if (rejection->reason == RejectionReason::kBucketsMoved) co_return MakeOutdatedMapError();
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     if (rejection->reason == RejectionReason::kDropped) co_return std::nullopt;
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;

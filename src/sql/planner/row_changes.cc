@@ -4,6 +4,7 @@
 
 #include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
+#include "sql/planner/triggers.h"
 
 namespace snapshard::sql {
 namespace {
@@ -113,6 +114,19 @@ void AddNewKeys(PlanBuilder& builder, Subplan& plan, RowChange change, bool is_d
     if (!change.new_row->key) AddRowKey(builder, plan, table, *change.new_row);
     AddEntryWrite(builder, plan, change, index, EntryAction::kInsert);
   }
+}
+
+// Gives a row a new ID if its distribution value changes, because a key never changes its bucket.
+void AddMovedRowId(PlanBuilder& builder, Subplan& plan, RowChange& change) {
+  const StatementAnalysis& analysis = builder.GetAnalysis();
+  RowImage& row = *change.new_row;
+  const ExpressionPtr unchanged_key = analysis.MakeReference(*row.key);
+  AddRowKey(builder, plan, *change.table, row);
+  const ExpressionPtr is_moved = MakeGuard(
+      {change.is_update, MakeDifference(builder, change, *change.table->distribution_column)});
+  const ExpressionPtr key =
+      MakeConditional(is_moved, analysis.MakeReference(*row.key), unchanged_key);
+  row.key = builder.ComputeColumns(plan, {&key, 1}).front();
 }
 
 // Queues the rows of `plan` for an InsertionStep.
@@ -300,7 +314,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
     if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty())
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() || HasTriggerEvents(change))
     positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
@@ -323,8 +337,10 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   return columns;
 }
 
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
+  if (table.FindClusteredIndex() == nullptr && !ListMovingPositions(change).empty())
+    AddMovedRowId(builder, plan, change);
   for (const IndexDefinition& index : table.indexes) {
     if (change.old_row && NeedsEntryWrites(change, index))
       AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);
@@ -335,6 +351,7 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change) 
       std::ranges::any_of(table.indexes, &IndexDefinition::is_deferrable)) {
     builder.GetForeignKeyPlanner().AddEnqueueNodes(plan, change);
   }
+  if (!table.triggers.empty()) AddTriggerEvents(builder, plan, change);
 }
 
 }  // namespace snapshard::sql

@@ -22,6 +22,7 @@ struct RowChange {
   std::optional<RowImage> old_row;
   std::optional<RowImage> new_row;
   std::vector<ColumnPosition> assigned_positions;  // Of an update.
+  std::vector<ColumnPosition> written_positions;   // The same, without those of triggers.
   // For ON CONFLICT DO UPDATE: whether the old row exists. Otherwise null.
   ExpressionPtr is_update;
   // Set for ON CONFLICT. Later rows must find the entries of these indexes and their rows, so
@@ -68,7 +69,7 @@ void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change
 std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change);
 // Inserts the rows of a plain INSERT and those that an update moves, maintains global indexes and
 // delayed unique keys, and queues the work of foreign keys.
-void AddFollowUps(PlanBuilder& builder, Subplan& plan, const RowChange& change);
+void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change);
 
 // Whether the update of `change` can alter one of `positions`. True for an insertion or deletion.
 bool AffectsColumns(const RowChange& change, std::span<const ColumnPosition> positions);
