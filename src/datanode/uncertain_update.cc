@@ -13,6 +13,7 @@ class SingleRowAccess final : public ShardAccess {
  public:
   SingleRowAccess(KeyValue row, LockMode mode) : row_(row), mode_(mode) {}
 
+  BucketId GetWrittenBucket() const { return bucket_; }
   // Returns nothing unless the run has updated the row, and has done nothing else.
   std::optional<std::string> TakeWrittenValue() {
     return has_other_access_ ? std::nullopt : std::move(written_value_);
@@ -38,12 +39,15 @@ class SingleRowAccess final : public ShardAccess {
     co_return CheckAccess(false);
   }
   void UndoLock(std::string_view /*key*/, LockMode /*mode*/) override { has_other_access_ = true; }
-  Task<Result<bool>> Insert(std::string_view /*key*/, std::string_view /*value*/) override {
+  Task<Result<bool>> Insert(std::string_view /*key*/, std::string_view /*value*/,
+                            BucketId /*bucket*/) override {
     co_return CheckAccess(false);
   }
-  Status Write(std::string_view key, std::optional<std::string_view> value) override {
+  Status Write(std::string_view key, std::optional<std::string_view> value,
+               BucketId bucket) override {
     RETURN_IF_ERROR(CheckAccess(key == row_.key && value && value->size() <= kMaxValueSize));
     written_value_ = value;
+    bucket_ = bucket;
     return {};
   }
 
@@ -63,6 +67,7 @@ class SingleRowAccess final : public ShardAccess {
   const KeyValue row_;
   const LockMode mode_;
   std::optional<std::string> written_value_;
+  BucketId bucket_ = kUnknownBucket;
   bool has_other_access_ = false;
 };
 
@@ -107,6 +112,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   UncertainWrite write{.write_index = transaction.writes.GetWriteCount()};
   for (const LocalTransaction* writer : writers) write.writer_ids.push_back(writer->GetId());
   std::optional<ResultChunk> result;
+  BucketId bucket = kUnknownBucket;
   for (const std::string& value : ListPossibleValues(key, committed, writers)) {
     SingleRowAccess row({key, value}, mode);
     CO_ASSIGN_OR_RETURN(const auto execution,
@@ -116,6 +122,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
     if (!chunk.IsOk() || !chunk->is_last || !written_value) co_return std::nullopt;
     if (result && Encode(*result) != Encode(*chunk)) co_return std::nullopt;
     result = *std::move(chunk);
+    bucket = row.GetWrittenBucket();
     write.values.push_back(*std::move(written_value));
   }
   if (!result || has_writer_ended()) co_return std::nullopt;
@@ -123,7 +130,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   const LockHolder& holder = *transactions.GetLocks().FindHolder(key, transaction.owner);
   holder.key_writer_offset = static_cast<int64_t>(transaction.GetId() - committed.key_writer_id);
   holder.predecessor = RowWrite::kUnknownPredecessor;
-  CO_RETURN_IF_ERROR(access.Write(key, write.values.back()));
+  CO_RETURN_IF_ERROR(access.Write(key, write.values.back(), bucket));
   transaction.handover.uncertain_writes.push_back(std::move(write));
   co_return std::move(result);
 }
