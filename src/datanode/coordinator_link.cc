@@ -272,6 +272,14 @@ Status CoordinatorLink::Handle(const protocol::HandOverLocks& message) {
   return {};
 }
 
+Status CoordinatorLink::Handle(const protocol::PrioritizeLocks& message) {
+  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
+    LockTable::PrioritizeOwner(transaction->lock_request);
+    transaction->owner.has_priority = transaction->claims.has_priority = true;
+  }
+  return {};
+}
+
 Status CoordinatorLink::Handle(const protocol::Cancel& message) {
   if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
     entry->second->Cancel();

@@ -174,7 +174,8 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass byp
 bool CanTakeOver(const LockRequest& request) {
   RowLock& lock = *request.lock;
   for (auto head = lock.waiters.begin(); head != lock.waiters.end(); head = FindNextQueue(*head)) {
-    if (head->bypass != LockBypass::kHandover && head->owner->age < request.owner->age)
+    if (head->bypass != LockBypass::kHandover &&
+        head->owner->GetQueueRank() < request.owner->GetQueueRank())
       return false;
   }
   return CountHandovers(lock) <= kMaxHandoverCount;
@@ -191,7 +192,7 @@ bool CanBypassHolders(const LockRequest& request) {
   }
   for (auto head = lock.waiters.begin();
        head != lock.waiters.end() && head->bypass < request.bypass; head = FindNextQueue(*head)) {
-    if (head->owner->age < request.owner->age) return false;
+    if (head->owner->GetQueueRank() < request.owner->GetQueueRank()) return false;
   }
   return true;
 }
@@ -254,7 +255,7 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
     }
     position = FindNextQueue(head);
     if (ContinuesBatch(head) && IsGrantable(head)) return &head;
-    if (oldest != nullptr && oldest->owner->age <= head.owner->age) continue;
+    if (oldest != nullptr && oldest->owner->GetQueueRank() <= head.owner->GetQueueRank()) continue;
     if (IsGrantable(head)) oldest = &head;
   }
   return oldest;
@@ -336,6 +337,13 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
 }
 
 void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
+
+void LockTable::PrioritizeOwner(LockRequest& request) {
+  const bool is_waiting = request.is_linked();
+  request.unlink();
+  request.owner->has_priority = true;
+  if (is_waiting) EnqueueRequest(request);
+}
 
 void LockTable::HandOverLocks(LockOwner& owner) {
   owner.has_handed_over = true;

@@ -41,6 +41,9 @@ struct LockOwner {
 
   bool IsChained() const { return chain_position < kFirstClaimPosition; }
   bool IsClaim() const { return !IsChained() && chain_position != kNotChained; }
+  TransactionId GetQueueRank() const {
+    return has_priority ? 0 : age;
+  }  // The lowest is served first.
 
   TransactionId transaction_id = kInvalidTransactionId;
   TransactionId age = kInvalidTransactionId;  // The ID of the first attempt. Lower is older.
@@ -50,6 +53,7 @@ struct LockOwner {
   bool is_revocable = false;                  // As in data_protocol::ReserveRow.
   bool is_releasing = false;                  // Its end or a rollback releases its locks in slices.
   bool has_handed_over = false;               // From LockTable::HandOverLocks() until its outcome.
+  bool has_priority = false;                  // As in data_protocol::PrioritizeLocks.
   bool closes_chains = false;                 // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Changed by AppendToChains() and OrderClaims().
@@ -99,7 +103,8 @@ struct LockRequest
     : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   // Oldest first within a queue, so that a retry returns to the position of its first attempt.
   bool operator<(const LockRequest& other) const {
-    return std::tie(queue_index, owner->age) < std::tie(other.queue_index, other.owner->age);
+    return std::pair(queue_index, owner->GetQueueRank()) <
+           std::pair(other.queue_index, other.owner->GetQueueRank());
   }
 
   // Ends the wait.
@@ -184,6 +189,9 @@ class LockTable {
   void HandOverLocks(LockOwner& owner);
   // Returns the exclusive holders of `key`, unless they are chained or claims.
   absl::InlinedVector<const LockOwner*, 8> ListExclusiveOwners(std::string_view key) const;
+
+  // Moves `request`, if it waits, and the later requests of its owner to the head of their queues.
+  static void PrioritizeOwner(LockRequest& request);
 
   // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
   // new lock, and the owners have the same ID and age.

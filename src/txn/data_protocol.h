@@ -270,6 +270,13 @@ struct ReserveRow {
   SNAPSHARD_FIELDS(request_id, age, key, is_revocable, may_wait, mode)
 };
 
+// A table lock waits for the transaction, and keeps the other waiters of its rows from finishing.
+// So its lock requests precede theirs from now on. Not answered.
+struct PrioritizeLocks {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(transaction_id)
+};
+
 // Drops the reservations of `age`, also those that wait. So does the end of the link.
 struct ReleaseRows {
   TransactionId age = kInvalidTransactionId;
@@ -304,11 +311,11 @@ struct AcknowledgeResponse {
   SNAPSHARD_FIELDS(chunk_size)
 };
 
-using Request =
-    std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, ClearFragments, Execute, Fetch,
-                 Cancel, RollBackToCommand, Prepare, Decide, ReserveRow, ReleaseRows, Probe,
-                 GetActivity, WithdrawPrepare, AcknowledgeResponse, Proceed, ConfirmRelease,
-                 SetHistory, EstimateRowCount, RequestTimestamp, WithdrawTimestamp, HandOverLocks>;
+using Request = std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, ClearFragments,
+                             Execute, Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
+                             ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
+                             Proceed, ConfirmRelease, SetHistory, EstimateRowCount,
+                             RequestTimestamp, WithdrawTimestamp, HandOverLocks, PrioritizeLocks>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {

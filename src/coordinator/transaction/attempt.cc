@@ -19,4 +19,10 @@ Status Attempt::CheckAlive(const SnapshotCache& snapshots) {
   return fatal_status;
 }
 
+void Attempt::PrioritizeLocks() {
+  has_priority = true;
+  for (const Participant& participant : participants)
+    participant.client->Send(data_protocol::PrioritizeLocks{id});
+}
+
 }  // namespace snapshard::coordinator

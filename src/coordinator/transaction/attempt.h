@@ -77,6 +77,7 @@ struct Attempt {
   bool has_overlapping_requests = false;
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
   bool has_sent_final_request = false;
+  bool has_priority = false;  // Set by PrioritizeLocks().
   // Of all responses. Each later snapshot must show them as finished.
   boost::container::flat_set<TransactionId> handover_ids;
   Status request_failure;  // Of a locking request whose command has not been rolled back.
@@ -96,6 +97,7 @@ struct Attempt {
   // Returns `fatal_status`, after it has set that if the attempt has lost a participant, or if
   // `snapshots` shows that the manager has aborted it or replaced the map of its locks.
   Status CheckAlive(const SnapshotCache& snapshots);
+  void PrioritizeLocks();  // As in data_protocol, also for later participants.
   bool HasOutstandingLockingRequest() const {
     return unsent_request_count > 0 ||
            std::ranges::any_of(participants, &Participant::outstanding_request_count);

@@ -103,6 +103,8 @@ void FragmentStream::SendRequest() {
   if (latest_snapshot_ != nullptr) execute.latest_version = latest_snapshot_->snapshot.GetVersion();
   GetClient().DefineFragment(*request_.code);
   GetClient().Send(execute);
+  if (attempt_.has_priority && execute.acquires_locks && execute.locking_request_count == 0)
+    GetClient().Send(data_protocol::PrioritizeLocks{attempt_.id});
 }
 
 void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {

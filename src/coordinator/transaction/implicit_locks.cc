@@ -36,8 +36,10 @@ void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLo
   for (auto& [serial, new_lock] : locks) {
     if (locks_.contains(serial) && locks_.at(serial).state == new_lock.state) continue;
     KnownLock& lock = locks_[serial] = {std::move(new_lock)};
-    for (const Holder& holder : holders_) {
-      if (lock.Excludes(holder, holder.accesses)) lock.awaited_holders.insert(&holder);
+    for (Holder& holder : holders_) {
+      if (!lock.Excludes(holder, holder.accesses)) continue;
+      lock.awaited_holders.insert(&holder);
+      if (lock.state == LockState::kDraining && holder.handle_drain) holder.handle_drain();
     }
     const bool is_in_use = !lock.awaited_holders.empty();
     if (lock.state != LockState::kGranted && (!is_in_use || lock.request.is_nowait)) {

@@ -23,6 +23,8 @@ class ImplicitLocks {
     TableAccessSet accesses;
     bool has_lost_locks = false;  // The manager session has expired while it held any lock.
     std::optional<TimePoint> idle_start_time;  // Set while it waits for its client.
+    Function<void()>
+        handle_drain;  // Called when a draining lock starts to wait for it. May be null.
   };
 
   explicit ImplicitLocks(Function<void(session_protocol::AcknowledgeLock)> acknowledge)

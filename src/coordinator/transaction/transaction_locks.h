@@ -162,7 +162,7 @@ class TransactionLocks {
   Attempt& attempt_;
   WaitContext& context_;
   RowReservations& row_reservations_;
-  ImplicitLocks::Holder holder_;
+  ImplicitLocks::Holder holder_{.handle_drain = [this] { attempt_.PrioritizeLocks(); }};
   SnapshotVersion excluding_release_version_ = 0;
   std::optional<uint32_t> session_lock_client_id_;
   std::unique_ptr<ExplicitLocks> explicit_;  // Null until the attempt's first request.

@@ -357,6 +357,30 @@ TEST_F(ReadCommittedTest, ShortMigrationDoesNotFailTheHolderOfAContendedRow) {
   EXPECT_EQ(client_->AwaitReplies(), "INSERT 0 1;COMMIT;Z;");
 }
 
+TEST_F(ReadCommittedTest, WriterThatAMigrationAwaitsPassesTheQueueOfItsRow) {
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  std::vector<std::unique_ptr<SqlClient>> waiters;
+  for (int id = 1; id <= 10; ++id) {
+    StartQuery(*waiters.emplace_back(cluster_.LogIn()),
+               fmt::format("{}; {}; INSERT INTO entries (id) VALUES ({})", kBegin,
+                           FormatAddition(1, 1), id));
+  }
+  StartQuery(*other_client_,
+             fmt::format("{}; INSERT INTO entries VALUES (0); {}", kBegin, FormatAddition(1, 1)));
+  StartQuery(*migrator, "ALTER TABLE entries ADD amount int");
+  RunSuccessfully(*client_, "COMMIT");
+  simulation_.RunFor(kStepTime);
+  ASSERT_EQ(other_client_->TakeReplies(), "BEGIN;INSERT 0 1;102;UPDATE 1;Z;");
+  RunSuccessfully(*other_client_, "COMMIT");
+  EXPECT_EQ(migrator->AwaitReplies(), "ALTER TABLE;Z;");
+  for (const auto& waiter : waiters) {
+    EXPECT_TRUE(waiter->AwaitReplies().ends_with("INSERT 0 1;Z;"));
+    RunSuccessfully(*waiter, "COMMIT");
+  }
+}
+
 TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
   RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
   const auto holder = cluster_.LogIn();
