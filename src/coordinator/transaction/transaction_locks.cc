@@ -283,6 +283,8 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
   }
   CO_ASSIGN_OR_RETURN(auto granted_request, std::move(result));
   if (request.keys.empty()) co_return Status();
+  if (IsTableLock(request) && AreModesConflicting(request.mode, GlobalLockMode::kRowExclusive))
+    attempt_.PrioritizeLocks();
   for (const GlobalLockKey& key : request.keys)
     explicit_->held_keys.emplace(LockName(key, request.mode), request.protects_all_reads);
   explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request),

@@ -367,9 +367,13 @@ TEST_F(ReadCommittedTest, WriterThatAMigrationAwaitsPassesTheQueueOfItsRow) {
                fmt::format("{}; {}; INSERT INTO entries (id) VALUES ({})", kBegin,
                            FormatAddition(1, 1), id));
   }
+  // The migration blocks new writers only once the first one has ended.
+  const auto first_writer = cluster_.LogIn();
+  RunSuccessfully(*first_writer, "BEGIN; INSERT INTO entries VALUES (-1)");
+  StartQuery(*migrator, "ALTER TABLE entries ADD amount int");
   StartQuery(*other_client_,
              fmt::format("{}; INSERT INTO entries VALUES (0); {}", kBegin, FormatAddition(1, 1)));
-  StartQuery(*migrator, "ALTER TABLE entries ADD amount int");
+  StartQuery(*first_writer, "COMMIT");
   RunSuccessfully(*client_, "COMMIT");
   simulation_.RunFor(kStepTime);
   ASSERT_EQ(other_client_->TakeReplies(), "BEGIN;INSERT 0 1;102;UPDATE 1;Z;");
@@ -379,6 +383,17 @@ TEST_F(ReadCommittedTest, WriterThatAMigrationAwaitsPassesTheQueueOfItsRow) {
     EXPECT_TRUE(waiter->AwaitReplies().ends_with("INSERT 0 1;Z;"));
     RunSuccessfully(*waiter, "COMMIT");
   }
+}
+
+TEST_F(ReadCommittedTest, HolderOfATableLockPassesTheQueueOfItsRow) {
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  StartQuery(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
+  RunSuccessfully(*migrator, fmt::format("{}; LOCK entries", kBegin));
+  StartQuery(*migrator, FormatAddition(1, 10));
+  StartQuery(*client_, "COMMIT");
+  EXPECT_EQ(migrator->TakeReplies(), "111;UPDATE 1;Z;");
 }
 
 TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
