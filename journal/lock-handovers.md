@@ -30,6 +30,8 @@ The planner marks nothing: the primary runs the fragment on each of up to 64 pos
 | 64 | 7,389, 7,620, 6,565 | 10,949, 11,061, 11,112 |
 | 1,000 | | 11,459, 10,564, 10,227 |
 
+Neither PostgreSQL nor the previous version ran on that machine. An earlier comparison there, with pgbench and an exponent of 1.001, gave PostgreSQL 8,499.
+
 On four overloaded cores with 100,000 accounts and 64 clients: 1,516 and 1,334 before, 2,209 and 1,866 after, and 2,745 and 2,084 for PostgreSQL.
 
 ## Costs and limits
@@ -44,3 +46,4 @@ On four overloaded cores with 100,000 accounts and 64 clients: 1,516 and 1,334 b
 
 The new clients of the simulation exposed an older fault in about 1.5% of the seeds. DDL waited for a writer in a hot row's queue, and each READ COMMITTED transaction ahead of that one got the row,
 waited 1 s for the table and was aborted. Such writers now go to the head of the queue. That left 5 failures in 1,200 seeds, so the holders of table locks go there too.
+One seed in 1,120 [still fails](bugs/row_locks/ddl_behind_hot_row_queue_stalls_writers.md).
