@@ -73,14 +73,15 @@ class MemberRole final : public Role {
   MemberRole(NodeEnvironment& environment, size_t cache_size)
       : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
-  Status Open(const ReplicationOptions& options) {
+  Status Open(const ReplicationOptions& options, const cluster::Config& config) {
     RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
+      const DataNodeOptions node_options{.scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
       ASSIGN_OR_RETURN(data_node_,
-                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
+                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment, node_options));
     }
     administration_server_.emplace(environment_, GetLog(), data_node_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();

@@ -13,6 +13,8 @@ namespace {
 
 // Every loop has its own links, so more loops mean smaller batches.
 constexpr size_t kMaxDefaultLoopCount = 8;
+constexpr int kMinScanThreadCount = 2;
+constexpr int kMaxScanThreadCount = 8;  // A statement runs no more tasks on one group.
 constexpr size_t kMinDefaultCacheSize = size_t{16} << 20;
 constexpr size_t kMaxDefaultCacheSize = size_t{2} << 30;
 // Enough to read and write the widest row.
@@ -38,6 +40,10 @@ size_t GetMemorySize() {
 size_t CountNodesOnHost(const Config& config, NodeId node_id, NodeRole role) {
   return std::ranges::count(config.GetNodesOfHost(config.nodes.at(node_id).host), role,
                             &NodeId::role);
+}
+
+size_t EstimatePrimaryCountOnHost(const Config& config, NodeId node_id) {
+  return (CountNodesOnHost(config, node_id, NodeRole::kData) + kMemberCount - 1) / kMemberCount;
 }
 
 }  // namespace
@@ -74,6 +80,11 @@ void YieldCpuIfOversubscribed(const Config& config, NodeId node_id) {
   sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
+int ChooseScanThreadCount(const Config& config, NodeId member) {
+  const size_t share = CountCores() / EstimatePrimaryCountOnHost(config, member);
+  return std::clamp(static_cast<int>(share), kMinScanThreadCount, kMaxScanThreadCount);
+}
+
 size_t ChooseCacheSize(const Config& config, NodeId member) {
   if (config.cache_size_mb != 0) return size_t{config.cache_size_mb} << 20;
   const size_t member_count = CountNodesOnHost(config, member, NodeRole::kData) +
@@ -84,10 +95,7 @@ size_t ChooseCacheSize(const Config& config, NodeId member) {
 size_t ChooseQueryMemorySize(const Config& config, NodeId node_id) {
   if (config.query_memory_mb != 0) return size_t{config.query_memory_mb} << 20;
   // Only primaries run fragments.
-  const size_t primary_count =
-      (CountNodesOnHost(config, node_id, NodeRole::kData) + kMemberCount - 1) / kMemberCount;
-  const size_t node_count =
-      primary_count + CountNodesOnHost(config, node_id, NodeRole::kCoordinator);
+  const size_t node_count = EstimatePrimaryCountOnHost(config, node_id) + CountNodesOnHost(config, node_id, NodeRole::kCoordinator);
   return std::max(GetMemorySize() / 2 / std::max<size_t>(node_count, 1),
                   kMinDefaultQueryMemorySize);
 }

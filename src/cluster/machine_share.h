@@ -18,6 +18,7 @@ size_t ChooseMaxSessionCount(const Config& config, uint16_t loop_count,
 // host with a coordinator and far more data nodes than cores. With equal shares of the CPU the data
 // nodes would run for each message, and starve the coordinators.
 void YieldCpuIfOversubscribed(const Config& config, NodeId node_id);
+int ChooseScanThreadCount(const Config& config, NodeId member);
 // In bytes.
 size_t ChooseCacheSize(const Config& config, NodeId member);
 size_t ChooseQueryMemorySize(const Config& config, NodeId node_id);

@@ -32,6 +32,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
          FragmentDecoder fragment_decoder, const DataNodeOptions& options)
       : environment_(environment),
         state_(std::move(state)),
+        read_workers_(environment.loop, options.scan_thread_count),
         fragment_decoder_(std::move(fragment_decoder)),
         options_(options) {}
 
@@ -104,7 +105,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   NodeEnvironment& environment_;
   std::unique_ptr<GroupState> state_;
   ReplicaReader replica_reader_{environment_, *state_};
-  ReadWorkers read_workers_{environment_.loop};
+  ReadWorkers read_workers_;
   FragmentDecoder fragment_decoder_;
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;

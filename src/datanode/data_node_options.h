@@ -20,6 +20,8 @@ struct DataNodeOptions {
   // New prepares wait while this many bytes of commits queue behind a running write-back. At
   // twice as many, a standby stops acknowledging entries.
   size_t max_backlog_size = size_t{256} << 20;
+
+  int scan_thread_count = 2;
 };
 
 }  // namespace snapshard

@@ -4,6 +4,7 @@
 #include "datanode/group_state.h"
 #include "datanode/history_guard.h"
 #include "datanode/open_cursors.h"
+#include "datanode/task_throttle.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
 #include "txn/shard_access.h"
@@ -26,6 +27,7 @@ struct PrimaryContext {
   Worker& scan_worker;  // Runs large scans at a low priority.
   OpenCursors open_cursors;
   HistoryGuard history_guard;
+  std::shared_ptr<TaskThrottle> task_throttle = std::make_shared<TaskThrottle>(environment.loop);
   TransactionId max_xmin = kInvalidTransactionId;  // Of the requests so far.
 };
 

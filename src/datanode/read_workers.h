@@ -11,11 +11,10 @@ namespace snapshard::datanode {
 // not wait for a hung read.
 struct ReadWorkers {
   static constexpr int kReadThreadCount = 4;
-  static constexpr int kScanThreadCount = 2;
 
-  explicit ReadWorkers(EventLoop& loop)
+  ReadWorkers(EventLoop& loop, int scan_thread_count)
       : read_worker(loop, {"read", kReadThreadCount}),
-        scan_worker(loop, {"scan", kScanThreadCount, /*is_low_priority=*/true}) {}
+        scan_worker(loop, {"scan", scan_thread_count, /*is_low_priority=*/true}) {}
 
   // These are as in MonitoredWorker, for both workers.
   Duration GetSlowReadTime() const {

@@ -96,6 +96,27 @@ std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
 
+Task<Result<std::vector<std::string>>> RequestAccess::SampleKeys(KeyRange range,
+                                                                 size_t range_count) {
+  if (!request_.IsOnWorker()) co_await request_.ResumeOnWorker(context_.scan_worker);
+  auto keys = context_.state.GetRowStore().SampleKeys(range, range_count);
+  co_await request_.ResumeOnLoop();
+  CO_RETURN_IF_ERROR(CheckStoreStatus(keys.GetStatus()));
+  co_return keys;
+}
+
+Task<> RequestAccess::AcquireScanThread() {
+  co_await request_.ResumeOnLoop();
+  task_permit_.emplace(context_.task_throttle, request_.GetMessage().transaction_id);
+  co_await task_permit_->WaitForGrant();
+  co_await request_.ResumeOnWorker(context_.scan_worker);
+}
+
+Task<> RequestAccess::ReleaseScanThread() {
+  co_await request_.ResumeOnLoop();
+  task_permit_.reset();
+}
+
 Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std::string& buffer) {
   InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
   if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();

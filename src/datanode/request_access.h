@@ -21,10 +21,15 @@ inline constexpr size_t kMaxBufferedRowCount = 10'000'000;  // Of writes, and al
 // They are consulted in this order because versions move through them in this order.
 class RequestAccess final : public ShardAccess {
  public:
-  explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {}
+  explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {
+    if (request.GetMessage().acquires_locks) context_.task_throttle->CountLockingRequest();
+  }
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<std::vector<std::string>>> SampleKeys(KeyRange range, size_t range_count) override;
+  Task<> AcquireScanThread() override;
+  Task<> ReleaseScanThread() override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
@@ -118,6 +123,7 @@ class RequestAccess final : public ShardAccess {
   Request& request_;
   PrimaryContext& context_;
   LockRequester requester_{request_};
+  std::optional<TaskThrottle::Permit> task_permit_;
   std::array<std::string, 2> result_buffers_;
   std::string marker_key_;
   std::set<std::pair<std::string, LockMode>> skipped_locks_;

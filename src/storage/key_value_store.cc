@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "storage/cache_record.h"
+#include "storage/key_sampling.h"
 
 namespace snapshard {
 namespace {
@@ -71,6 +72,19 @@ Result<uint64_t> KeyValueStore::EstimateEntryCount(Keyspace keyspace, const KeyR
   const uint64_t prefix_byte_count = EstimateByteCount(keyspace, prefix);
   if (prefix.end == range.end || prefix_byte_count == 0) return entry_count;
   return entry_count * EstimateByteCount(keyspace, range) / prefix_byte_count;
+}
+
+Result<std::vector<std::string>> KeyValueStore::SampleKeys(Keyspace keyspace, const KeyRange& range,
+                                                           size_t range_count) {
+  KeySampler sampler(range_count);
+  RETURN_IF_ERROR(Scan(keyspace, range, ReadMode::kSequential,
+                       [&](std::string_view key, std::string_view value) {
+                         sampler.AddKey(key, key.size() + value.size());
+                         return sampler.GetTotalSize() < kMaxChunkSize;
+                       }));
+  if (sampler.GetTotalSize() < kMaxChunkSize) return sampler.SelectKeys();
+  return BisectKeyRange(range, range_count,
+                        [&](const KeyRange& part) { return EstimateByteCount(keyspace, part); });
 }
 
 }  // namespace snapshard

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/functional.h"
 #include "common/status.h"
@@ -66,6 +67,10 @@ class KeyValueStore {
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
   // Reads a bounded prefix of `range`, and scales its count by EstimateByteCount().
   virtual Result<uint64_t> EstimateEntryCount(Keyspace keyspace, const KeyRange& range);
+  // Returns fewer than `range_count` keys that divide `range` into parts of similar sizes. They
+  // need not exist. It reads a bounded number of entries.
+  virtual Result<std::vector<std::string>> SampleKeys(Keyspace keyspace, const KeyRange& range,
+                                                      size_t range_count);
   // Counts the completed file operations of flushes and compactions, for which a write can wait.
   // Does not block, and is thread-safe even during InstallCheckpoint().
   virtual uint64_t GetBackgroundIoCount() const { return 0; }

@@ -275,6 +275,30 @@ ChangeSample PageTable::SampleDirtyRecords(KeyRange range) const {
   return sample;
 }
 
+bool PageTable::SamplePages(KeyRange range, KeySampler& sampler) const {
+  // Reading a page is a cache miss, so in a large range one page represents its neighbors.
+  constexpr size_t kMinSampleCount = 256;
+  bool is_complete = true;
+  size_t page_count = 0;
+  size_t next_sample_index = 0;
+  while (!IsEmpty(range)) {
+    const std::shared_lock index_lock(index_mutex_);
+    auto slot = FindSlot(range.begin);
+    const auto end = index_.lower_bound(SearchKey(range.end));
+    for (size_t count = 0; count < kPageCountPerLock && slot != end; ++count, ++slot) {
+      if (page_count++ < next_sample_index) continue;
+      const size_t stride = 1 + page_count / kMinSampleCount;
+      next_sample_index += stride;
+      Page& page = *slot->page;
+      const std::shared_lock page_lock(page.mutex);
+      is_complete &= page.is_complete;
+      if (page.begin >= range.begin) sampler.AddKey(page.begin, stride * page.records.size());
+    }
+    range.begin = slot == end ? range.end : slot->page->begin;
+  }
+  return is_complete;
+}
+
 void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
   if (dirty_size_ == 0) return;
   std::string records;

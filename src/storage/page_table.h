@@ -14,6 +14,7 @@
 #include "storage/cache_record.h"
 #include "storage/change_sample.h"
 #include "storage/key_range.h"
+#include "storage/key_sampling.h"
 
 namespace snapshard {
 
@@ -43,6 +44,8 @@ class PageTable {
   // Adds dirty records, which need not be in key order.
   void Put(std::string_view records);
   ChangeSample SampleDirtyRecords(KeyRange range) const;
+  // Adds the pages that begin within `range` to `sampler`. Returns whether `range` is complete.
+  bool SamplePages(KeyRange range, KeySampler& sampler) const;
   // Visits each once, in key order.
   void VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor);
   // Records that the underlying store has received the dirty records and then `deleted_ranges`.

@@ -139,6 +139,15 @@ class RowCache final : public KeyValueStore {
     }
   }
 
+  // The pages describe a range that is cached, or whose entries are all dirty.
+  Result<std::vector<std::string>> SampleKeys(Keyspace keyspace, const KeyRange& range,
+                                              size_t range_count) override {
+    KeySampler sampler(range_count);
+    if (GetTable(keyspace).SamplePages(range, sampler)) return sampler.SelectKeys();
+    ASSIGN_OR_RETURN(auto keys, store_->SampleKeys(keyspace, range, range_count));
+    return keys.empty() ? sampler.SelectKeys() : std::move(keys);
+  }
+
   uint64_t EstimateKeyCount(Keyspace keyspace) override {
     return store_->EstimateKeyCount(keyspace);
   }

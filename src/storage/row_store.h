@@ -87,6 +87,10 @@ class RowStore {
   }
   // Includes `changes`, which the store lacks. It blocks.
   Result<uint64_t> EstimateRowCount(const KeyRange& range, const ChangeSample& changes) const;
+  // As in KeyValueStore.
+  Result<std::vector<std::string>> SampleKeys(const KeyRange& range, size_t range_count) const {
+    return store_.SampleKeys(Keyspace::kRows, range, range_count);
+  }
 
   // Adds the effect of `write_sets`, which are committed and in commit order, to `batch`.
   Status AddCommits(std::span<const WriteSet* const> write_sets,

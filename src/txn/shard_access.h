@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/fields.h"
 #include "common/functional.h"
@@ -63,6 +64,16 @@ class ShardAccess {
   virtual Task<Result<std::optional<std::string_view>>> Read(std::string_view key) = 0;
   // The cursor must not outlive this object.
   virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
+  // Returns fewer than `range_count` keys that divide `range` into parts of similar sizes. They
+  // belong to no snapshot, and need not have rows.
+  virtual Task<Result<std::vector<std::string>>> SampleKeys(KeyRange /*range*/,
+                                                            size_t /*range_count*/) {
+    co_return std::vector<std::string>();
+  }
+  // These enclose the computation of each chunk of a parallel task. The first may wait for other
+  // tasks of the transaction.
+  virtual Task<> AcquireScanThread() { co_return; }
+  virtual Task<> ReleaseScanThread() { co_return; }
 
   // Locks `key`, which need not have a row, until the transaction ends, and returns its row.
   // Fails with 40001 if the newest committed version is not visible to the snapshot; with 40001

@@ -194,11 +194,11 @@ class HashAggregateOperator final : public AggregateOperator {
       co_return {};
     }
     batch.Reset(GetColumnCount());
-    while (input_.NeedsFetch() && !state_.ShouldPause()) {
-      CO_RETURN_IF_ERROR(co_await input_.Fetch());
+    while (!must_flush_ && !input_.IsAtEnd() && !state_.ShouldPause()) {
+      if (input_.NeedsFetch()) CO_RETURN_IF_ERROR(co_await input_.Fetch());
       CO_RETURN_IF_ERROR(AddFetchedRows());
     }
-    if (!input_.IsAtEnd()) co_return {};
+    if (!must_flush_ && !input_.IsAtEnd()) co_return {};
     const size_t call_count = operation_.calls.size();
     for (; next_group_ < groups_.GetKeyCount() && !batch.IsFull(row_count_hint); ++next_group_) {
       const auto accumulators =
@@ -223,10 +223,11 @@ class HashAggregateOperator final : public AggregateOperator {
     return group;
   }
 
+  size_t GetTableSize() const { return groups_.GetMemorySize() + accumulator_size_bytes_; }
+
   // Returns the new group of `row`, or kNoRow after adding it to the overflow rows.
   [[gnu::noinline]] Result<uint32_t> AddGroup(RowView row) {
-    if (!overflow_rows_ &&
-        groups_.GetMemorySize() + accumulator_size_bytes_ > state_.memory_budget_bytes) {
+    if (!overflow_rows_ && !operation_.flushes_full_table && GetTableSize() > state_.memory_budget_bytes) {
       overflow_rows_.emplace(MakeAscendingOrder(operation_.keys), state_.memory_budget_bytes);
     }
     if (overflow_rows_) {
@@ -238,17 +239,18 @@ class HashAggregateOperator final : public AggregateOperator {
     const size_t size_bytes = MeasureAccumulators(group * operation_.calls.size());
     accumulator_size_bytes_ += size_bytes;
     memory_charge_.AddSize(size_bytes);
+    must_flush_ = operation_.flushes_full_table && GetTableSize() > state_.GetPartialTableBudget();
     return group;
   }
 
   // Some accumulators grow, so they are measured again after an interval that keeps the cost per
   // row constant. It depends on no batch boundary, because a fragment must be deterministic.
   Status AddFetchedRows() {
-    while (input_.HasRow()) {
+    while (input_.HasRow() && !must_flush_) {
       const RowView first_row = input_.GetRow();
       const size_t max_row_count = rows_until_measurement_;
       row_groups_.clear();
-      while (input_.HasRow() && row_groups_.size() < max_row_count) {
+      while (input_.HasRow() && row_groups_.size() < max_row_count && !must_flush_) {
         const RowView row = input_.TakeRow();
         uint32_t group = FindGroup(row);
         if (group == HashIndex::kNoRow) {
@@ -297,7 +299,17 @@ class HashAggregateOperator final : public AggregateOperator {
     return size_bytes;
   }
 
+  void ClearHashTable() {
+    groups_ = KeySet(operation_.keys);
+    small_integer_groups_.fill(HashIndex::kNoRow);
+    accumulators_.clear();
+    accumulator_size_bytes_ = 0;
+    memory_charge_.SetSize(0);
+    next_group_ = 0;
+  }
+
   void FinishHashTable() {
+    if (std::exchange(must_flush_, false)) return ClearHashTable();
     is_finished_ = !overflow_rows_;
     if (is_finished_) return;
     groups_ = KeySet(operation_.keys);
@@ -316,6 +328,7 @@ class HashAggregateOperator final : public AggregateOperator {
   size_t rows_until_measurement_ = kBatchRowCount;
   std::vector<uint32_t> row_groups_;  // Of the current batch; kNoRow for an overflow row.
   size_t next_group_ = 0;
+  bool must_flush_ = false;  // The groups are yielded before the next row is added.
   std::optional<Sorter> overflow_rows_;
   OperatorPtr overflow_operator_;
 };

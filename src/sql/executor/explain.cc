@@ -152,7 +152,7 @@ class NodeDescriber : NodeFormatter {
     return fmt::format("{}Sort: {}", sort.limit ? "Top-N " : "", Format(sort.keys));
   }
   std::string operator()(const physical::Distinct& distinct) const {
-    return "Distinct: " + Format(distinct.keys);
+    return (distinct.is_partial ? "Partial Distinct: " : "Distinct: ") + Format(distinct.keys);
   }
 
   std::string operator()(const physical::Limit& limit) const {
@@ -237,6 +237,15 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const RaiseError& raise) const {
     return "Report Violation of " + raise.error.constraint_name;
   }
+
+  std::string operator()(const Parallel&) const { return "Parallel"; }
+  std::string operator()(const Exchange& exchange) const {
+    return "Exchange" + FormatClause("by", exchange.keys);
+  }
+  std::string operator()(const ExchangeScan& scan) const {
+    return "Exchange Scan on " + Format(scan.bytes);
+  }
+  std::string operator()(const SampleKeys&) const { return "Sample Keys"; }
 
   std::string operator()(const Remote& remote) const {
     return fmt::format("Remote on {}{}", DescribeRoute(remote.call.route),
@@ -333,10 +342,11 @@ class PlanPrinter {
         })) {
       return AddNode(node.children[0], depth, is_on_coordinator);
     }
-    std::string line = depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
+    std::string line = FormatIndentation(depth);
     line += std::visit(NodeDescriber(node, names_, state_), node.operation);
     if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
     lines.push_back(std::move(line));
+    if (std::holds_alternative<Parallel>(node.operation)) return AddStages(node, depth + 1);
     const bool is_remote = std::holds_alternative<Remote>(node.operation) ||
                            std::holds_alternative<RemoteApply>(node.operation);
     for (const PhysicalNode& child : node.children) {
@@ -346,6 +356,22 @@ class PlanPrinter {
       AddNode(child, depth + 1,
               is_on_coordinator && !(is_remote && &child == &node.children.back()));
     }
+  }
+
+  static std::string FormatIndentation(size_t depth) {
+    return depth == 0 ? "" : std::string(3 * depth - 3, ' ') + "-> ";
+  }
+
+  void AddStages(const PhysicalNode& parallel, size_t depth) {
+    for (size_t index = 0; index + 1 < parallel.children.size(); ++index) {
+      const PhysicalNode& root = parallel.children[index];
+      lines.push_back(fmt::format("{}stage_{}: {}{}", FormatIndentation(depth), index + 1,
+                                  std::visit(NodeDescriber(root, names_, state_), root.operation),
+                                  state_.coordinator->statistics ? DescribeStatistics(root) : ""));
+      AddNode(root.children[0], depth + 1, false);
+    }
+    lines.push_back(FormatIndentation(depth) + "Serial Alternative");
+    AddNode(parallel.children.back(), depth + 1, true);
   }
 
   void NameValues(const PhysicalNode& node) {

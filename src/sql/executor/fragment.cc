@@ -48,6 +48,19 @@ class PlanExecution final : public FragmentExecution {
   }
 
   Task<Result<ResultChunk>> ProduceChunk() override {
+    const bool is_task = std::holds_alternative<physical::Exchange>(plan_.root.operation);
+    return is_task ? ComputeChunkOnScanThread() : ComputeChunk();
+  }
+
+ private:
+  Task<Result<ResultChunk>> ComputeChunkOnScanThread() {
+    co_await state_.shard->AcquireScanThread();
+    Result<ResultChunk> chunk = co_await ComputeChunk();
+    co_await state_.shard->ReleaseScanThread();
+    co_return chunk;
+  }
+
+  Task<Result<ResultChunk>> ComputeChunk() {
     if (!root_) CO_RETURN_IF_ERROR(StartRun());
     ResultChunk chunk;
     // A pipelined write stalls between chunks until the coordinator reads it.
@@ -83,7 +96,6 @@ class PlanExecution final : public FragmentExecution {
     co_return chunk;
   }
 
- private:
   Status StartRun() {
     if (root_ && !root_->Restart()) root_.reset();
     if (plan_.is_batched) {

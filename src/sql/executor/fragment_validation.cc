@@ -8,6 +8,7 @@ namespace snapshard::sql {
 namespace {
 
 constexpr uint32_t kMaxParameterCount = 1 << 20;
+constexpr uint32_t kMaxRangeCount = 1024;
 
 // Checks what is specific to the operation of one node.
 class NodeValidator {
@@ -25,6 +26,7 @@ class NodeValidator {
     const size_t bound_size = std::max(scan.lower.values.size(), scan.upper.values.size());
     return node_.children.empty() && scan.prefix.size() + bound_size <= scan.key_orders.size() &&
            (!scan.array_index || *scan.array_index < scan.prefix.size()) &&
+           (scan.task_range.empty() || scan.task_range.size() == 2) &&
            column_count_ == scan.columns.GetColumnCount() + scan.yields_key;
   }
 
@@ -47,7 +49,7 @@ class NodeValidator {
     return node_.children.size() == 1 &&
            column_count_ == aggregate.keys.size() + aggregate.calls.size() &&
            std::ranges::all_of(aggregate.calls, [&](const auto& call) {
-             return !is_final && IsValidCall(call) && call.function.definition->IsAggregate();
+             return (is_final ? IsValidFinalCall(call) : IsValidCall(call)) && call.function.definition->IsAggregate();
            });
   }
 
@@ -127,6 +129,22 @@ class NodeValidator {
     return AddsColumns(0) && raise.values.size() == raise.types.size() && !raise.conflict_key;
   }
 
+  bool operator()(const physical::Exchange&) const {
+    return node_.children.size() == 1 && column_count_ == 2;
+  }
+
+  bool operator()(const physical::ExchangeScan& scan) const {
+    return node_.children.empty() && std::ranges::all_of(scan.sent_columns, [&](uint32_t index) {
+             return index < column_count_;
+           });
+  }
+
+  bool operator()(const physical::SampleKeys& sample) const {
+    return node_.children.empty() && column_count_ == 1 &&
+           sample.first_column.GetColumnCount() <= 1 && sample.range_count > 0 &&
+           sample.range_count <= kMaxRangeCount;
+  }
+
   // Filter, Sort, Distinct and Limit. The decoder refuses the coordinator-only nodes.
   bool operator()(const auto&) const { return AddsColumns(0); }
 
@@ -142,11 +160,19 @@ class NodeValidator {
            column_count_ <= GetChildColumnCount(0) + GetChildColumnCount(1);
   }
 
-  static bool IsValidCall(const auto& call) {
-    const FunctionDefinition* definition = call.function.definition;
+  static bool IsValidFunction(const BoundFunction& function) {
+    const FunctionDefinition* definition = function.definition;
     return definition != nullptr && !definition->is_coordinator_only &&
-           call.arguments.size() == call.function.argument_types.size() &&
-           call.arguments.size() >= definition->argument_types.size();
+           function.argument_types.size() >= definition->argument_types.size();
+  }
+
+  static bool IsValidCall(const auto& call) {
+    return IsValidFunction(call.function) &&
+           call.arguments.size() == call.function.argument_types.size();
+  }
+
+  static bool IsValidFinalCall(const physical::Aggregate::Call& call) {
+    return IsValidFunction(call.function) && call.arguments.size() == 1 && call.order.empty();
   }
 
   static bool HasValidValues(const auto& operation) {

@@ -69,6 +69,9 @@ class ExecutionState {
   static bool MustReleaseWorker() { return HasOccupiedWorkerFor(std::chrono::milliseconds(50)); }
   void StartSlice() { slice_row_count_ = 0; }
 
+  // For a hash table that only reduces the rows of an exchange. A larger one would leave the cache.
+  size_t GetPartialTableBudget() const { return std::min(memory_budget_bytes, size_t{2} << 20); }
+
   SharedBuffer& GetBuffer(uint32_t index) { return buffers_[index]; }
   void ClearBuffers() { buffers_.clear(); }
 

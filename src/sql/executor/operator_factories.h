@@ -70,6 +70,10 @@ OperatorPtr MakeOperator(const physical::FindConflict& operation, OperatorSetup&
 OperatorPtr MakeOperator(const physical::WriteRow& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::WriteEntry& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::RaiseError& operation, OperatorSetup& setup);
+OperatorPtr MakeOperator(const physical::Exchange& operation, OperatorSetup& setup);
+OperatorPtr MakeOperator(const physical::ExchangeScan& operation, OperatorSetup& setup);
+OperatorPtr MakeOperator(const physical::SampleKeys& operation, OperatorSetup& setup);
+OperatorPtr MakeOperator(const physical::Parallel& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::Remote& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::RemoteApply& operation, OperatorSetup& setup);
 OperatorPtr MakeOperator(const physical::BufferScan& operation, OperatorSetup& setup);

@@ -109,13 +109,15 @@ struct Scan {
   bool is_repeated = false;   // It is expected to run many times in one request.
   ColumnReader columns;
   bool yields_key = false;
+  // Empty, or for a scan of all keys the first key and the end of one task, without the StorageId.
+  std::vector<ExpressionPtr> task_range;
 
   // For EXPLAIN, and not encoded.
   std::shared_ptr<const TableDefinition> table;
   const IndexDefinition* index = nullptr;
 
   SNAPSHARD_FIELDS(storage_id, key_orders, prefix, array_index, lower, upper, row_key, is_point,
-                   is_reverse, fetches_rows, is_repeated, columns, yields_key)
+                   is_reverse, fetches_rows, is_repeated, columns, yields_key, task_range)
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.
@@ -157,7 +159,9 @@ struct Aggregate {
   std::vector<Position> keys;
   std::vector<Call> calls;
   bool is_input_sorted = false;  // The rows of a group are adjacent.
-  SNAPSHARD_FIELDS(step, keys, calls, is_input_sorted)
+  // For a partial step: a full hash table is yielded and emptied, so a group can repeat.
+  bool flushes_full_table = false;
+  SNAPSHARD_FIELDS(step, keys, calls, is_input_sorted, flushes_full_table)
 };
 
 // Adds one column per call. The input is sorted by `partition`, then by `order`.
@@ -193,7 +197,8 @@ struct Sort {
 // Keeps the first row for each value of `keys`, in the order of the input.
 struct Distinct {
   std::vector<Position> keys;
-  SNAPSHARD_FIELDS(keys)
+  bool is_partial = false;  // A full hash table is emptied, so a key can repeat.
+  SNAPSHARD_FIELDS(keys, is_partial)
 };
 
 struct Limit {
@@ -356,6 +361,31 @@ struct RaiseError {
   SNAPSHARD_FIELDS(error, values, types, detail_suffix, conflict_key, conflict_shard_key)
 };
 
+// The root of a stage of a Parallel. It divides its input into partitions by the hash of `keys`.
+// Yields only blocks (exchange_buffer.h), as their row count and their bytes.
+struct Exchange {
+  std::vector<Position> keys;
+  std::vector<Position> sent_columns;
+  SNAPSHARD_FIELDS(keys, sent_columns)
+};
+
+// Yields the rows of some partitions of an Exchange. The columns that were not sent are NULL.
+struct ExchangeScan {
+  ExpressionPtr bytes;
+  std::vector<uint32_t> sent_columns;
+  SNAPSHARD_FIELDS(bytes, sent_columns)
+};
+
+// Yields keys, without the StorageId, that divide a table into at most `range_count` similar ranges.
+struct SampleKeys {
+  StorageId storage_id = 0;
+  uint32_t range_count = 0;
+  // Unless it has no column, each key is only a value of this one, the first of the table's key.
+  ColumnReader first_column;
+  SortOrder first_column_order;
+  SNAPSHARD_FIELDS(storage_id, range_count, first_column, first_column_order)
+};
+
 // The base of the nodes that are never part of a fragment.
 struct CoordinatorOnly {
   void EncodeTo(Encoder&) const { Panic("a fragment contains a coordinator-only node"); }
@@ -388,6 +418,36 @@ struct RemoteApply : CoordinatorOnly {
   Apply apply;
   RemoteCall call;
   SNAPSHARD_FIELDS(apply, call)
+};
+
+// Yields the rows of its last child, the serial plan, in any order. Each other child is the fragment
+// of a stage, which runs as many tasks. The serial plan runs only if a stage has an unsuitable size.
+struct Parallel : CoordinatorOnly {
+  static constexpr size_t kTaskCountPerGroup = 8;  // That run at the same time.
+
+  struct Input {
+    uint32_t stage_index = 0;  // Of an earlier stage, which no other input names.
+    uint32_t parameter = 0;    // Of the ExchangeScan.
+    bool is_broadcast = false;
+    // The rows of one partition may go to different tasks. True for at most one input of a stage.
+    bool is_divisible = false;
+  };
+  struct KeySplit {
+    RemoteCall sample_call;  // Of a SampleKeys below an Exchange.
+    // Of Scan::task_range.
+    uint32_t begin_parameter = 0;
+    uint32_t end_parameter = 0;
+  };
+  // It reads either tables on the groups of its route, or inputs that are not broadcast.
+  struct Stage {
+    RemoteCall call;
+    std::vector<Input> inputs;
+    std::optional<KeySplit> key_split;
+    uint64_t min_row_count = 0;  // For a smaller result, the serial plan's look-ups are cheaper.
+  };
+
+  std::vector<Stage> stages;  // The last one yields the result.
+  size_t task_input_size_bytes = 0;  // A task receives partitions until they have this size.
 };
 
 // Reads a buffer of the execution: a WITH query, a working table or a queue.
@@ -442,7 +502,8 @@ struct PhysicalNode {
                    physical::WriteRow, physical::WriteEntry, physical::RaiseError, physical::Remote,
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
-                   physical::SourceScan, physical::VirtualTableScan>;
+                   physical::SourceScan, physical::VirtualTableScan, physical::Exchange,
+ physical::ExchangeScan, physical::SampleKeys, physical::Parallel>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

@@ -90,6 +90,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
 
   // Returns false if the range is empty.
   Result<bool> EncodeBounds() {
+    if (!operation_.task_range.empty()) return EvaluateTaskRange();
     if (operation_.lower.values.empty() && operation_.upper.values.empty()) {
       end_suffix_ = kKeyUpperBound;
       return true;
@@ -102,6 +103,16 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
         const bool has_end,
         EncodeBound(is_descending ? operation_.lower : operation_.upper, true, end_suffix_));
     return has_begin && has_end && begin_suffix_ < end_suffix_;
+  }
+
+  Result<bool> EvaluateTaskRange() {
+    ASSIGN_OR_RETURN(const Value begin, Evaluate(*operation_.task_range[0], {}, state_.context));
+    ASSIGN_OR_RETURN(const Value end, Evaluate(*operation_.task_range[1], {}, state_.context));
+    if (begin.GetKind() != ValueKind::kString || end.GetKind() != ValueKind::kString)
+      return MakeError(sql_state::kDataCorrupted, "malformed key range of a parallel task");
+    begin_suffix_ = begin.AsString();
+    end_suffix_ = end.AsString();
+    return begin_suffix_ < end_suffix_;
   }
 
   // Returns false if no row can satisfy `bound`.

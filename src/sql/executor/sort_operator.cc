@@ -68,6 +68,8 @@ class DistinctOperator final : public ReadingOperator<physical::Distinct> {
   }
 
   Status AddRow(std::span<Value> row, RowBatch& batch) {
+    if (operation_.is_partial && seen_keys_.GetMemorySize() > state_.GetPartialTableBudget())
+      seen_keys_ = KeySet(operation_.keys);
     if (seen_keys_.Find(row) != HashIndex::kNoRow) return {};
     if (seen_keys_.GetMemorySize() <= state_.memory_budget_bytes) {
       seen_keys_.Add(row);

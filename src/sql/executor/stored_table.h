@@ -34,6 +34,7 @@ class ColumnReader {
                                std::span<const ColumnPosition> positions);
 
   size_t GetColumnCount() const { return columns_.size(); }
+  std::span<const StoredColumn> GetColumns() const { return columns_; }
   Status Decode(std::string_view bytes, std::span<Value> output) const {
     return decoder_.Decode(bytes, output);
   }

@@ -41,6 +41,19 @@ std::vector<ObjectId> ListReadTables(const PhysicalNode& root) {
 
 }  // namespace
 
+bool IsShippable(const PhysicalNode::Operation& operation) {
+  bool is_shippable = std::visit(
+      []<typename T>(const T&) { return !std::is_base_of_v<physical::CoordinatorOnly, T>; },
+      operation);
+  VisitFields<ExpressionPtr>(
+      operation, [&](const ExpressionPtr& entry) { is_shippable &= CanRunOnDataNode(*entry); });
+  VisitFields<BoundFunction>(operation, [&](const BoundFunction& function) {
+    is_shippable &= !function.definition->is_coordinator_only &&
+                    function.definition->volatility != Volatility::kVolatile;
+  });
+  return is_shippable;
+}
+
 std::vector<uint32_t> ListParameterUses(const PhysicalNode& node) {
   std::vector<uint32_t> parameters;
   VisitTreeFields<ExpressionPtr>(node, [&](const ExpressionPtr& expression) {

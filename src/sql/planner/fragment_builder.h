@@ -6,6 +6,9 @@
 
 namespace snapshard::sql {
 
+// Whether a fragment may contain `operation`.
+bool IsShippable(const PhysicalNode::Operation& operation);
+
 // Returns the parameters that the tree reads and does not set, once for each use.
 std::vector<uint32_t> ListParameterUses(const PhysicalNode& node);
 

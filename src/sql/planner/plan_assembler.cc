@@ -15,19 +15,6 @@ using physical::ApplyKind;
 // Fewer runs do not pay for a cache or a hash table.
 constexpr double kMinLoopRowCount = 5;
 
-bool IsShippable(const Operation& operation) {
-  bool is_shippable = std::visit(
-      []<typename T>(const T&) { return !std::is_base_of_v<physical::CoordinatorOnly, T>; },
-      operation);
-  VisitFields<ExpressionPtr>(
-      operation, [&](const ExpressionPtr& entry) { is_shippable &= CanRunOnDataNode(*entry); });
-  VisitFields<BoundFunction>(operation, [&](const BoundFunction& function) {
-    is_shippable &= !function.definition->is_coordinator_only &&
-                    function.definition->volatility != Volatility::kVolatile;
-  });
-  return is_shippable;
-}
-
 std::optional<uint32_t> FindPosition(std::span<const ColumnId> columns, ColumnId column) {
   const size_t index = std::ranges::find(columns, column) - columns.begin();
   return index < columns.size() ? std::optional<uint32_t>(index) : std::nullopt;

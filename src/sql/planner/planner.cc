@@ -8,6 +8,7 @@
 #include "sql/planner/list_broadcast.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/on_demand_locks.h"
+#include "sql/planner/parallel_plan.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
 #include "sql/planner/volatility.h"
@@ -80,6 +81,28 @@ void VisitScannedTables(BoundStatement& statement,
   });
 }
 
+// Whether `statement`, which has one table scan, has no key condition and groups its rows.
+bool GroupsWholeTable(BoundStatement& statement) {
+  bool groups_rows = false;
+  const PlanNode* filtered_scan = nullptr;
+  VisitTrees(statement, [&](const PlanNode& root) {
+    VisitNodes(root, [&](const PlanNode& node) {
+      groups_rows |= std::holds_alternative<Aggregate>(node.operation) ||
+                     std::holds_alternative<Distinct>(node.operation) ||
+                     std::holds_alternative<Window>(node.operation);
+      if (std::holds_alternative<Filter>(node.operation) &&
+          std::holds_alternative<TableScan>(node.children[0].operation))
+        filtered_scan = &node;
+    });
+  });
+  if (!groups_rows || filtered_scan == nullptr) return groups_rows;
+  StatementAnalysis analysis(statement);
+  return ReadsWholeTable(
+      ChooseAccessPath(std::get<TableScan>(filtered_scan->children[0].operation).source,
+                       SplitConjuncts(std::get<Filter>(filtered_scan->operation).condition), {},
+                       analysis).scan);
+}
+
 // While all tables are small, every plan is fast, and the guesses give one that tolerates growth.
 bool AreRowCountsUsable(const RowCounts& row_counts) {
   const auto counts = std::views::values(row_counts);
@@ -138,18 +161,19 @@ Result<ExecutablePlan> BuildPlanWithFallback(BoundStatement& statement, const Ca
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog,
                                                             const RowCounts& stored_counts,
-                                                            GroupId group_count) {
+                                                            const PlannerOptions& options) {
   RowCounts row_counts = stored_counts;
   VisitScannedTables(statement, [&](const TableDefinition& table) {
     const auto entry = stored_counts.find(table.storage_id);
     if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
-      row_counts[table.storage_id] = std::max(entry->second / group_count, kMinTableRowCount);
+      row_counts[table.storage_id] = std::max(entry->second / options.group_count, kMinTableRowCount);
   });
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
   std::optional<BoundStatement> locking_query;
   if (LocksWithoutWriting(statement)) locking_query = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog, row_counts));
+  ParallelizePlan(plan, row_counts, options);
   if (locking_query) {
     const bool is_single_row = YieldsAtMostOneRow(plan.root);
     plan.max_row_count = is_single_row ? MakeBigint(1) : FindMaxRowCount(locking_query->root);
@@ -169,7 +193,7 @@ RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts
     const auto entry = row_counts.find(table.storage_id);
     selected[table.storage_id] = entry == row_counts.end() ? 0 : entry->second;
   });
-  return scan_count < 2 ? RowCounts() : selected;
+  return scan_count == 1 && !GroupsWholeTable(statement) ? RowCounts() : selected;
 }
 
 Result<std::shared_ptr<const ExecutablePlan>> PlanPendingCheck(const ForeignKeyDefinition& key,

@@ -13,14 +13,14 @@ namespace snapshard::sql {
 // Chooses access paths and splits `statement` between the coordinator and the data nodes. The plan
 // holds for all parameter values and bucket maps, until `catalog` changes. It does not refer to
 // `catalog` afterwards. `stored_counts` is empty or comes from SelectRowCounts(), and has sums over
-// `group_count` groups.
+// all groups.
 Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement statement,
                                                             const Catalog& catalog,
                                                             const RowCounts& stored_counts = {},
-                                                            GroupId group_count = 1);
+                                                            const PlannerOptions& options = {});
 
 // Returns the entries of `row_counts` on which the plan of `statement` depends, with 0 for a
-// missing one. A statement with fewer than two table scans depends on none.
+// missing one. A statement with one table scan depends on it only if it aggregates the whole table.
 RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts);
 
 // Plans a check of `key` that was deferred. The execution's RowSource yields its input rows.

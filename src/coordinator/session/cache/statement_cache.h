@@ -88,6 +88,7 @@ struct PlannedStatement {
   std::vector<size_t> output_argument_indexes;  // As in sql::BindResult.
   std::vector<ObjectId> view_ids;
   sql::RowCounts row_counts;  // It is replaced when one of them changes, but stays valid.
+  uint32_t min_parallel_row_count = 0;  // The same, unless `row_counts` is empty.
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
 
@@ -127,7 +128,7 @@ class ParsedStatement {
   // stoppable_job.h.
   Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs,
                                                              const sql::RowCounts& row_counts,
-                                                             GroupId group_count) const;
+                                                             const sql::PlannerOptions& options) const;
 
  private:
   std::shared_ptr<const std::string> text_;

@@ -24,6 +24,11 @@ std::string_view GetCommandName(sql::CommandKind command) {
   return kNames[static_cast<size_t>(command)];
 }
 
+sql::PlannerOptions GetPlannerOptions(SessionState& session) {
+  return {.group_count = session.host.GetRowCountCache().GetGroupCount(),
+          .min_parallel_row_count = session.variables.GetValues().min_parallel_row_count};
+}
+
 Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
     SessionState& session, std::shared_ptr<const ParsedStatement> statement,
     const PlanningInputs& inputs) {
@@ -31,9 +36,9 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
   auto job = [statement = std::move(statement), catalog = inputs.catalog, access = inputs.access,
               types = std::vector(inputs.declared_types.begin(), inputs.declared_types.end()),
               time_zone = inputs.time_zone, allows_parameters = inputs.allows_parameters,
-              row_counts = cache.GetCounts(), group_count = cache.GetGroupCount()] {
+              row_counts = cache.GetCounts(), options = GetPlannerOptions(session)] {
     return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters}, row_counts,
-                                 group_count);
+                                 options);
   };
   auto task = session.host.GetBackgroundThread().Run(std::move(job));
   // A system view plans within a computation, which only its own context may interrupt.
@@ -48,7 +53,7 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> CreateAndStorePlan(
   Result<std::shared_ptr<const PlannedStatement>> plan = nullptr;
   if (statement->GetNode().text_size >= BackgroundThread::kMinTextSize ||
       !TryWithBoundedCost(kMaxOnLoopPlanningCost, [&] {
-        plan = statement->CreatePlan(inputs, cache.GetCounts(), cache.GetGroupCount());
+        plan = statement->CreatePlan(inputs, cache.GetCounts(), GetPlannerOptions(session));
       })) {
     if (session.is_starting_early) {
       co_return MakeError(sql_state::kStatementTooComplex,
@@ -68,7 +73,8 @@ bool CanFollowRowCounts(const SessionState& session, const PlannedStatement& pla
 
 bool HasCurrentRowCounts(SessionState& session, const PlannedStatement& plan) {
   return !CanFollowRowCounts(session, plan) ||
-         session.host.GetRowCountCache().CheckCounts(plan.row_counts);
+         (session.host.GetRowCountCache().CheckCounts(plan.row_counts) &&
+          plan.min_parallel_row_count == session.variables.GetValues().min_parallel_row_count);
 }
 
 bool HasSameResult(const ParsedStatement& statement, const PlannedStatement& old_plan,
@@ -247,9 +253,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlan(
     CO_ASSIGN_OR_RETURN(plan, co_await CreateAndStorePlan(session, statement, inputs));
   }
   if (!CanFollowRowCounts(session, *plan)) co_return plan;
-  RowCountCache& cache = session.host.GetRowCountCache();
-  co_await cache.WaitForFirstCounts(plan->row_counts);
-  if (cache.CheckCounts(plan->row_counts)) co_return plan;
+  co_await session.host.GetRowCountCache().WaitForFirstCounts(plan->row_counts);
+  if (HasCurrentRowCounts(session, *plan)) co_return plan;
   co_return co_await CreateAndStorePlan(session, statement, inputs);
 }
 

@@ -81,6 +81,12 @@ Result<std::string> ParseWorkMemory(const Definition& definition, std::string_vi
   return FormatQuantity(kilobytes, kMemoryUnits);
 }
 
+Result<std::string> ParseMinParallelRows(const Definition& definition, std::string_view text,
+                                         VariableValues& values) {
+  ASSIGN_OR_RETURN(values.min_parallel_row_count, ParseQuantity(definition, text, {}, 0));
+  return fmt::to_string(values.min_parallel_row_count);
+}
+
 Result<std::string> AcceptAnyText(const Definition& /*definition*/, std::string_view text,
                                   VariableValues& /*values*/) {
   return std::string(text);
@@ -242,6 +248,7 @@ constexpr Definition kDefinitions[] = {
     {"lock_timeout", "0", ParseDuration<&VariableValues::lock_timeout>},
     {"log_min_duration_statement", "-1",
      ParseDuration<&VariableValues::slow_statement_duration, -1>},
+    {"min_parallel_table_rows", "200000", ParseMinParallelRows},
     {"role", "none", AcceptAnyText},
     {"search_path", R"("$user", public)", ParseSearchPath},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},

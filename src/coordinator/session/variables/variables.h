@@ -51,6 +51,7 @@ struct VariableValues {
   std::chrono::milliseconds idle_session_timeout{};
   std::chrono::milliseconds slow_statement_duration{};  // Negative if disabled.
   size_t work_memory_bytes = 0;
+  uint32_t min_parallel_row_count = 0;
   pgwire::Severity min_notice_severity = pgwire::Severity::kNotice;
   IsolationLevel default_isolation_level = IsolationLevel::kRepeatableRead;
   bool is_read_only_by_default = false;
