@@ -181,7 +181,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
       options.max_batch_interval = {};
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
-  RETURN_IF_ERROR(role->Open(options));
+  RETURN_IF_ERROR(role->Open(options, config));
   return role;
 }
 

@@ -22,6 +22,7 @@ LAYOUTS = {
     "replicated": [True],
     "odd_replicated": [True, False],
     "even_replicated": [False, True],
+    "parallel": [False, False, False, True],  # Tables of any size get parallel plans.
 }
 FIRST_USER_OID = 16384  # The OIDs of user-defined types differ between servers.
 MAX_REPORTED_ROW_COUNT = 12
@@ -138,6 +139,8 @@ class Comparison:
         for session in (connection, reference_connection):
             session.execute(f"CREATE SCHEMA {schema}")
             session.execute(f"SET search_path = {schema}")
+        if layout == "parallel":
+            connection.execute("SET min_parallel_table_rows = 10")
 
     def is_plannable(self, statement):
         """Returns false if PostgreSQL refuses the query as not supported."""

@@ -19,6 +19,7 @@ TOPOLOGIES = [
     (3, "hashed"),
     (3, "replicated"),
     (3, "odd_replicated"),
+    (3, "parallel"),
     (8, "hashed"),
     (8, "even_replicated"),
 ]

@@ -11,6 +11,7 @@
 #include "sql/planner/parallel_plan.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
+#include "sql/planner/scan_splitting.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {

@@ -1,1 +1,1 @@
-snapshard_add_test(executor_test sql_planner sql_ddl)
+snapshard_add_test(executor_test sql_planner sql_ddl storage)

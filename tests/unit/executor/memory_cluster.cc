@@ -1,6 +1,7 @@
 #include "unit/executor/memory_cluster.h"
 
 #include "sql/executor/fragment.h"
+#include "storage/key_sampling.h"
 
 namespace snapshard::sql {
 
@@ -58,6 +59,14 @@ Task<Result<std::optional<std::string_view>>> MemoryShard::Read(std::string_view
 
 std::unique_ptr<RowCursor> MemoryShard::OpenCursor(KeyRange range) {
   return std::make_unique<MemoryCursor>(*this, std::move(range));
+}
+
+Task<Result<std::vector<std::string>>> MemoryShard::SampleKeys(KeyRange range, size_t range_count) {
+  KeySampler sampler(range_count);
+  const auto end = group_.rows.lower_bound(range.end);
+  for (auto row = group_.rows.lower_bound(range.begin); row != end; ++row)
+    sampler.AddKey(row->first, row->second.size());
+  co_return sampler.SelectKeys();
 }
 
 Task<Result<LockedRow>> MemoryShard::Lock(std::string_view key, LockMode, LockWaitPolicy) {

@@ -8,6 +8,7 @@
 #include "sql/binder/binder.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
+#include "sql/planner/row_counts.h"
 #include "unit/executor/memory_cluster.h"
 
 namespace snapshard::sql {
@@ -33,6 +34,7 @@ class TestDatabase final : private VirtualTableSource {
 
   // The planner gets these counts in turn for the tables of each join, whatever their real sizes.
   void SetRowCounts(std::vector<double> row_counts) { row_counts_ = std::move(row_counts); }
+  void SetMinParallelRowCount(uint32_t row_count) { options_.min_parallel_row_count = row_count; }
   MemoryCluster& GetCluster() { return cluster_; }
   // The output of EXPLAIN for the last statement.
   const std::string& GetLastPlan() const { return last_plan_; }
@@ -51,6 +53,7 @@ class TestDatabase final : private VirtualTableSource {
   AccessContext access_{.role = "test", .is_administrator = true};
   std::string last_plan_;
   std::vector<double> row_counts_ = {0};
+  PlannerOptions options_;
 };
 
 }  // namespace snapshard::sql
