@@ -6,6 +6,7 @@ import re
 import statistics
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,12 @@ def compare_statement(connections: list[Connection], statement: str) -> list[flo
     return [statistics.median(column) for column in zip(*samples)]
 
 
+def load_tables(connection: Connection, script: str) -> None:
+    connection.execute(f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}")
+    for statement in script.splitlines():
+        connection.execute(statement)
+
+
 def compare_file(
     urls: list[str], path: Path, count: int, name_pattern: str, loads_tables: bool
 ) -> dict[str, float]:
@@ -53,12 +60,11 @@ def compare_file(
     ]
     connections = [psycopg.connect(url, autocommit=True) for url in urls]
     portable_setup = setup.replace("DISTRIBUTE BY REPLICATION", "")
-    for connection, script in zip(connections, (setup, portable_setup)):
+    for connection in connections:
         connection.execute(f"SET search_path = {SCHEMA}; SET work_mem = '64MB'")
-        if loads_tables:
-            connection.execute(f"DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}")
-            for statement in script.splitlines():
-                connection.execute(statement)
+    if loads_tables:
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(load_tables, connections, (setup, portable_setup)))
     print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
     ratios = {}
     for name, statement in statements:

@@ -150,6 +150,12 @@ SCENARIOS = [
         """SELECT max(length(s)) FROM (SELECT string_agg(g::text, ',') OVER (ORDER BY g) s
         FROM generate_series(1, 60000) g) t""",
     ),
+    Scenario("report-totals", "SELECT region, sum(balance) FROM accounts GROUP BY 1"),
+    Scenario(
+        "report-join",
+        """SELECT a.region, sum(b.balance) FROM accounts a JOIN accounts b ON b.id = a.id + 1
+        GROUP BY 1""",
+    ),
     Scenario("many-readers", "SELECT * FROM accounts LIMIT 50000", client_count=300),
     Scenario("logins", log_in, client_count=5000, is_repeated=False, connects_in_advance=False),
     Scenario("wide-create-table", create_wide_table),
