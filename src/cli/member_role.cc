@@ -79,9 +79,10 @@ class MemberRole final : public Role {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
-      const DataNodeOptions node_options{.scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
-      ASSIGN_OR_RETURN(data_node_,
-                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment, node_options));
+      const DataNodeOptions node_options{
+          .scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
+      ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,
+                                                  sql::DecodeFragment, node_options));
     }
     administration_server_.emplace(environment_, GetLog(), data_node_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();

@@ -95,7 +95,8 @@ size_t ChooseCacheSize(const Config& config, NodeId member) {
 size_t ChooseQueryMemorySize(const Config& config, NodeId node_id) {
   if (config.query_memory_mb != 0) return size_t{config.query_memory_mb} << 20;
   // Only primaries run fragments.
-  const size_t node_count = EstimatePrimaryCountOnHost(config, node_id) + CountNodesOnHost(config, node_id, NodeRole::kCoordinator);
+  const size_t node_count = EstimatePrimaryCountOnHost(config, node_id) +
+                            CountNodesOnHost(config, node_id, NodeRole::kCoordinator);
   return std::max(GetMemorySize() / 2 / std::max<size_t>(node_count, 1),
                   kMinDefaultQueryMemorySize);
 }

@@ -35,8 +35,9 @@ std::vector<std::string> KeySampler::SelectKeys() const {
   return keys;
 }
 
-std::vector<std::string> BisectKeyRange(const KeyRange& range, size_t range_count,
-                                        absl::FunctionRef<uint64_t(const KeyRange&)> estimate_size) {
+std::vector<std::string> BisectKeyRange(
+    const KeyRange& range, size_t range_count,
+    absl::FunctionRef<uint64_t(const KeyRange&)> estimate_size) {
   const uint64_t part_size = estimate_size(range) / range_count;
   const uint64_t tolerance = part_size / kSampleCountPerRange;
   // Sets each bit of the key, from the highest, unless the size before the key exceeds `offset`.

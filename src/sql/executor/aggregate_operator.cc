@@ -227,7 +227,8 @@ class HashAggregateOperator final : public AggregateOperator {
 
   // Returns the new group of `row`, or kNoRow after adding it to the overflow rows.
   [[gnu::noinline]] Result<uint32_t> AddGroup(RowView row) {
-    if (!overflow_rows_ && !operation_.flushes_full_table && GetTableSize() > state_.memory_budget_bytes) {
+    if (!overflow_rows_ && !operation_.flushes_full_table &&
+        GetTableSize() > state_.memory_budget_bytes) {
       overflow_rows_.emplace(MakeAscendingOrder(operation_.keys), state_.memory_budget_bytes);
     }
     if (overflow_rows_) {

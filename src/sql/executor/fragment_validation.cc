@@ -49,7 +49,8 @@ class NodeValidator {
     return node_.children.size() == 1 &&
            column_count_ == aggregate.keys.size() + aggregate.calls.size() &&
            std::ranges::all_of(aggregate.calls, [&](const auto& call) {
-             return (is_final ? IsValidFinalCall(call) : IsValidCall(call)) && call.function.definition->IsAggregate();
+             return (is_final ? IsValidFinalCall(call) : IsValidCall(call)) &&
+                    call.function.definition->IsAggregate();
            });
   }
 

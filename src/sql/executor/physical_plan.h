@@ -376,7 +376,8 @@ struct ExchangeScan {
   SNAPSHARD_FIELDS(bytes, sent_columns)
 };
 
-// Yields keys, without the StorageId, that divide a table into at most `range_count` similar ranges.
+// Yields keys, without the StorageId, that divide a table into at most `range_count` similar
+// ranges.
 struct SampleKeys {
   StorageId storage_id = 0;
   uint32_t range_count = 0;
@@ -420,8 +421,9 @@ struct RemoteApply : CoordinatorOnly {
   SNAPSHARD_FIELDS(apply, call)
 };
 
-// Yields the rows of its last child, the serial plan, in any order. Each other child is the fragment
-// of a stage, which runs as many tasks. The serial plan runs only if a stage has an unsuitable size.
+// Yields the rows of its last child, the serial plan, in any order. Each other child is the
+// fragment of a stage, which runs as many tasks. The serial plan runs only if a stage has an
+// unsuitable size.
 struct Parallel : CoordinatorOnly {
   static constexpr size_t kTaskCountPerGroup = 8;  // That run at the same time.
 
@@ -446,7 +448,7 @@ struct Parallel : CoordinatorOnly {
     uint64_t min_row_count = 0;  // For a smaller result, the serial plan's look-ups are cheaper.
   };
 
-  std::vector<Stage> stages;  // The last one yields the result.
+  std::vector<Stage> stages;         // The last one yields the result.
   size_t task_input_size_bytes = 0;  // A task receives partitions until they have this size.
 };
 
@@ -503,7 +505,7 @@ struct PhysicalNode {
                    physical::RemoteApply, physical::BufferScan, physical::Enqueue,
                    physical::RecursiveUnion, physical::SplitBatches, physical::CollectedScan,
                    physical::SourceScan, physical::VirtualTableScan, physical::Exchange,
- physical::ExchangeScan, physical::SampleKeys, physical::Parallel>;
+                   physical::ExchangeScan, physical::SampleKeys, physical::Parallel>;
 
   Operation operation;
   std::vector<PhysicalNode> children;

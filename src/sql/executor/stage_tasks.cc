@@ -126,9 +126,9 @@ bool StageTasks::AddPartitionTasks(uint64_t task_input_size_bytes) {
     }
     last_task_size_bytes = size_bytes;
     // Each task of a divided partition receives all of its other inputs.
-    const bool is_divided = size_bytes > 2 * task_input_size_bytes &&
-                            (piece_count * indivisible_size_bytes < size_bytes ||
-                             size_bytes > kMaxPartitionSizeBytes);
+    const bool is_divided =
+        size_bytes > 2 * task_input_size_bytes &&
+        (piece_count * indivisible_size_bytes < size_bytes || size_bytes > kMaxPartitionSizeBytes);
     if (indivisible_size_bytes > kMaxPartitionSizeBytes) return false;
     if (is_divided && piece_count > 1) {
       for (size_t index = 0; index < piece_count; ++index)

@@ -22,7 +22,8 @@ constexpr size_t kMaxTaskInputSizeBytes = size_t{512} << 10;
 
 PositionSet ListPositions(const PhysicalNode& node) {
   PositionSet positions;
-  for (uint32_t position = 0; position < node.columns.size(); ++position) positions.insert(position);
+  for (uint32_t position = 0; position < node.columns.size(); ++position)
+    positions.insert(position);
   return positions;
 }
 
@@ -66,7 +67,8 @@ void FindInputUses(PhysicalNode& node, const PositionSet& output_positions, bool
   uint32_t offset = 0;
   for (PhysicalNode& child : node.children) {
     PositionSet positions = ListPositions(child);
-    std::erase_if(positions, [&](uint32_t index) { return !input_positions.contains(offset + index); });
+    std::erase_if(positions,
+                  [&](uint32_t index) { return !input_positions.contains(offset + index); });
     FindInputUses(child, positions, std::exchange(is_divisible, false), uses);
     offset += child.columns.size();
   }
@@ -154,7 +156,8 @@ class Parallelizer {
       }
     }
     if (plan.sample) stage.key_split = BuildKeySplit(*std::move(plan.sample));
-    physical::Exchange exchange{std::move(input.keys), {sent_positions.begin(), sent_positions.end()}};
+    physical::Exchange exchange{std::move(input.keys),
+                                {sent_positions.begin(), sent_positions.end()}};
     stage.call = EncodeTask(plan.node, std::move(exchange), std::move(plan.route));
     stages.push_back(std::move(stage));
     parallel.children.push_back(std::move(plan.node));
@@ -178,7 +181,8 @@ class Parallelizer {
     VisitNodes(fragment.root, [&](const PhysicalNode& part) {
       fragment.is_large_scan &= !std::holds_alternative<physical::Apply>(part.operation);
     });
-    physical::RemoteCall call = EncodeFragment(fragment, std::move(route), /*acquires_locks=*/false);
+    physical::RemoteCall call =
+        EncodeFragment(fragment, std::move(route), /*acquires_locks=*/false);
     node = std::move(fragment.root);
     return call;
   }
@@ -204,7 +208,8 @@ void ParallelizePlan(ExecutablePlan& plan, const RowCounts& row_counts,
     if (node_count <= kMaxNodeCount) parallelizer.ParallelizeTree(root, may_stop_early);
   };
   parallelize_root(plan.root, /*may_stop_early=*/false);
-  for (InitialStep& step : plan.initial_steps) parallelize_root(step.node, /*may_stop_early=*/false);
+  for (InitialStep& step : plan.initial_steps)
+    parallelize_root(step.node, /*may_stop_early=*/false);
   for (BufferPlan& buffer : plan.buffers) {
     if (buffer.producer) parallelize_root(*buffer.producer, /*may_stop_early=*/true);
   }

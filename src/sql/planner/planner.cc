@@ -101,7 +101,8 @@ bool GroupsWholeTable(BoundStatement& statement) {
   return ReadsWholeTable(
       ChooseAccessPath(std::get<TableScan>(filtered_scan->children[0].operation).source,
                        SplitConjuncts(std::get<Filter>(filtered_scan->operation).condition), {},
-                       analysis).scan);
+                       analysis)
+          .scan);
 }
 
 // While all tables are small, every plan is fast, and the guesses give one that tolerates growth.
@@ -167,7 +168,8 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   VisitScannedTables(statement, [&](const TableDefinition& table) {
     const auto entry = stored_counts.find(table.storage_id);
     if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
-      row_counts[table.storage_id] = std::max(entry->second / options.group_count, kMinTableRowCount);
+      row_counts[table.storage_id] =
+          std::max(entry->second / options.group_count, kMinTableRowCount);
   });
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);

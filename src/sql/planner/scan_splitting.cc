@@ -63,7 +63,8 @@ class ScanSplitter {
 
   static void MapKeyPositions(const PhysicalNode& node, Split& split) {
     for (const uint32_t position : std::exchange(split.key_positions, {})) {
-      if (const auto output = FindOutputPosition(node, position)) split.key_positions.insert(*output);
+      if (const auto output = FindOutputPosition(node, position))
+        split.key_positions.insert(*output);
     }
   }
 
@@ -71,7 +72,8 @@ class ScanSplitter {
     if (!ReadsWholeTable(scan) || !row_counts_.contains(scan.storage_id)) return std::nullopt;
     scan.task_range = task_range_;
     Split split{.sample = {.storage_id = scan.storage_id}};
-    const auto first_column = scan.index == nullptr ? std::nullopt : scan.index->keys[0].GetColumn();
+    const auto first_column =
+        scan.index == nullptr ? std::nullopt : scan.index->keys[0].GetColumn();
     if (!first_column) return split;
     split.sample.first_column = ColumnReader::ForTable(*scan.table, {&*first_column, 1});
     split.sample.first_column_order = scan.key_orders[0];
@@ -139,21 +141,21 @@ bool ReadsWholeTable(const physical::Scan& scan) {
 }
 
 bool CommutesWithUnion(const PhysicalNode& node) {
-  return std::visit(
-      Overloaded{
-          [](const physical::Filter&) { return true; },
-          [](const physical::Project&) { return true; },
-          [](const physical::FunctionScan&) { return true; },
-          [](const physical::Sort&) { return true; },
-          [](const physical::Limit& limit) { return limit.is_partial; },
-          [](const physical::Distinct& distinct) { return distinct.is_partial; },
-          [](const physical::Aggregate& aggregate) {
-            return aggregate.step == AggregateStep::kPartial &&
-                   std::ranges::none_of(aggregate.calls, &physical::Aggregate::Call::is_distinct);
-          },
-          [](const auto&) { return false; },
-      },
-      node.operation);
+  return std::visit(Overloaded{
+                        [](const physical::Filter&) { return true; },
+                        [](const physical::Project&) { return true; },
+                        [](const physical::FunctionScan&) { return true; },
+                        [](const physical::Sort&) { return true; },
+                        [](const physical::Limit& limit) { return limit.is_partial; },
+                        [](const physical::Distinct& distinct) { return distinct.is_partial; },
+                        [](const physical::Aggregate& aggregate) {
+                          return aggregate.step == AggregateStep::kPartial &&
+                                 std::ranges::none_of(aggregate.calls,
+                                                      &physical::Aggregate::Call::is_distinct);
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    node.operation);
 }
 
 std::optional<Position> FindOutputPosition(const PhysicalNode& node, Position input_position) {

@@ -54,7 +54,8 @@ bool IsPartitionedBy(const StagePlan& stage, const std::vector<Position>& keys) 
 std::vector<OrderedPosition> ExtendOrder(std::vector<OrderedPosition> keys,
                                          const std::vector<OrderedPosition>& further_keys) {
   for (const OrderedPosition& key : further_keys) {
-    if (std::ranges::count(keys, key.position, &OrderedPosition::position) == 0) keys.push_back(key);
+    if (std::ranges::count(keys, key.position, &OrderedPosition::position) == 0)
+      keys.push_back(key);
   }
   return keys;
 }
@@ -70,8 +71,8 @@ bool MapOrder(const PhysicalNode& node, std::vector<OrderedPosition>& keys) {
 }
 
 bool IgnoresRowOrder(const Call& call) {
-  constexpr std::string_view kNames[] = {"avg", "bool_and", "bool_or", "count",
-                                         "every", "max", "min", "sum"};
+  constexpr std::string_view kNames[] = {"avg",   "bool_and", "bool_or", "count",
+                                         "every", "max",      "min",     "sum"};
   return std::ranges::count(kNames, call.function.definition->name) > 0 &&
          (call.is_distinct || call.order.empty());
 }
@@ -209,7 +210,8 @@ class StagePlanner {
     const auto* distinct = std::get_if<physical::Distinct>(&root.operation);
     const bool has_only_keys =
         distinct != nullptr &&
-        std::set<uint32_t>(distinct->keys.begin(), distinct->keys.end()).size() == root.columns.size();
+        std::set<uint32_t>(distinct->keys.begin(), distinct->keys.end()).size() ==
+            root.columns.size();
     return has_only_keys ? PlanFragment(*remote, root.children[0]) : PlanTree(node);
   }
 
@@ -371,7 +373,9 @@ class StagePlanner {
   // Brings each row of `right` to the tasks that have its matches in `left`.
   static bool TryExchangeJoinSides(StagePlan& left, StagePlan& right, const physical::Join& join) {
     std::vector<Position> right_keys;
-    for (const Position key : join.right_keys) right_keys.emplace_back(key - left.node.columns.size());
+    right_keys.reserve(join.right_keys.size());
+    for (const Position key : join.right_keys)
+      right_keys.emplace_back(key - left.node.columns.size());
     if ((join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti) && !join.condition)
       AddNode(right, physical::Distinct{right_keys, /*is_partial=*/true});
     if (join.kind != JoinKind::kFull && IsWorthRepeating(right.row_count, left.row_count)) {

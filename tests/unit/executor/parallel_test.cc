@@ -95,7 +95,8 @@ class ParallelPlanTest : public testing::Test {
 
 TEST_F(ParallelPlanTest, ResentTaskContinuesAfterItsDeliveredBlocks) {
   constexpr std::string_view kStatement =
-      "SELECT count(*), sum(c) FROM (SELECT count(*) c FROM b GROUP BY repeat(md5(n::text), 300)) g";
+      "SELECT count(*), sum(c) FROM (SELECT count(*) c FROM b GROUP BY repeat(md5(n::text), 300)) "
+      "g";
   database_.GetCluster().restarts_reads = true;
   EXPECT_EQ(database_.Run(kStatement), "3000|3000");
   EXPECT_EQ(CountSerialRequests(database_), 0);
@@ -104,7 +105,8 @@ TEST_F(ParallelPlanTest, ResentTaskContinuesAfterItsDeliveredBlocks) {
 TEST_F(ParallelPlanTest, UnsuitableSizesSelectTheSerialPlan) {
   const std::pair<std::string_view, std::string_view> kTestCases[] = {
       {"SELECT count(a.v) FROM b LEFT JOIN a ON a.id = b.n WHERE b.n + 0 < 4", "3"},
-      {"SELECT length(mode() WITHIN GROUP (ORDER BY repeat(t, 200))) FROM a GROUP BY v * 0", "6400"},
+      {"SELECT length(mode() WITHIN GROUP (ORDER BY repeat(t, 200))) FROM a GROUP BY v * 0",
+       "6400"},
       {"SELECT count(DISTINCT repeat(t, 100000)) FROM a WHERE id + 0 < 3", "2"},
   };
   for (const auto& [statement, expected] : kTestCases) {

@@ -66,7 +66,8 @@ Result<PreparedQuery> TestDatabase::PrepareQuery(const ast::Statement& statement
   RowCounts row_counts = SelectRowCounts(bound.statement, {});
   size_t index = 0;
   for (auto& [storage_id, count] : row_counts) count = row_counts_[index++ % row_counts_.size()];
-  ASSIGN_OR_RETURN(query.plan, PlanStatement(std::move(bound.statement), *catalog_, row_counts, options_));
+  ASSIGN_OR_RETURN(query.plan,
+                   PlanStatement(std::move(bound.statement), *catalog_, row_counts, options_));
   return query;
 }
 

@@ -148,7 +148,8 @@ void ParsedStatement::StorePlan(std::shared_ptr<const PlannedStatement> plan) {
 }
 
 Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
-    const PlanningInputs& inputs, const sql::RowCounts& row_counts, const sql::PlannerOptions& options) const {
+    const PlanningInputs& inputs, const sql::RowCounts& row_counts,
+    const sql::PlannerOptions& options) const {
   // The charge of a large text includes a part for the plan of each statement.
   PlanningScope scope(memory_charge_ != nullptr
                           ? memory_charge_->GetSize() * node_->text_size / std::ssize(*text_)
@@ -173,7 +174,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .benefits_from_literals = BenefitsFromLiterals(bound.statement),
       .view_ids = std::move(bound.view_ids),
       .row_counts = sql::SelectRowCounts(bound.statement, row_counts),
-.min_parallel_row_count = options.min_parallel_row_count});
+      .min_parallel_row_count = options.min_parallel_row_count});
   ASSIGN_OR_RETURN(planned->plan, sql::PlanStatement(std::move(bound.statement), *inputs.catalog,
                                                      planned->row_counts, options));
   planned->acquires_locks = sql::AcquiresLocks(*planned->plan);

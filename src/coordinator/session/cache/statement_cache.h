@@ -87,7 +87,7 @@ struct PlannedStatement {
   sql::RoutineUse routine_use = sql::RoutineUse::kNone;
   std::vector<size_t> output_argument_indexes;  // As in sql::BindResult.
   std::vector<ObjectId> view_ids;
-  sql::RowCounts row_counts;  // It is replaced when one of them changes, but stays valid.
+  sql::RowCounts row_counts;            // It is replaced when one of them changes, but stays valid.
   uint32_t min_parallel_row_count = 0;  // The same, unless `row_counts` is empty.
   std::unique_ptr<const PlanMemory> memory;  // Null below PlanMemory::kMinSize.
 };
@@ -126,9 +126,9 @@ class ParsedStatement {
   void StorePlan(std::shared_ptr<const PlannedStatement> plan);
   // Thread-safe. Requires: the statement has a query or is a COPY, and the caller is a job of
   // stoppable_job.h.
-  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(const PlanningInputs& inputs,
-                                                             const sql::RowCounts& row_counts,
-                                                             const sql::PlannerOptions& options) const;
+  Result<std::shared_ptr<const PlannedStatement>> CreatePlan(
+      const PlanningInputs& inputs, const sql::RowCounts& row_counts,
+      const sql::PlannerOptions& options) const;
 
  private:
   std::shared_ptr<const std::string> text_;
