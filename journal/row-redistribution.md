@@ -1,59 +1,67 @@
-# Redistributing rows between data nodes
-
-A design. Nothing of it is built, and its gains are estimates.
+# Parallel queries and the redistribution of rows
 
 ## Problem
 
-A join on other columns than the distribution keys, and a `GROUP BY`, `DISTINCT` or window without them, ends on one coordinator thread. In
-[row-counts.md](row-counts.md) these are the reports that lose to parallel PostgreSQL. That thread decodes, hashes and aggregates every row, so more
-groups cannot help. With G groups working on 1/G of the keys each, the bound is the scan, plus one encoding and decoding of each moved row.
+A join on other columns than the distribution keys, and a `GROUP BY`, `DISTINCT` or window without them, ended on one coordinator thread, and a fragment
+used one core of its group. In [row-counts.md](row-counts.md), seven of ten reports lost to parallel PostgreSQL.
 
-## Options
+## Where the partitions live
+
+Only the last option was built. The others are assessments.
 
 | Option | Assessment |
 |---|---|
-| More coordinator threads | No protocol change, but one machine's cores and network card bound it, and they are those of the payments |
+| More coordinator threads | One machine's cores bound it, and they are those of the payments |
 | Each group reads all others, filtered by its share of the hash | Stateless, but G scans of each table |
-| The coordinator relays partitioned chunks without decoding them | Reuses links, TLS, snapshots and cancellation. Twice the traffic, through one card: 20 million rows of 30 bytes take 0.5 s at 10 Gbit/s |
 | Producers push to consumers, as in Postgres-XL | Lowest latency. Bounded queues can deadlock under a merge or a hash build, and a failover loses consumed rows |
-| **Producers partition into a spill file, and consumers pull** | No cyclic wait, and a partition can be read again. One more copy, and no row before the stage ends |
+| Producers keep partitions in spill files, and consumers pull | The first design. It needs names and lifetimes for partitions, and a failover repeats whole stages, recursively |
+| **The coordinator keeps them, not decoded, and sends them as the arguments of small tasks** | A task is an ordinary read, so snapshots, cancellation and resending needed no change. Every moved byte passes one thread and one network card twice |
 
-We choose the last. Its first transport is the relay, and direct links replace it when a measurement shows the card as the limit.
+1,024 partitions are combined at run time into tasks of 512 KiB. So hash tables fit a core's cache, no size has to be known when planning, any group can
+run any task, and a frequent key on the probe side of a join is divided among tasks.
 
-## Plan
+## Planning
 
-`Exchange{keys}` ends a stage, and `ExchangeScan` starts the next. Partition p holds the rows whose key the bucket map assigns to group p, so the result has
-the key among its `distribution_columns`, and every existing rule for co-located joins, aggregates and windows applies unchanged.
+The finished serial tree is converted, and stays in the plan as the alternative. Placing exchanges while building the tree would have needed a second
+planning of each subtree for that. The alternative replaces every rule for rare sizes: a large broadcast, a large window partition, or a filter that leaves few
+rows to look up. Its price is that the stages so far are wasted.
 
-| Case | What moves |
-|---|---|
-| One side is distributed by the join key | The other side |
-| Neither is | Both, by one key. Their types must hash equally, as for a route |
-| One side times G is smaller than the other | That side, to all groups. It then obeys the rule of a replicated side |
-| `GROUP BY`, `DISTINCT` with many groups | Partial states, by a key |
-| Ordered aggregate, window | Rows, by a grouping or partition key. Without one it stays on the coordinator |
+A group's scan is divided at keys that the row cache's pages or RocksDB's size estimates supply. A merge join, window or sorted aggregate on the first key
+column keeps its plan, with bounds that are whole values of that column. One value is never divided, so the busiest account bounds such a stage.
 
-The groups of an aggregate are unknown when planning. So each producer reports its partition sizes, and if the total is below about 1 MiB the coordinator
-reads them and runs the next stage itself. Rows with a NULL join key stay where they are. A key with over 1/G of the probe rows bounds the speed-up; spreading
-it needs a copy of its build rows on every group, and comes last. A subplan with locks, writes, a volatile or session function, or under a `LIMIT` that can
-stop it early, is never below an `Exchange`.
+## Results
 
-## Invariants
+Milliseconds for 4 million entries and 4 groups, on 4 cores of a machine with a load average of 50 to 90. One binary, with `min_parallel_table_rows` at 0 (one run)
+and at its default (three runs, not alternated). The parts of the change were not measured separately, but on these cores dividing a scan gains
+nothing, so this is the gain of the exchange.
 
-1. **A partition is a function of the fragment, its arguments and the snapshot,** in content and order. Consumers read producers in group order. The resending
-   of reads already requires this, and `skipped_row_count` then works for a later stage too.
-2. **A partition is named by the transaction, command, repetition, exchange and producer.** A READ COMMITTED repetition never reads an earlier one.
-3. **A missing partition is an error, never an empty input.** After a failover, the coordinator runs that producer again, and first its own inputs if they are gone.
-4. **Stages form a tree, and a stage waits only for finished ones,** so no scan thread waits for another.
-5. **Partitions count toward `query_memory_mb` and `spill_limit_mb`,** and end with their statement or the coordinator's link. A consumer has at most one 256 KiB
-   chunk in flight from each of four producers.
-6. **All of it runs on the low-priority scan threads,** and on links other than those of replication, so that reports leave the transfer p99 alone.
+| Report | Serial | Parallel |
+|---|---:|---:|
+| Reconciliation through a global unique key | 2,932 | 465-741 |
+| Dormant accounts | 257 | 107-197 |
+| Entries against payments | 3,955 | 671-959 |
+| Revenue by country and category | 1,922 | 623-1,214 |
+| Unbalanced payments | 4,219 | 886-1,265 |
+| Percentiles by currency | 1,955 | 511-730 |
+| Monthly active accounts | 862 | 279-291 |
+| Turnover rollup | 110 | 91-115 |
+| Trial balance | 289 | 179-307 |
+| Lowest running balance | 267 | 246-319 |
 
-## Order of work
+The scan threads have 90% of the profile, and no function over 6%. All event loops together have 9%, which bounds the speed-up on many cores.
 
-1. Broadcast of small sides as arguments, with `ExecutablePlan::fallback` when they are too large. It needs no protocol, and moves star joins to the groups.
-2. `Exchange` through the relay, in `MemoryCluster` with `restarts_reads`, then in the simulator with a failover in each stage and mutations of rules 2 and 3.
-3. Aggregates, `DISTINCT` and windows; then joins.
-4. Direct links, several partitions for each group's scan threads, and frequent keys.
+In the first run after a restart, with empty caches on that saturated machine, the first and the third report took 18 and 11 s. The cause was not isolated. Work that
+ran on the coordinator at normal priority now runs at nice 19, so a host without idle time slows it more than before.
 
-Each step is judged by `benchmarks/finance_reports.py` at 20 million entries, and by `benchmarks/interference.py`.
+## Beside transfers
+
+`benchmarks/interference.py --accounts 4000000 --rate 10000` on an idle 32-core machine, twice. The transfer p99 was 10.4 and 18.2 ms without a report,
+15.6 and 14.2 ms beside `report-totals`, and 20.7 and 17.2 ms beside `report-join`. The baseline varies more than the 20% that a report may add, so this
+does not show that the target is met, and the first run misses it. `TaskThrottle` was active; its own gain and the serial plans were not measured.
+
+## Open
+
+- Direct links between data nodes, once the coordinator's thread or card is the limit.
+- A task's input is one message, so an exchange above about 8 GiB, or one group above 8 MiB, falls back to the serial plan. Tasks need streamed input.
+- Scans with a key condition are not divided, and count as one row. `INSERT ... SELECT`, `UPDATE ... FROM` and DDL stay serial.
+- `TaskThrottle` counts writes, not idle cores: a read-only load does not engage it, and a light write load does.

@@ -41,6 +41,7 @@ SUITES = [
     Suite("random cluster", "simulation_test", "RandomFaultTest.Healthy*"),
     Suite("random cluster", "simulation_test", "RandomFaultTest.KeepsThePromises"),
     Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
+    Suite("random SQL", "sql_simulation_test", "RandomParallelReportTest.*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})
 
