@@ -53,6 +53,31 @@ The scan threads have 90% of the profile, and no function over 6%. All event loo
 In the first run after a restart, with empty caches on that saturated machine, the first and the third report took 18 and 11 s. The cause was not isolated. Work that
 ran on the coordinator at normal priority now runs at nice 19, so a host without idle time slows it more than before.
 
+## Against PostgreSQL
+
+20 million entries on an otherwise idle 32-core machine, 4 groups, at 450bdde3, alternating with PostgreSQL 15, whose tables were unlogged. All compared results were equal.
+Each cell has the median and the range in milliseconds: four runs of ours, and three of PostgreSQL with the better of 32 workers and its own choice.
+Its two slowest reports ran once, with 32 workers.
+
+| Report | Snapshard | PostgreSQL | Speed-up | PostgreSQL's own choice, first run |
+|---|---:|---:|---:|---:|
+| Reconciliation through a global unique key | 972 (892-1,163) | 893 (881-975) | 0.9 | 2,188 |
+| Dormant accounts | 190 (185-221) | 358 (351-376) | 1.9 | 705 |
+| Entries against payments | 1,251 (1,162-1,445) | 3,009 (2,998-3,058) | 2.4 | 3,361 |
+| Revenue by country and category | 1,200 (1,147-1,244) | 2,450 (2,274-2,504) | 2.0 | 4,024 |
+| Unbalanced payments | 1,501 (1,373-1,864) | 19,666 | 13 | |
+| Percentiles by currency | 1,065 (1,032-1,138) | 3,754 (3,711-3,870) | 3.5 | 7,570 |
+| Monthly active accounts | 374 (340-392) | 4,872 (4,260-4,894) | 13 | 4,894 |
+| Turnover rollup | 95 (92-101) | 2,874 (2,819-2,968) | 30 | 2,874 |
+| Trial balance | 360 (327-375) | 693 (628-821) | 1.9 | 2,456 |
+| Lowest running balance | 534 (501-575) | 41,711 | 78 | |
+
+The median is 3.0, and one report is still 9% slower. The reports that move every row gain only 1.4 to 2.9 times per row from 8 times the cores. We suspect the
+coordinator's thread, which also waits for each write of a spill, but took no profile at this size. The reconciliation moves 10 million payments, of which a quarter
+match; a Bloom filter of the smaller side's keys would drop the others before the exchange.
+
+With 4 million entries on 4 shared cores, `benchmarks/finance_reports.py` found no report slower, and a median speed-up of 2.1.
+
 ## Beside transfers
 
 `benchmarks/interference.py --accounts 4000000 --rate 10000` on an idle 32-core machine, twice. The transfer p99 was 10.4 and 18.2 ms without a report,
