@@ -61,14 +61,16 @@ class MemberRole final : public Role {
   MemberRole(NodeEnvironment& environment, size_t cache_size)
       : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
-  Status Open(const ReplicationOptions& options) {
+  Status Open(const ReplicationOptions& options, const cluster::Config& config) {
     RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
-      ASSIGN_OR_RETURN(data_node_,
-                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
+      const DataNodeOptions node_options{
+          .scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
+      ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,
+                                                  sql::DecodeFragment, node_options));
     }
     administration_server_.emplace(environment_, GetLog(), data_node_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();
@@ -191,7 +193,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
       options.max_batch_interval = {};
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
-  RETURN_IF_ERROR(role->Open(options));
+  RETURN_IF_ERROR(role->Open(options, config));
   if (!config.archive_location.empty()) RETURN_IF_ERROR(role->StartArchiver(config));
   return role;
 }
