@@ -12,8 +12,6 @@ namespace {
 
 using std::chrono::microseconds;
 
-// It needs no request.
-constexpr BackupNumber kFirstBackupNumber = 1;
 // An attempt reads the whole store, so the delay after a failure doubles up to this factor.
 constexpr int kMaxBackoffFactor = 128;
 constexpr int kExpiriesPerBackupInterval = 24;
@@ -22,12 +20,20 @@ Gauge backup_age_gauge("archive_base_backup_age_seconds",
                        "On the manager primary, the time since the last complete base backup, or "
                        "since its own start if there is none.");
 
+// Without a valid request, it is the last complete backup, or the first.
+Result<BackupNumber> ReadRequestedNumber(const GroupArchive& archive) {
+  const auto request = FindObject<BackupNumber>(archive.GetStore(), archive.GetRequestKey());
+  if (request.IsOk() && *request) return **request;
+  if (!IsDamage(request.GetStatus())) RETURN_IF_ERROR(request.GetStatus());
+  ASSIGN_OR_RETURN(const auto backups, archive.GetManagerArchive().ListManifests());
+  return backups.empty() ? 1 : backups.back().number;
+}
+
 }  // namespace
 
 Result<BackupNumber> RequestBaseBackup(const GroupArchive& archive) {
-  ASSIGN_OR_RETURN(const auto previous,
-                   FindObject<BackupNumber>(archive.GetStore(), archive.GetRequestKey()));
-  const BackupNumber number = previous.value_or(kFirstBackupNumber) + 1;
+  ASSIGN_OR_RETURN(const BackupNumber previous_number, ReadRequestedNumber(archive));
+  const BackupNumber number = previous_number + 1;
   RETURN_IF_ERROR(WriteObject(archive.GetStore(), archive.GetRequestKey(), number));
   return number;
 }
@@ -95,18 +101,20 @@ Result<std::optional<BackupNumber>> BaseBackupWriter::FindDueBackup(const LogHea
                                                                     Timestamp now,
                                                                     GroupId group_count) {
   ObjectStore& store = archive_.GetStore();
-  ASSIGN_OR_RETURN(const auto request, FindObject<BackupNumber>(store, archive_.GetRequestKey()));
-  const BackupNumber number = request.value_or(kFirstBackupNumber);
-  ASSIGN_OR_RETURN(const auto manifest,
-                   FindObject<Manifest>(store, archive_.GetManifestKey(number)));
-  if (manifest) {
+  ASSIGN_OR_RETURN(const BackupNumber number, ReadRequestedNumber(archive_));
+  const Result<Manifest> manifest = ReadObject<Manifest>(store, archive_.GetManifestKey(number));
+  if (manifest.IsOk()) {
     last_backup_time_ = manifest->time;
     const bool is_old =
         manager_state_ != nullptr && microseconds(now - manifest->time) >= options_.backup_interval;
-    if (is_old || manifest->index < head.start_index)
-      RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), number + 1));
+    const bool precedes_gap = manifest->index < head.start_index;
+    if (!is_old && !precedes_gap) return std::nullopt;
+  }
+  if (manifest.IsOk() || IsDamage(manifest.GetStatus())) {
+    RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), number + 1));
     return std::nullopt;
   }
+  if (!manifest.GetStatus().HasCode(sql_state::kUndefinedFile)) return manifest.GetStatus();
   for (GroupId group = 0; manager_state_ != nullptr && group < group_count; ++group) {
     ASSIGN_OR_RETURN(
         const auto part,

@@ -44,7 +44,7 @@ Result<std::vector<IndexRange>> GroupArchive::ListLogRanges() const {
   return ranges;
 }
 
-Result<std::vector<Manifest>> GroupArchive::ListManifests() const {
+Result<std::vector<Manifest>> GroupArchive::ListManifests(std::vector<Status>* defects) const {
   ASSIGN_OR_RETURN(const auto names, store_.List(GetPrefix() + "base/"));
   const RE2 pattern(R"((\d+))");
   std::vector<Manifest> manifests;
@@ -52,8 +52,13 @@ Result<std::vector<Manifest>> GroupArchive::ListManifests() const {
     BackupNumber number = 0;
     if (!RE2::FullMatch(name, pattern, &number)) continue;
     // It may have expired since it was listed.
-    ASSIGN_OR_RETURN(auto manifest, FindObject<Manifest>(store_, GetManifestKey(number)));
-    if (manifest) manifests.push_back(*std::move(manifest));
+    const auto manifest = FindObject<Manifest>(store_, GetManifestKey(number));
+    if (IsDamage(manifest.GetStatus())) {
+      if (defects != nullptr) defects->push_back(manifest.GetStatus());
+      continue;
+    }
+    RETURN_IF_ERROR(manifest.GetStatus());
+    if (*manifest) manifests.push_back(**manifest);
   }
   return manifests;
 }

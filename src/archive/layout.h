@@ -95,7 +95,8 @@ class GroupArchive {
   // Ordered by last_index. They may overlap.
   Result<std::vector<IndexRange>> ListLogRanges() const;
   // Ordered by number. Those of the managers stand for the complete base backups.
-  Result<std::vector<Manifest>> ListManifests() const;
+  // Damaged ones are omitted, and are added to `defects` unless that is null.
+  Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
   // Removes the base backups below `number`, and the log objects that end below `index`.
   Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
 

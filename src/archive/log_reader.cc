@@ -6,7 +6,9 @@ namespace snapshard::archive {
 
 Result<LogReader> LogReader::Open(const GroupArchive& archive, LogIndex previous_index) {
   // The head is read first, so that the list has each object that it covers.
-  ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
+  auto stored_head = FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey());
+  if (IsDamage(stored_head.GetStatus())) stored_head = std::nullopt;
+  ASSIGN_OR_RETURN(const auto head, stored_head);
   ASSIGN_OR_RETURN(std::vector<IndexRange> ranges, archive.ListLogRanges());
   std::ranges::sort(ranges, {}, &IndexRange::first_index);
   LogReader reader(archive, previous_index);

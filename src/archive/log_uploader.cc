@@ -86,7 +86,7 @@ Task<Status> LogUploader::SynchronizeHead() {
   };
   const Result<std::optional<LogHead>> result =
       co_await AwaitBlockingCall(loop_, *worker_, read_head);
-  if (!result.IsOk() && !result.GetStatus().HasCode(sql_state::kDataCorrupted)) {
+  if (!result.IsOk() && !IsDamage(result.GetStatus())) {
     stall_start_time_ = loop_.GetTime();
     co_return result.GetStatus();
   }

@@ -11,6 +11,8 @@
 
 namespace snapshard::archive {
 
+inline bool IsDamage(const Status& status) { return status.HasCode(sql_state::kDataCorrupted); }
+
 Status WriteObjectBody(ObjectStore& store, const std::string& key, std::string_view body,
                        WriteMode mode);
 // Returns XX001 for a damaged object, and 0A000 for one of an unsupported cluster version.

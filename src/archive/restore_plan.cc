@@ -31,10 +31,14 @@ std::string FormatTarget(const RestoreTarget& target) {
 // Loads the state of the last base backup that precedes the target.
 Result<Manifest> LoadBackup(const GroupArchive& archive, const RestoreTarget& target,
                             ManagerState& state) {
-  ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive.ListManifests());
+  ASSIGN_OR_RETURN(std::vector<Manifest> backups, archive.ListManifests());
+  if (target.backup_number)
+    std::erase_if(backups,
+                  [&](const Manifest& backup) { return backup.number != target.backup_number; });
   if (backups.empty())
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                     "the archive has no complete base backup");
+                     "the archive has no complete base backup{}",
+                     target.backup_number ? " with that number" : "");
   for (const Manifest& backup : backups | std::views::reverse) {
     if (backup.time > target.time.value_or(backup.time)) continue;
     ASSIGN_OR_RETURN(state,
@@ -62,7 +66,8 @@ class Planner {
                        "the log that base backup {} needs is not archived", backup.number);
     }
     ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader));
-    if (has_reached_target || plan_.target == RestoreTarget()) return plan_;
+    if (has_reached_target || (!plan_.target.time && !plan_.target.before_transaction_id))
+      return plan_;
     return MakeError(sql_state::kInvalidParameterValue, "the archive ends at {}, before {}",
                      FormatTimestamp(plan_.time), FormatTarget(plan_.target));
   }
@@ -109,6 +114,11 @@ class Planner {
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
   Result<bool> AdvanceCuts(LogIndex manager_index) {
+    if (state_.GetWriteIndexes(group_readers_.size()).committed_index > 0) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "base backup {} lacks data-{}, so it restores no time after {}",
+                       plan_.backup_number, group_readers_.size(), FormatTimestamp(plan_.time - 1));
+    }
     for (size_t group = 0; group < group_readers_.size(); ++group) {
       if (std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group)) <=
           group_readers_[group].GetEndIndex())
@@ -215,8 +225,7 @@ Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
     ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
     RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));
     const Status status = RaiseToLatestXmax(manager_archive, plan->first_id);
-    if (!status.HasCode(sql_state::kDataCorrupted) && !status.HasCode(sql_state::kUndefinedFile))
-      RETURN_IF_ERROR(status);
+    if (!IsDamage(status) && !status.HasCode(sql_state::kUndefinedFile)) RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(CheckExclusiveCreation(store));
     ASSIGN_OR_RETURN(plan->first_id, ReserveIdRange(store, plan->first_id, cluster_id));
     ASSIGN_OR_RETURN(plan, CreateOrReadObject(store, key, *plan));

@@ -9,13 +9,14 @@
 
 namespace snapshard::archive {
 
-// At most one is set. With none, it is the last step whose writes are all archived.
 struct RestoreTarget {
+  // At most one of the two is set. With none, it is the last step whose writes are all archived.
   std::optional<Timestamp> time;
   std::optional<TransactionId> before_transaction_id;
+  std::optional<BackupNumber> backup_number;  // By default, the last one before the target.
 
   bool operator==(const RestoreTarget&) const = default;
-  SNAPSHARD_FIELDS(time, before_transaction_id)
+  SNAPSHARD_FIELDS(time, before_transaction_id, backup_number)
 };
 
 struct LogCut {

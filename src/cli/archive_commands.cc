@@ -23,7 +23,7 @@ struct CommandOptions {
   cluster::Config source;  // Only its archive settings are used.
   std::string cluster_id;
   std::optional<std::string> time;
-  std::optional<TransactionId> before_transaction_id;
+  archive::RestoreTarget target;  // Without `time`.
   ClusterOptions new_cluster;
   int timeout_s = 86'400;
 };
@@ -65,21 +65,19 @@ Status ListArchive(const CommandOptions& /*options*/, const GroupArchive& archiv
 }
 
 Status CheckArchive(const CommandOptions& options, const GroupArchive& archive) {
-  ASSIGN_OR_RETURN(auto backups, archive.ListManifests());
-  size_t defect_count = 0;
+  std::vector<Status> defects;
+  ASSIGN_OR_RETURN(auto backups, archive.ListManifests(&defects));
   const auto check_group = [&](const GroupArchive& group_archive) {
-    for (const Status& defect : CheckGroupArchive(group_archive, backups)) {
-      fmt::print("Defect {}\n", defect.GetError().message);
-      ++defect_count;
-    }
+    std::ranges::copy(CheckGroupArchive(group_archive, backups), std::back_inserter(defects));
   };
   check_group(archive);
   for (GroupId group = 0; !backups.empty(); ++group) {
     std::erase_if(backups, [&](const auto& backup) { return backup.group_count <= group; });
     check_group(archive.GetDataArchive(group));
   }
-  if (defect_count > 0)
-    return MakeError(sql_state::kDataCorrupted, "defects in the archive: {}", defect_count);
+  for (const Status& defect : defects) fmt::print("Defect: {}\n", defect.GetError().message);
+  if (!defects.empty())
+    return MakeError(sql_state::kDataCorrupted, "defects in the archive: {}", defects.size());
   RETURN_IF_ERROR(ListArchive(options, archive));
   fmt::print("The archive is intact.\n");
   return {};
@@ -111,7 +109,7 @@ Result<archive::Timestamp> ParseTimestamp(const std::string& text) {
 }
 
 Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive) {
-  archive::RestoreTarget target{.before_transaction_id = options.before_transaction_id};
+  archive::RestoreTarget target = options.target;
   if (options.time) {
     ASSIGN_OR_RETURN(target.time, ParseTimestamp(*options.time));
   }
@@ -145,11 +143,13 @@ void AddRestoreOptions(CLI::App& app, CommandOptions& options) {
   app.add_option("--port", options.new_cluster.first_port,
                  "The first port of a new local cluster (default 7432)")
       ->check(CLI::Range(1, 65535));
+  app.add_option("--base-backup", options.target.backup_number,
+                 "The base backup to start from (default: the last one before the target)");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
   target.add_option("--time", options.time,
                     "The state at this time, such as '2027-01-09 11:30:00+00'");
   target
-      .add_option("--before-transaction", options.before_transaction_id,
+      .add_option("--before-transaction", options.target.before_transaction_id,
                   "The state just before this transaction ID ended")
       ->check(CLI::PositiveNumber);
   target.add_flag("--latest")->description("The last archived state");

@@ -37,7 +37,7 @@ class Archive:
 
         wait_until(read_latest_time)
         now = datetime.datetime.now(datetime.UTC)
-        wait_until(lambda: read_latest_time() > now)
+        wait_until(lambda: (read_latest_time() or now) > now)
         return now
 
     @contextlib.contextmanager

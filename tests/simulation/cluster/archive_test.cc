@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "archive/archive_check.h"
+#include "archive/base_backup_writer.h"
 #include "archive/member_restore.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -333,6 +334,44 @@ TEST(ArchiveTest, RemovesOnlyWhatTheRetentionDoesNotNeed) {
   EXPECT_GT(run.archive.GetDataArchive(0).ListLogRanges()->front().first_index, 100);
   EXPECT_GT(run.archive.GetDataArchive(0).ListManifests()->front().number, 1);
   EXPECT_EQ(run.ListDefects(), "");
+}
+
+TEST(ArchiveTest, DamagedObjectsStopNeitherBackupsNorRestoresFromAnEarlierOne) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  {
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    cluster.StartWorkload();
+    ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+    cluster.simulation.RunFor(3s);
+    for (const std::string& key : {run.archive.GetRequestKey(), run.archive.GetHeadKey()})
+      run.store.objects.at(key) = "damaged";
+    ASSERT_EQ(*RequestBaseBackup(run.archive), 3);
+    cluster.simulation.RunFor(3s);
+    run.store.objects.at(run.archive.GetManifestKey(3)) = "damaged";
+    FinishSource(cluster, run);
+  }
+  std::vector<Status> defects;
+  const archive::Manifest last_backup = run.archive.ListManifests(&defects)->back();
+  EXPECT_EQ(last_backup.number, 4);
+  EXPECT_EQ(defects.size(), 1);
+  run.CheckLatestPointHasAllTransfers();
+  run.store.objects.at(run.archive.GetChunkKey(last_backup, 0)) = "damaged";
+  EXPECT_THAT(run.RestoreCluster({}).GetStatus().ToString(), HasSubstr("is damaged"));
+  EXPECT_TRUE(run.RestoreCluster({.backup_number = 1}).IsOk());
+}
+
+TEST(ArchiveTest, AStandbyUploadsWhileThePrimaryCannot) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  {
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    cluster.deployment.FindPrimary(GetDataNodeId(0, 0))->GetLoop().HangWorker("archive-log", 1h);
+    cluster.StartWorkload();
+    cluster.simulation.RunFor(3s);
+    FinishSource(cluster, run);
+  }
+  run.CheckLatestPointHasAllTransfers();
 }
 
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.
