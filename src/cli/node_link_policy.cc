@@ -33,6 +33,16 @@ cluster::NodeConfig NodeLinkPolicy::GetPeerConfig(NodeId peer) const {
   return newer->second;
 }
 
+void NodeLinkPolicy::SetClusterKeys(std::vector<std::string> keys) {
+  const std::lock_guard lock(mutex_);
+  cluster_keys_ = std::move(keys);
+}
+
+std::vector<std::string> NodeLinkPolicy::GetClusterKeys() const {
+  const std::lock_guard lock(mutex_);
+  return cluster_keys_;
+}
+
 ProcessDescription NodeLinkPolicy::DescribeProcess(NodeId peer) const {
   ProcessDescription process = process_;
   process.peer_generation = GetPeerConfig(peer).generation;

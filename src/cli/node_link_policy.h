@@ -19,6 +19,9 @@ class NodeLinkPolicy final : public LinkPolicy {
 
   bool IsOnSameHost(NodeId peer) const { return GetPeerConfig(peer).host == process_.host; }
 
+  void SetClusterKeys(std::vector<std::string> keys);
+
+  std::vector<std::string> GetClusterKeys() const override;
   ProcessDescription DescribeProcess(NodeId peer) const override;
   Status CheckPeer(NodeId peer, const ProcessDescription& process) override;
   bool RequiresEncryption(NodeId peer) const override;
@@ -40,6 +43,7 @@ class NodeLinkPolicy final : public LinkPolicy {
   Function<void(const Status&)> stop_node_;
 
   mutable std::mutex mutex_;
+  std::vector<std::string> cluster_keys_;
   // Nodes that were added or replaced after this node's configuration was written.
   std::map<NodeId, cluster::NodeConfig> newer_nodes_;
   std::map<std::pair<NodeId, Address>, uint64_t> listening_incarnations_;

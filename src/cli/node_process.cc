@@ -69,10 +69,12 @@ class NodeProcess {
 
   Status Open(const cluster::DataDirectory& directory) {
     const auto config = config_.Get();
-    ASSIGN_OR_RETURN(cluster_key_, ReadClusterKey(*config));
+    ASSIGN_OR_RETURN(auto cluster_keys, ReadClusterKeys(*config));
+    link_policy_.SetClusterKeys(std::move(cluster_keys));
     const bool is_coordinator = node_id_.role == NodeRole::kCoordinator;
     loops_.resize(is_coordinator ? ChooseEventLoopCount(*config, node_id_) : 1);
-    LinkCredentials credentials{config->cluster_id, node_id_, cluster_key_, &link_policy_};
+    LinkCredentials credentials{
+        .cluster_id = config->cluster_id, .node_id = node_id_, .policy = &link_policy_};
     for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, link_policy_, credentials);
     credentials.is_relay = true;
     relay_.emplace(relay_loop_.emplace(config_, link_policy_, credentials).routing_environment);
@@ -197,12 +199,10 @@ class NodeProcess {
         config.GetGroupCount() != current->GetGroupCount()) {
       return MakeError(sql_state::kConfigFileError, "cluster_id and the groups cannot change");
     }
-    ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
-    if (cluster_key != cluster_key_) {
-      return MakeError(sql_state::kConfigFileError,
-                       "the cluster key has changed, which needs a stop of the whole cluster");
-    }
+    ASSIGN_OR_RETURN(auto cluster_keys, ReadClusterKeys(config));
+    RETURN_IF_ERROR(cluster::CheckKeyChange(link_policy_.GetClusterKeys(), cluster_keys));
     RETURN_IF_ERROR(role_->ApplyConfig(config));
+    link_policy_.SetClusterKeys(std::move(cluster_keys));
     config_.Set(std::move(config));
     LogInfo("reloaded the configuration");
     StartResolvingHosts();
@@ -224,7 +224,6 @@ class NodeProcess {
 
   SharedConfig config_;
   NodeId node_id_;
-  std::string cluster_key_;
   NodeLinkPolicy link_policy_{config_, node_id_, StopAfterError};
   std::vector<std::unique_ptr<NodeLoop>> loops_;
   std::optional<NetworkLoop> relay_loop_;

@@ -87,6 +87,25 @@ Result<std::string> ReadClusterKey(const Config& config) {
   return ReadSecretFile(config, config.cluster_key_file, kMinClusterKeySize);
 }
 
+Result<std::vector<std::string>> ReadClusterKeys(const Config& config) {
+  std::vector<std::string> keys;
+  ASSIGN_OR_RETURN(keys.emplace_back(), ReadClusterKey(config));
+  const std::string alternate_file = config.cluster_key_file + ".alternate";
+  if (!DoesFileExist(config.ResolvePath(alternate_file))) return keys;
+  ASSIGN_OR_RETURN(keys.emplace_back(), ReadSecretFile(config, alternate_file, kMinClusterKeySize));
+  return keys;
+}
+
+Status CheckKeyChange(const std::vector<std::string>& old_keys,
+                      const std::vector<std::string>& new_keys) {
+  if (std::ranges::count(old_keys, new_keys.front()) > 0 &&
+      std::ranges::count(new_keys, old_keys.front()) > 0)
+    return {};
+  return MakeError(sql_state::kConfigFileError,
+                   "the cluster key has changed, but not by an exchange with an alternate key that "
+                   "the node has loaded");
+}
+
 Result<std::string> ReadArchiveCredentials(const Config& config) {
   return ReadSecretFile(config, config.archive_credentials_file, 1);
 }

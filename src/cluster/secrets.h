@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "cluster/config.h"
 
@@ -15,6 +16,12 @@ Status GenerateSecrets(const Config& config);
 Result<std::string> ReadClusterKey(const Config& config);
 Result<std::string> ReadPassword(const Config& config);
 Result<std::string> ReadArchiveCredentials(const Config& config);
+
+// Returns the cluster key, followed by the one in the file with the suffix ".alternate", if any.
+Result<std::vector<std::string>> ReadClusterKeys(const Config& config);
+// Fails unless a node with `new_keys` and one with `old_keys` can connect to each other.
+Status CheckKeyChange(const std::vector<std::string>& old_keys,
+                      const std::vector<std::string>& new_keys);
 
 // Fails unless only the file's owner can access it, and that is root, this user or the owner of the
 // configuration. The group may read a file of root.

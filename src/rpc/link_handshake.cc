@@ -27,10 +27,10 @@ Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view fr
   return hello;
 }
 
-LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
+LinkSecrets DeriveLinkSecrets(std::string_view cluster_key, const Hello& hello,
                               std::string_view encoded_reply) {
   const auto derive = [&](std::string_view label) {
-    return ComputeHmac(credentials.cluster_key, Encode(std::tie(label, hello, encoded_reply)));
+    return ComputeHmac(cluster_key, Encode(std::tie(label, hello, encoded_reply)));
   };
   return {.acceptor_proof = derive("acceptor"),
           .connector_proof = derive("connector"),

@@ -24,9 +24,13 @@ namespace snapshard {
 inline constexpr ClusterVersion kInitialLinkVersion = 4;
 
 struct LinkCredentials {
+  std::vector<std::string> GetClusterKeys() const {
+    return policy != nullptr ? policy->GetClusterKeys() : std::vector{cluster_key};
+  }
+
   uint64_t cluster_id = 0;
   NodeId node_id;
-  std::string cluster_key;
+  std::string cluster_key;       // Unused if `policy` is set.
   LinkPolicy* policy = nullptr;  // Null outside a node. It outlives the links.
   bool is_relay = false;         // Whether other nodes rely on the checks of these links.
 };
@@ -72,7 +76,7 @@ std::string GenerateNonce();
 // Decodes a Hello, and checks that it is meant for the node of `credentials`.
 Result<Hello> CheckHello(const LinkCredentials& credentials, std::string_view frame);
 
-LinkSecrets DeriveLinkSecrets(const LinkCredentials& credentials, const Hello& hello,
+LinkSecrets DeriveLinkSecrets(std::string_view cluster_key, const Hello& hello,
                               std::string_view encoded_reply);
 
 // Returns an error unless `proof` equals `expected_proof`.

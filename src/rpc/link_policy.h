@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/fields.h"
 #include "common/node_id.h"
@@ -25,9 +26,11 @@ struct ProcessDescription {
                    time_zone_version)
 };
 
-// A node's rules for peers that have proved the cluster key. All its loops share it. Thread-safe.
+// A node's rules for its peers. All its loops share it. Thread-safe.
 class LinkPolicy {
  public:
+  // An acceptor proves the first, and a connector accepts a proof of any. Never empty.
+  virtual std::vector<std::string> GetClusterKeys() const = 0;
   virtual ProcessDescription DescribeProcess(NodeId peer) const = 0;
   // Fails unless the configuration admits the peer. Called in the handshake, and then periodically.
   virtual Status CheckPeer(NodeId peer, const ProcessDescription& process) = 0;

@@ -148,6 +148,9 @@ LinkPolicy* StreamLink::FindPolicy() const {
 }
 
 Status StreamLink::CheckPolicy() const {
+  if (std::ranges::count(network_.credentials_.GetClusterKeys(), cluster_key_) == 0) {
+    return MakeError(sql_state::kConnectionFailure, "the link's cluster key has been removed");
+  }
   LinkPolicy* const policy = FindPolicy();
   if (policy == nullptr) return {};
   RETURN_IF_ERROR(policy->CheckPeer(peer_, peer_process_));
@@ -303,7 +306,8 @@ Status StreamLink::HandleHello(std::string_view frame) {
   HelloReply reply{.nonce = GenerateNonce()};
   if (const LinkPolicy* policy = FindPolicy()) reply.process = policy->DescribeProcess(peer_);
   const std::string encoded_reply = Encode(reply);
-  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, encoded_reply);
+  cluster_key_ = network_.credentials_.GetClusterKeys().front();
+  const LinkSecrets secrets = DeriveLinkSecrets(cluster_key_, hello_, encoded_reply);
   expected_proof_ = secrets.connector_proof;
   WriteFrame(Encode(Challenge{.reply = encoded_reply, .proof = secrets.acceptor_proof}));
   RETURN_IF_ERROR(StartTlsIfRequested(TlsRole::kServer, secrets));
@@ -317,7 +321,12 @@ Status StreamLink::HandleChallenge(std::string_view frame) {
     return MakeError(sql_state::kConnectionFailure, "the peer refused the link: {}",
                      challenge.refusal);
   }
-  const LinkSecrets secrets = DeriveLinkSecrets(network_.credentials_, hello_, challenge.reply);
+  LinkSecrets secrets;
+  for (std::string& key : network_.credentials_.GetClusterKeys()) {
+    cluster_key_ = std::move(key);
+    secrets = DeriveLinkSecrets(cluster_key_, hello_, challenge.reply);
+    if (CheckProof(challenge.proof, secrets.acceptor_proof).IsOk()) break;
+  }
   RETURN_IF_ERROR(CheckProof(challenge.proof, secrets.acceptor_proof));
   if (LinkPolicy* const policy = FindPolicy()) {
     ASSIGN_OR_RETURN(HelloReply reply, Decode<HelloReply>(challenge.reply));

@@ -105,6 +105,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   IdentityQuery identity_query_{*this};
   IdentityQuery routed_identity_query_{*this};
   std::string deferred_input_;  // What has followed the connector's proof in the same read.
+  std::string cluster_key_;     // The one that the handshake uses.
   std::string expected_proof_;
   std::string early_output_;  // The frames that were sent before the handshake ended.
   std::string partial_frame_;

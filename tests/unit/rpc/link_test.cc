@@ -154,9 +154,8 @@ TEST_F(LinkTest, TakesTheClusterVersionOnlyFromAnAuthenticatedPeerAndAnnouncesIt
   stream->Write(MakeFrame(Encode(hello)));
   ASSERT_TRUE(RunUntil([&] { return !handler.input.empty(); }));
   const Challenge challenge = *Decode<Challenge>(handler.input.substr(4));
-  stream->Write(
-      MakeFrame(DeriveLinkSecrets({1, kClientId, "key"}, hello, challenge.reply).connector_proof) +
-      MakeVersionUpdate() + MakeFrame("request"));
+  stream->Write(MakeFrame(DeriveLinkSecrets("key", hello, challenge.reply).connector_proof) +
+                MakeVersionUpdate() + MakeFrame("request"));
   ASSERT_TRUE(RunUntil([&] { return !server_handler.messages.empty(); }));
   EXPECT_THAT(server_handler.messages, testing::ElementsAre("request"));
   EXPECT_EQ(GetActiveClusterVersion(), kMaxClusterVersion);
