@@ -88,6 +88,7 @@ class GroupArchive {
   // Of the BackupNumber that the cluster was last asked for.
   std::string GetRequestKey() const { return fmt::format("{:016x}/request", cluster_id_); }
   std::string GetHeadKey() const { return GetPrefix() + "head"; }
+  std::string GetProbeKey() const { return GetPrefix() + "probe"; }
   std::string GetLogKey(IndexRange range) const;
   std::string GetManifestKey(BackupNumber number) const;
   std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;

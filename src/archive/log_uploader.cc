@@ -68,8 +68,10 @@ Task<Status> LogUploader::RunRound() {
                           head_->last_index, bounds.committed_index);
     }
     if (head_->last_index < bounds.base_index) {
-      if (!is_primary || stalled_poll_count < kGapPollCount) co_return Status();
-      StartLog();
+      if (!is_primary) co_return Status();
+      CO_RETURN_IF_ERROR(co_await CheckArchiveIsWritable());
+      if (stalled_poll_count >= kGapPollCount) StartLog();
+      co_return Status();
     }
     if (head_->last_index >= bounds.committed_index) break;
     if (!is_uploading_) co_return Status();
@@ -107,6 +109,14 @@ Task<Status> LogUploader::SynchronizeHead() {
   log_.HoldEntries(stored_head_ ? stored_head_->last_index : 0, options_.max_backlog_size);
   next_poll_time_ = loop_.GetTime() + options_.GetPollInterval();
   co_return Status();
+}
+
+Task<Status> LogUploader::CheckArchiveIsWritable() {
+  const Status status = co_await AwaitBlockingCall(loop_, *worker_, [this] {
+    return WriteObject(archive_.GetStore(), archive_.GetProbeKey(), member_index_);
+  });
+  if (!status.IsOk()) stall_start_time_ = loop_.GetTime();
+  co_return status;
 }
 
 void LogUploader::AdoptHead(const LogHead& stored_head) {

@@ -27,6 +27,8 @@ class LogUploader {
   Task<Status> RunRound();
   // Merges the stored head and this member's, in both directions.
   Task<Status> SynchronizeHead();
+  // No standby can supply missing entries to a full archive, so that time is no stall.
+  Task<Status> CheckArchiveIsWritable();
   void AdoptHead(const LogHead& stored_head);
   // Starts the log at the first index that a new checkpoint can need.
   void StartLog();

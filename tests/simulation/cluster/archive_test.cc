@@ -36,6 +36,7 @@ class MemoryObjectStore final : public archive::ObjectStore {
     RETURN_IF_ERROR(InjectFailure());
     if (mode == archive::WriteMode::kCreate && objects.contains(key))
       return MakeError(sql_state::kDuplicateObject, "{} exists", key);
+    if (is_full) return MakeError(sql_state::kDiskFull, "the store is full");
     objects[key] = bytes;
     return InjectFailure();
   }
@@ -58,6 +59,7 @@ class MemoryObjectStore final : public archive::ObjectStore {
   }
 
   std::map<std::string, std::string> objects;
+  bool is_full = false;
   uint64_t failure_period = 0;  // One call in this many fails, or none.
 
  private:
@@ -372,6 +374,28 @@ TEST(ArchiveTest, AStandbyUploadsWhileThePrimaryCannot) {
     FinishSource(cluster, run);
   }
   run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(ArchiveTest, AReseededPrimaryCausesNoGapWhileTheArchiveIsFull) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.StartWorkload();
+  cluster.simulation.RunFor(10s);
+  run.store.is_full = true;
+  cluster.simulation.RunFor(10s);
+  const NodeId member = GetDataNodeId(0, 1);
+  cluster.GetNode(member).Kill();
+  cluster.deployment.ReplaceMember(member);
+  cluster.simulation.RunFor(3s);
+  cluster.deployment.FindPrimary(member)->Get<Application>()->GetLog()->AssignPrimary(member.index);
+  cluster.simulation.RunFor(5s);
+  ASSERT_EQ(cluster.deployment.GetState(member), MemberState::kPrimary);
+  for (const uint16_t index : {0, 2})
+    cluster.GetNode(GetDataNodeId(0, index)).GetLoop().HangWorker("archive-log", 1s);
+  run.store.is_full = false;
+  FinishSource(cluster, run);
+  EXPECT_EQ(run.ListDefects(), "");
 }
 
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.
