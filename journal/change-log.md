@@ -1,11 +1,11 @@
 # The change log: archive, restore, feed and standby region
 
-**State: a design. Nothing here is built.** It is a model-labelled review of a first design against the source, and the design that results. No counterexample has been run.
+**State: the archive and the restore are [built, with changes](continuous-backup.md) (L1, L3, L5 to L7, L10, L11). The rest is a design.** It is a model-labelled review of a first design against the source, and the design that results.
 
 ## Problem
 
 A wrong `DELETE` or a lost site costs everything since the last full backup, and no other system can follow the cluster's changes. Point-in-time restore, `pgoutput` and
-a standby region all need whole transactions in commit order. [Bucket moves](bucket-moves.md) need only one group's order, and share the first two steps.
+a standby region all need whole transactions in commit order. [Bucket moves](bucket-moves.md) need only one group's order, and read no log. So `WriteSetDecoder` has no user before the feed, and is not built.
 
 ## Options
 

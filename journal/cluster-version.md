@@ -1,6 +1,6 @@
 # The cluster version
 
-**State: step U1 is built and tested, and has had a model-labelled review.** No production field has a version yet.
+**State: steps U1 and U4 are built and tested. U1 has had a model-labelled review.** No production field has a version yet.
 
 ## Problem
 
@@ -60,6 +60,17 @@ The link test fails if `SendBytes()` omits the announcement.
 - The loop that first learns of a raise waits for the flush of `node.json`. If the write fails, the node closes each link that announces the version.
 - Raising `kMinClusterVersion` lets a binary mark an older directory at its start, which is right only after a full stop. It should then ask for a confirmation.
 - There is no metric or dashboard panel. Directories, links and their tests have one process-wide version, so a simulation cannot mix versions.
+
+## Key rotation
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Which key does a handshake use? | The acceptor's first; the connector tries both. No message changes | A key ID in the first frame |
+| Where is the second key? | `cluster.key.alternate` | A second line, which was documented as ignored, and may hold a retired key |
+| What happens to links of a removed key? | They close | A new proof on the open link, which an attacker who has the old key could relay |
+
+Three rotations under `bench wallet --rate 1000`, with two groups on three loopback addresses, each raised one second's p99 from about 7 ms to between 118 and 131 ms. There were 12 retries, one election and no failure.
+Certificates could already be reloaded. A coordinator derives the salts of unknown roles from the key that it had at its start, so after a rotation a restarted one differs from the others, which shows that such a role does not exist.
 
 ## Steps
 
