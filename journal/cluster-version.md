@@ -70,7 +70,7 @@ The link test fails if `SendBytes()` omits the announcement.
 | What happens to links of a removed key? | They close | A new proof on the open link, which an attacker who has the old key could relay |
 
 Three rotations under `bench wallet --rate 1000`, with two groups on three loopback addresses, each raised one second's p99 from about 7 ms to between 118 and 131 ms. There were 12 retries, one election and no failure.
-Certificates could already be reloaded. A coordinator derives the salts of unknown roles from the key that it had at its start, so after a rotation a restarted one differs from the others, which shows that such a role does not exist.
+Certificates could already be reloaded. The salts of unknown roles derive from the key, so a reload replaces them too; otherwise a restarted coordinator would differ from the others.
 
 ## Steps
 

@@ -50,6 +50,7 @@ One run each, by hand, with one group:
 
 ## Limits
 
+- The number of groups must not change. A restore refuses a commit on a group that its base backup lacks, which no test reaches yet.
 - The simulation runs no SQL, and its store never tears or reorders a write.
 - Nothing shows an operator the ID of a past transaction, so a time is the usual target.
 - A cluster on old copies of its directories is detected only while it has the entry at the archive's head. Later it causes a gap and a new base backup.

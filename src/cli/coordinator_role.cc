@@ -31,6 +31,7 @@ Task<std::vector<NodeDescription>> DescribeNodes(SystemEventLoop& loop,
 
 Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_id) {
   ASSIGN_OR_RETURN(const std::string password, ReadPassword(config));
+  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
   const Path key_file = config.ResolvePath(config.private_key_file);
   ASSIGN_OR_RETURN(TlsContext tls_context,
                    TlsContext::CreateServer(config.ResolvePath(config.certificate_file), key_file));
@@ -43,7 +44,8 @@ Result<LoginPolicy> LoadLoginPolicy(const cluster::Config& config, NodeId node_i
       .superuser_verifier = pgwire::ScramVerifier::Create(password, salt),
       .tls_context = std::move(tls_context),
       .requires_tls = config.require_client_tls,
-      .allows_loopback_plaintext = config.allow_loopback_plaintext.value_or(is_on_loopback)};
+      .allows_loopback_plaintext = config.allow_loopback_plaintext.value_or(is_on_loopback),
+      .unknown_role_salt_key = ComputeHmac(cluster_key, "SCRAM salts of unknown roles")};
 }
 
 Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_config,
@@ -62,8 +64,6 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
   options.cluster_id = config->cluster_id;
   options.database_name = config->database_name;
   options.superuser_name = cluster::kSuperuserName;
-  ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(*config));
-  options.unknown_role_salt_key = ComputeHmac(cluster_key, "SCRAM salts of unknown roles");
   options.allows_busy_polling = true;
   return options;
 }

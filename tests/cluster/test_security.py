@@ -71,6 +71,18 @@ def test_the_salt_of_an_unknown_role_is_stable_and_independent_of_passwords(star
     assert read_salt(first_url, "missing") == read_salt(second_url, "missing")
     assert read_salt(first_url, "missing") != read_salt(first_url, "other")
 
+    key_file = cluster.directory / "cluster.key"
+    alternate_file = cluster.directory / "cluster.key.alternate"
+    alternate_file.touch(mode=0o600)
+    keys = [key_file.read_text(), "1" * 64]
+    for key, alternate_key in [keys, reversed(keys)]:
+        key_file.write_text(key)
+        alternate_file.write_text(alternate_key)
+        cluster.run("reload")
+    cluster.run("stop", "coordinator-1")
+    cluster.run("start", "coordinator-1")
+    assert read_salt(first_url, "missing") == read_salt(second_url, "missing")
+
 
 def test_a_session_of_a_dropped_role_gets_nothing_of_a_new_role_with_its_name(cluster, connection):
     connection.execute("CREATE TABLE salaries (id int PRIMARY KEY, amount int);"

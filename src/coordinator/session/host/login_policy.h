@@ -16,6 +16,10 @@ struct LoginPolicy {
   bool requires_tls = true;
   // Exempts clients with a loopback address from `requires_tls`.
   bool allows_loopback_plaintext = true;
+  // A random secret that all coordinators share, from which an unknown role's SCRAM salt derives.
+  // Any client can read such a salt, so a key that derived from a password would allow offline
+  // guesses.
+  std::string unknown_role_salt_key;
 };
 
 }  // namespace snapshard

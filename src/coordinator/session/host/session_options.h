@@ -42,10 +42,6 @@ struct SessionServerOptions {
   std::string database_name = "snapshard";
   // The role that exists in a new cluster.
   std::string superuser_name = "snapshard";
-  // A random secret that all coordinators share, from which an unknown role's SCRAM salt derives.
-  // Any client can read such a salt, so a key that derived from a password would allow offline
-  // guesses.
-  std::string unknown_role_salt_key;
   Function<std::shared_ptr<const LoginPolicy>() const> get_login_policy = [] {
     return std::make_shared<const LoginPolicy>();
   };

@@ -255,7 +255,7 @@ class Startup {
         is_encrypted_ ? policy_->tls_context->GetChannelBinding() : "";
     pgwire::ScramServer scram(account.verifier ? *account.verifier
                                                : pgwire::ScramVerifier::CreateUnmatchable(
-                                                     user, options_.unknown_role_salt_key),
+                                                     user, policy_->unknown_role_salt_key),
                               channel_binding);
     std::string mechanisms;
     if (!channel_binding.empty()) mechanisms.append(pgwire::kScramPlusMechanism).push_back('\0');
