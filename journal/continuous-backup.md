@@ -53,6 +53,6 @@ One run each, by hand, with one group:
 - The number of groups must not change. A restore refuses a commit on a group that its base backup lacks, which no test reaches yet.
 - The simulation runs no SQL, and its store never tears or reorders a write.
 - Nothing shows an operator the ID of a past transaction, so a time is the usual target.
-- A cluster on old copies of its directories is detected only while it has the entry at the archive's head. Later it causes a gap and a new base backup.
+- A cluster on old copies of its directories is detected only while it has the entry at the archive's head. Later it causes a gap and a new base backup. If the first history ran for only seconds after the copy, so that some heads did not advance, the archive can mix both.
 - ID ranges are unique within one archive. Clusters that descend from one source through two archives can share one.
 - A forward jump of the manager primary's clock expires backups early.
