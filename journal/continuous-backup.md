@@ -32,8 +32,11 @@ A wrong `DELETE` or a lost site cost everything since the last logical backup. T
 | Archived bytes per transaction | | 47, 48, 47 |
 | Duration of the load, divided by the time to restore and start all nine members | | 13.9, 13.9, 14.4 |
 
-The noise is about 8%, so only the threads' share resolves the cost. Nothing was measured at the real peak or with a remote store. Unused, the feature starts no thread or timer and logs nothing;
-it adds one test of a flag per manager command and heartbeat. That was not measured against an earlier build.
+A second series, under a changing load, gave 14,112, 11,325 and 5,792/s without, and 13,623, 5,131 and 6,104/s with the archive. Its threads used 0.7 to 1.2%, the lag reached 0.54 s, and restores were 13 to 17 times faster than the load.
+
+The noise exceeds the cost, so only the threads' share resolves it. Nothing was measured at the real peak or with a remote store. Unused, the feature starts no thread or timer and logs nothing;
+it adds one test of a flag per manager command and heartbeat. Six alternating runs showed no cost, and could not have resolved 3%: 278, 232, 193, 213, 234 and 227 us
+per transaction at b25c58cb, against 266, 205, 187, 212, 185 and 182 with the unused archive and the cluster version.
 
 One run each, by hand, with one group:
 
