@@ -100,3 +100,17 @@ def test_concurrent_triggers_keep_the_balances(start_cluster, level):
         expected = client.execute("""SELECT account, sum(amount), count(*) FROM posting.entries
                                      GROUP BY 1 ORDER BY 1""").fetchall()
         assert client.execute("SELECT * FROM posting.accounts ORDER BY 1").fetchall() == expected
+
+
+@pytest.mark.parametrize("locked_name, blocked_name", [
+    ("log_view", "log"), ("log", "log_part"), ("log_part", "log")])
+def test_lock_covers_the_tables_behind_a_name(cluster, connection, locked_name, blocked_name):
+    connection.execute("""CREATE TABLE log (id int) PARTITION BY LIST (id);
+                          CREATE TABLE log_part PARTITION OF log DEFAULT;
+                          CREATE VIEW log_view AS TABLE log""")
+    with connection.transaction(), cluster.connect() as other:
+        connection.execute(f"LOCK {locked_name}")
+        other.execute("SET lock_timeout = 50")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            other.execute(f"INSERT INTO {blocked_name} VALUES (1)")
+    connection.execute("DROP TABLE log CASCADE")

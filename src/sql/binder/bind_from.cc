@@ -194,6 +194,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     output.lock_info.tables = {{table, false, true}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
+    RETURN_IF_ERROR(ApplyRowSecurity(*relation.table, output.plan));
   } else if (relation.virtual_table == nullptr || !relation.virtual_table->query_text.empty()) {
     RETURN_IF_ERROR(ExpandView(scope, relation, output));
   } else {
@@ -283,6 +284,19 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   for (size_t index = 0; index < std::min(columns.size(), output.columns.size()); ++index) {
     output.columns[index].name = columns[index].name;
   }
+  return {};
+}
+
+bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
+  return table.has_row_security && !(table.forces_row_security ? IsSuperuser(catalog_, *access_) : HasRole(catalog_, *access_, table.owner));
+}
+
+Status StatementBinder::ApplyRowSecurity(const TableDefinition& table, PlanNode& scan) const {
+  if (!IsSubjectToRowSecurity(table)) return {};
+  if (access_->is_dumping)
+    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", table.name);
+  // No condition moves below a limit, so none can reveal a row by an error.
+  AddParent(scan, Limit{.count = MakeConstant(Value::FromInteger(0), TypeId::kInt8)});
   return {};
 }
 
@@ -405,7 +419,8 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
       added.columns.push_back(columns.back().expression->index);
     }
-    if (added.columns.size() == 1)
+    const bool is_expanded = name == "unnest" && ExpandArrayElement(scope, *call.arguments[0], fields, columns);
+    if (!is_expanded && added.columns.size() == 1)
       columns.back().collation =
           DeriveCollation(columns.back().expression->type, operand_collations);
     added.function = std::move(call.function);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/functions/registry.h"
 
@@ -96,6 +97,10 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
       ExpressionResolver::CanCoerce(arguments[0]->type, *type, CoercionContext::kExplicit)) {
     return resolver_.Coerce(arguments[0], *type, CoercionContext::kExplicit);
   }
+  if (arguments.size() == 1 && record_ == nullptr && FindOverloads(node.name.name).empty()) {
+    ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType({.name = node.name}));
+    if (type != nullptr && !type->is_domain && !type->IsComposite()) return resolver_.Coerce(arguments[0], type->type, CoercionContext::kExplicit);
+  }
   ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(node, arguments));
   const FunctionDefinition& function = *call.function.definition;
   RETURN_IF_ERROR(CheckOutputCount(
@@ -160,8 +165,9 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
                      "hypothetical-set aggregate {} is not supported", node.name.name);
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
-  ASSIGN_OR_RETURN(ResolvedCall call,
-                   resolver_.ResolveFunction(is_built_in ? node.name.name : node.name.ToString(),
+  ASSIGN_OR_RETURN(std::string name, ResolveExtensionFunction(catalog_, node.name));
+  if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
+  ASSIGN_OR_RETURN(ResolvedCall call, resolver_.ResolveFunction(name,
                                              std::move(arguments), node.function_id));
   if (record_ != nullptr) record_->functions[&node] = call.function.definition;
   RETURN_IF_ERROR(CheckCallSyntax(node, *call.function.definition));

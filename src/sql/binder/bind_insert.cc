@@ -338,6 +338,7 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
   }
 
   const ScopedValue clause(scope.clause, {"index expressions", 0});
+  const ScopedValue inlines_routines(inlines_routines_, true);
   Expressions keys;
   for (const ast::IndexElement& element : node.target) {
     ASSIGN_OR_RETURN(keys.emplace_back(),

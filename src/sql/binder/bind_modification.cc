@@ -64,6 +64,8 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
   }
   RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
+  if (privilege == kInsertPrivilege && IsSubjectToRowSecurity(*relation.table))
+    return MakeError(sql_state::kInsufficientPrivilege, R"(new row violates row-level security policy for table "{}")", relation.GetName());
   return MakeTableReference(scope, relation.GetId(),
                             node.alias.empty() ? node.table.name : node.alias);
 }
@@ -86,6 +88,7 @@ Status StatementBinder::BindTargetRows(Scope& scope, const TableReference& targe
                                        const ast::FromList& from,
                                        const ast::ExpressionPointer& where, PlanNode& plan) {
   plan.operation = TableScan{target};
+  RETURN_IF_ERROR(ApplyRowSecurity(*target.table, plan));
   AddTargetRange(scope, target);
   scope.ranges[0].is_lateral_forbidden = true;
   RETURN_IF_ERROR(BindFromList(scope, from, plan));

@@ -110,7 +110,7 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
   if (overload == overloads.end()) return RoutineCall();
 
   const RoutineDefinition& routine = *overload->routine;
-  if (routine.IsTrigger())
+  if (routine.IsTrigger() || routine.IsEventTrigger())
     return MakeError(sql_state::kFeatureNotSupported,
                      "trigger functions can only be called as triggers");
   if (routine.is_procedure != is_procedure || node.is_star || node.is_distinct || node.window ||
@@ -168,12 +168,13 @@ Result<ExpressionPtr> StatementBinder::MakeRoutineInput(const RoutineParameter& 
 }
 
 Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall call) {
+  if (inlines_routines_) return InlineRoutineCall(call);
   ExpressionPtr value = MakeRoutineCall(*call.routine, call.result, std::move(call.inputs));
   if (call.routine->returns_set) {
     ASSIGN_OR_RETURN(value,
                      AddSetCall(scope, {MakeResultScan(*call.routine, call.result.type), {value}}));
   }
-  if (call.result.fields.empty()) return value;
+  if (!call.result.IsRow()) return value;
   Expressions fields;
   for (const DataType& field : call.result.fields) fields.push_back(MakeConstant({}, field.type));
   const ExpressionPtr row = MakeRow(std::move(fields), call.result.MakeNullRow().AsRecord().names);
@@ -184,7 +185,7 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
 Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const std::string& name,
                                     FunctionScan& scan, Project& fields,
                                     NamedExpressions& columns) {
-  if (call.result.type.Is(TypeId::kRecord) && call.result.fields.empty())
+  if (call.result.type.Is(TypeId::kRecord) && !call.result.IsRow())
     return MakeError(sql_state::kSyntaxError,
                      R"(a column definition list is required for functions returning "record")");
   const ExpressionPtr result = AddColumn(scope, name, call.result.type);
@@ -192,8 +193,8 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   added.function = MakeResultScan(*call.routine, call.result.type);
   added.arguments = {MakeRoutineCall(*call.routine, call.result, std::move(call.inputs))};
   added.columns = {result->index};
-  if (call.result.fields.empty()) columns.push_back({name, result});
-  for (size_t index = 0; index < call.result.fields.size(); ++index) {
+  if (!call.result.IsRow()) columns.push_back({name, result});
+  for (size_t index = 0; call.result.IsRow() && index < call.result.fields.size(); ++index) {
     const DataType& field = call.result.fields[index];
     columns.push_back(
         {field.name,
@@ -201,7 +202,7 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   }
   // The only output parameter names the column.
   for (const RoutineParameter& parameter : call.routine->parameters) {
-    if (call.result.fields.empty() && parameter.IsOutput() && !parameter.name.empty())
+    if (!call.result.IsRow() && parameter.IsOutput() && !parameter.name.empty())
       columns.back().name = parameter.name;
   }
   return {};
@@ -235,7 +236,7 @@ Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {
   AddParent(bound.plan, std::move(scan));
   if (!fields.columns.empty()) AddParent(bound.plan, std::move(fields));
   ASSIGN_OR_RETURN(BindResult result, Finish(bound, is_call ? CommandKind::kCall : CommandKind::kDo,
-                                             !call.result.fields.empty()));
+                                             call.result.IsRow()));
   result.output_argument_indexes = std::move(call.output_argument_indexes);
   return result;
 }

@@ -286,16 +286,12 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
   using enum StoredExpressionKind;
   StatementBinder binder(context);
   if (kind != kConversion) binder.KeepDomainCasts();
+  if (kind != kConversion && kind != kDefault) binder.InlineRoutines();
   Result<ExpressionPtr> result =
       binder.BindStandalone(expression, GetClause(kind), kind == kDefault ? nullptr : &table);
   if (kind == kDefault && result.GetStatus().HasCode(sql_state::kUndefinedColumn)) {
     return MakeErrorAt(result.GetStatus().GetError().position, sql_state::kFeatureNotSupported,
                        "cannot use column reference in DEFAULT expression");
-  }
-  if (result.IsOk() && kind != kDefault && kind != kConversion &&
-      !ListCalledRoutines(*result).empty()) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "user-defined functions are not supported in {}", GetClause(kind).name);
   }
   if (!result.IsOk() || (kind != kCheck && kind != kIndexPredicate)) return result;
   return binder.GetResolver().CoerceToBoolean(*result, kind == kCheck ? "CHECK" : "WHERE");

@@ -34,6 +34,7 @@ class StatementBinder {
   Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
                                              const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
+  void InlineRoutines() { inlines_routines_ = true; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
  private:
@@ -215,6 +216,14 @@ class StatementBinder {
   bool ExpandVariable(const Scope& scope, const ast::NameList& names,
                       NamedExpressions& output) const;
 
+  // bind_composite.cc
+  ExpressionResult CastToComposite(const ExpressionPtr& operand, const UserTypeDefinition& definition, Type type);
+  // If the fields of the elements of `array` are known, they replace the last of `columns`.
+  bool ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields, NamedExpressions& columns);
+
+  // inline_routine.cc
+  ExpressionResult InlineRoutineCall(const RoutineCall& call);
+
   // bind_trigger.cc
   // Returns false if `name` denotes none.
   bool ScanTransitionTable(Scope& scope, const ast::QualifiedName& name, PlanNode& plan);
@@ -256,6 +265,8 @@ class StatementBinder {
   Result<Type> ResolveType(const ast::TypeName& name, const UserTypeDefinition* user_type) const;
   Result<std::shared_ptr<const ast::Query>> LoadQuery(const Relation& relation);
   Status ExpandView(Scope& scope, const Relation& relation, BoundQuery& output);
+  bool IsSubjectToRowSecurity(const TableDefinition& table) const;
+  Status ApplyRowSecurity(const TableDefinition& table, PlanNode& scan) const;
   TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
   static NamedExpressions GetTableColumns(const TableDefinition& table,
                                           std::span<const ColumnId> ids);
@@ -409,6 +420,7 @@ class StatementBinder {
   std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
+  bool inlines_routines_ = false;  // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;

@@ -42,14 +42,16 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
-    for (const TriggerDefinition& trigger : table->triggers)
+    for (const TriggerDefinition& trigger : table->triggers) {
+      ids.push_back(trigger.id);  // So that the trigger's ID finds its table.
       std::ranges::copy(ListTriggerRoutines(trigger), std::back_inserter(ids));
+    }
     for (const ColumnDefinition& column : table->columns) {
       std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
       std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
     }
   } else if (const auto* routine = std::get_if<RoutineDefinition>(&object)) {
-    return routine->dependency_ids;
+    return routine->event_triggers.empty() ? routine->dependency_ids : std::vector{kEventTriggerTypeId};
   }
   return ids;
 }

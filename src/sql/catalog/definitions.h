@@ -65,7 +65,10 @@ struct OwnedObject {
 #define SNAPSHARD_OBJECT_FIELDS(...) \
   SNAPSHARD_FIELDS(id, schema_id, name, owner, grants, comment, __VA_ARGS__)
 
-struct SchemaDefinition : OwnedObject {};
+struct SchemaDefinition : OwnedObject {
+  std::map<std::string, ObjectId> extension_ids;  // By name.
+  SNAPSHARD_ADDED_FIELDS(extension_ids)
+};
 
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
 
@@ -168,6 +171,11 @@ struct IndexDefinition {
   ObjectId parent_id = 0;  // In a partition: the member of the partitioned table that it copies.
   // It was created by ONLY on the partitioned table. An equal new index only gives it its name.
   bool is_unnamed = false;
+  // As declared. Every method but "gin", which has no entries, is stored as a B-tree.
+  std::string method = "btree";
+  std::vector<std::string> operator_classes;  // Of the keys of a GIN index, as SQL text or empty.
+
+  bool HasEntries() const { return operator_classes.empty(); }
 
   // A key and the predicate as a query has them: with the current constraints of each domain.
   const ExpressionPtr& GetQueryKey(size_t key_index) const {
@@ -181,7 +189,7 @@ struct IndexDefinition {
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
-                         query_keys, query_predicate, domain_checks, parent_id, is_unnamed)
+                         query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method, operator_classes)
 };
 
 struct CheckDefinition {
@@ -310,6 +318,8 @@ struct TableDefinition : OwnedObject {
   ObjectId parent_id = 0;                   // Of a partition.
   PartitionBound bound;
   ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
+  bool has_row_security = false;  // There are no policies, so it hides every row.
+  bool forces_row_security = false;
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
@@ -328,7 +338,7 @@ struct TableDefinition : OwnedObject {
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
-                         parent_id, bound, partition_condition)
+                         parent_id, bound, partition_condition, has_row_security, forces_row_security)
 };
 
 struct NamedColumn {
@@ -419,9 +429,9 @@ struct SequenceDefinition : OwnedObject {
                           counter_id, origin, owning_table_id, owning_column)
 };
 
-// An enum or a domain.
+// An enum, a domain or a composite type.
 struct UserTypeDefinition : OwnedObject {
-  Type type;  // The enum itself, or the domain's base type.
+  Type type;  // The enum itself, the domain's base type, or `record`.
   bool is_domain = false;
   // The rest is for a domain.
   bool is_not_null = false;
@@ -429,11 +439,14 @@ struct UserTypeDefinition : OwnedObject {
   std::vector<CheckDefinition> checks;  // In order of name. VALUE is position 0.
   std::string collation;                // As declared, or empty. Its columns store a copy.
 
+  std::vector<NamedColumn> fields;  // Of a composite type.
+
+  bool IsComposite() const { return type.Is(TypeId::kRecord); }
   // The table against which its expressions are bound and printed.
   TableDefinition MakeValueTable() const;
 
   SNAPSHARD_OBJECT_FIELDS(type, is_domain, is_not_null, default_value, checks)
-  SNAPSHARD_ADDED_FIELDS(collation)
+  SNAPSHARD_ADDED_FIELDS(collation, fields)
 };
 
 struct RoleDefinition {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/pattern_translator.h"
 
@@ -95,7 +96,7 @@ ExpressionPtr MakeGenerationCondition(const ColumnDefinition& column, ColumnPosi
 bool IsStableInPostgresql(const ExpressionPtr& expression) {
   if (expression == nullptr) return false;
   bool is_stable = false;
-  VisitExpression(*RemoveDomainChecks(expression),
+  VisitExpression(*RemoveInlinedBodies(RemoveDomainChecks(expression)),
                   [&](const Expression& node) { is_stable |= IsStableNode(node); });
   return is_stable;
 }

@@ -51,6 +51,24 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
   return MakeCall(std::move(function), std::move(inputs));
 }
 
+ExpressionPtr MakeInlinedCall(const RoutineDefinition& routine, const ExpressionPtr& body, std::vector<ExpressionPtr> inputs) {
+  Expression call = *MakeRoutineCall(routine, {body->type.WithoutModifier()}, std::move(inputs));
+  call.function.definition = FindOverloads(kInlinedRoutineFunctionName).front();
+  call.function.argument_types[1] = body->type;
+  call.arguments[1] = body;
+  return MakeCall(std::move(call.function), std::move(call.arguments));
+}
+
+ExpressionPtr RemoveInlinedBodies(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
+    if (!IsInlinedCall(*node)) return nullptr;
+    std::vector<ExpressionPtr> arguments = node->arguments;
+    arguments[1] = MakeConstant({}, node->type);
+    for (ExpressionPtr& argument : arguments) argument = RemoveInlinedBodies(argument);
+    return ReplaceArguments(node, std::move(arguments));
+  });
+}
+
 BoundFunction MakeResultScan(const RoutineDefinition& routine, Type result_type) {
   if (routine.returns_set) return MakeSetScan(result_type);
   return {FindOverloads(kValueScanName).front(), {TypeId::kInternal}, result_type};

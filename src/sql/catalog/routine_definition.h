@@ -12,6 +12,14 @@
 namespace snapshard::sql {
 
 inline constexpr ObjectId kTriggerTypeId = 2279;
+inline constexpr ObjectId kEventTriggerTypeId = 3838;
+
+// It fires at the ddl_command_end of CREATE TABLE.
+struct EventTrigger {
+  ObjectId id = 0;
+  std::string name;
+  SNAPSHARD_FIELDS(id, name)
+};
 
 struct RoutineParameter {
   std::string name;
@@ -45,7 +53,9 @@ struct RoutineDefinition : OwnedObject {
   std::string parallel_mode;
   std::string cost;
   std::string row_count;
+  std::vector<EventTrigger> event_triggers;
 
+  bool IsEventTrigger() const { return result_type_id == kEventTriggerTypeId; }
   bool IsTrigger() const { return result_type_id == kTriggerTypeId; }
   const char* GetKindName() const { return is_procedure ? "procedure" : "function"; }
   // With the schema and the name, these identify the routine.
@@ -59,7 +69,7 @@ struct RoutineDefinition : OwnedObject {
 
   SNAPSHARD_OBJECT_FIELDS(is_procedure, parameters, result_type_id, returns_set, language, body,
                           volatility, is_strict, is_security_definer, settings, dependency_ids,
-                          is_leakproof, parallel_mode, cost, row_count)
+                          is_leakproof, parallel_mode, cost, row_count, event_triggers)
 };
 
 // In the order of Volatility.

@@ -56,6 +56,7 @@ std::string FormatAttributes(const RoutineDefinition& routine) {
 
 std::optional<std::string> FormatTypeId(const Catalog& catalog, const AccessContext& access,
                                         ObjectId type_id) {
+  if (type_id == kEventTriggerTypeId) return "event_trigger";
   if (type_id == kTriggerTypeId) return "trigger";
   if (const std::optional<Type> type = Type::FromOid(type_id)) return type->ToString();
   if (const Relation relation = catalog.FindRelation(type_id);

@@ -24,6 +24,16 @@ std::vector<DataType> ListColumnTypes(const Relation& relation) {
   return fields;
 }
 
+// `id` may be that of its array type.
+const UserTypeDefinition* FindCompositeType(const Catalog& catalog, ObjectId id) {
+  if (id < kFirstUserObjectId) return nullptr;
+  for (const ObjectId candidate : {id, id - 1}) {
+    const auto* type = catalog.Find<UserTypeDefinition>(candidate);
+    if (type != nullptr && type->IsComposite()) return type;
+  }
+  return nullptr;
+}
+
 Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessContext& access,
                                        const ast::NameList& names) {
   if (names.size() < 2 || names.size() > 3)
@@ -46,7 +56,7 @@ Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessConte
 }  // namespace
 
 Value DataType::MakeNullRow() const {
-  if (fields.empty()) return {};
+  if (!IsRow()) return {};
   Record record{.fields = Row(fields.size())};
   for (const DataType& field : fields) {
     record.types.push_back(field.type);
@@ -68,9 +78,15 @@ DataType DataType::FromRow(Type type, const Value& row) {
 }
 
 DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
+  if (type_id == kEventTriggerTypeId) return {TypeId::kVoid};
   if (type_id == kTriggerTypeId) return {TypeId::kRecord};
   if (type_id >= kFirstUserObjectId && catalog.FindRelation(type_id).Exists())
     return {.type = TypeId::kRecord, .fields = ListColumnTypes(catalog.FindRelation(type_id))};
+  if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id)) {
+    DataType result{*ResolveTypeOid(catalog, type_id)};
+    for (const NamedColumn& field : composite->fields) result.fields.push_back({.type = field.type, .name = field.name});
+    return result;
+  }
   const auto* user_type = catalog.Find<UserTypeDefinition>(type_id);
   return {*ResolveTypeOid(catalog, type_id),
           user_type != nullptr && user_type->is_domain ? type_id : 0};
@@ -95,6 +111,10 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
   if (!declared.column.empty()) return ResolveColumnType(catalog, access, declared.column);
   const ast::TypeName& name = declared.type;
   ASSIGN_OR_RETURN(const UserTypeDefinition* user_type, LookUpUserType(catalog, access, name.name));
+  if (user_type != nullptr && user_type->IsComposite()) {
+    const ObjectId id = user_type->id + (name.is_array ? 1 : 0);
+    return ResolvedType{id, GetDataType(catalog, id)};
+  }
   if (user_type != nullptr && user_type->is_domain) {
     ASSIGN_OR_RETURN(const Type type, GetValueType(*user_type, name));
     return ResolvedType{user_type->id, {type, user_type->id}};
@@ -195,6 +215,7 @@ std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog,
   std::set<ObjectId> ids;
   const auto add_type = [&](ObjectId type_id) {
     if (type_id < kFirstUserObjectId) return;
+    if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id)) type_id = composite->id;
     const DataType type = GetDataType(catalog, type_id);
     ids.insert(type.type.is_array && type.domain_id == 0 ? type.type.GetElementType().GetOid()
                                                          : type_id);

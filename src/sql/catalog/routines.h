@@ -10,9 +10,10 @@ namespace snapshard::sql {
 struct DataType {
   Type type;
   ObjectId domain_id = 0;        // If it is set, `type` is the domain's base type.
-  std::vector<DataType> fields;  // Of a row type. Empty for `record`, which takes any row.
+  std::vector<DataType> fields;  // Of a row type or its array. Empty for `record`, which takes any row.
   std::string name;              // Of a field.
 
+  bool IsRow() const { return !fields.empty() && !type.is_array; }
   // These convert between a row type and a record of NULLs. A type without fields is NULL.
   Value MakeNullRow() const;
   static DataType FromRow(Type type, const Value& row);

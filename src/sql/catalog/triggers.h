@@ -9,6 +9,10 @@ namespace snapshard::sql {
 // The implicit inputs of a trigger function. NEW and OLD have the type of the call's result.
 // A name and an array of rows follow them for each transition table.
 const std::vector<RoutineParameter>& GetTriggerParameters();
+// Those, the implicit inputs of an event trigger's function, or else the declared parameters.
+const std::vector<RoutineParameter>& GetBodyParameters(const RoutineDefinition& routine);
+// Its last input is an array with the values of pg_event_trigger_ddl_commands(), row by row.
+ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefinition& routine, const TableDefinition& new_table);
 
 // The triggers of `table` with exactly that `timing` (TriggerDefinition::kBefore, kRow, both or
 // neither) that `event` fires, in order. `written_positions` are the targets of an UPDATE.

@@ -40,6 +40,7 @@ void CollectTypeIds(const ExpressionPtr& expression, std::set<ObjectId>& ids) {
   if (expression == nullptr) return;
   VisitExpression(*expression, [&](const Expression& node) {
     if (node.type.id == TypeId::kEnum) ids.insert(node.type.enum_type->oid);
+    if (IsInlinedCall(node)) ids.insert(node.arguments[0]->value.AsInteger());
     if (FindDomainCastOperand(node) != nullptr) ids.insert(node.arguments[1]->value.AsInteger());
   });
 }

@@ -54,7 +54,7 @@ ExpressionPtr ExpandDomainCasts(const Catalog& catalog, const ExpressionPtr& exp
 
 // Whether `expression`, which may be null, has a value of that enum or names that type.
 bool UsesType(const ExpressionPtr& expression, ObjectId type_id);
-// The enums and domains in the columns and expressions of `object`.
+// The enums, domains and inlined functions in the columns and expressions of `object`.
 std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object);
 
 // Calls `visit` on each stored expression of `table` that is not derived. Some are null.

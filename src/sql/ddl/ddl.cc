@@ -2,7 +2,6 @@
 
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
-#include "sql/expression/evaluator.h"
 
 namespace snapshard::sql {
 namespace {
@@ -55,17 +54,6 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
   co_return editor.IsOk() && editor->GetAffectedTableIds() == trial.GetAffectedTableIds();
 }
 
-Task<Status> CallTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
-  for (const ExpressionPtr& call : calls)
-    CO_RETURN_IF_ERROR((co_await EvaluateAsync(*call, {}, context.evaluation)).GetStatus());
-  co_return Status();
-}
-
-Task<Status> FireTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
-  if (calls.empty()) co_return Status();
-  co_return co_await context.transaction.RunComputation(CallTriggers(std::move(calls), context));
-}
-
 Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& context,
                               DdlResult& result) {
   using enum GlobalLockMode;
@@ -84,10 +72,8 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
                                   /*has_deadlock_priority=*/false, /*protects_all_reads=*/true);
   }
   CO_RETURN_IF_ERROR(co_await FireTriggers(trial.GetTriggerCalls(/*is_before=*/true), context));
-  std::vector<ExpressionPtr> after_calls = trial.GetTriggerCalls(/*is_before=*/false);
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));
-  CO_RETURN_IF_ERROR(co_await FireTriggers(std::move(after_calls), context));
   // The commit follows at once, and would otherwise abort the running writers.
   co_return context.is_only_statement
       ? co_await LockTables(table_ids, kAccessExclusive, context.transaction, context)

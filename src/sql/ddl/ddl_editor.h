@@ -164,6 +164,7 @@ class DdlEditor {
 
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
+  Status Apply(const ast::Reindex& statement);
   Status AddConstraints(ObjectId table_id, std::span<const ast::Constraint> constraints);
   // These and AddIndex() leave the new definition in `table`.
   Status AddKey(TableDefinition& table, const ast::Constraint& constraint);
@@ -280,6 +281,18 @@ class DdlEditor {
   void RemoveType(ObjectId id);
   void RemoveTypeUses(ObjectId table_id, ObjectId type_id);
 
+  // composite_types.cc
+  Status Apply(const ast::CreateCompositeType& statement);
+  Status AlterCompositeType(const ast::AlterTable& statement);
+  Status ChangeField(UserTypeDefinition& type, const ast::AlterTableAction& action, const ast::ColumnDefinition& node) const;
+
+  // event_triggers.cc
+  Status Apply(const ast::EventTriggerCommand& statement);
+  void AddEventTriggers(ObjectId new_table_id);
+
+  // extensions.cc
+  Status Apply(const ast::ExtensionCommand& statement);
+
   // domains.cc
   Status Apply(const ast::CreateDomain& statement);
   Status Apply(const ast::AlterDomain& statement);
@@ -308,7 +321,7 @@ class DdlEditor {
   Status ApplyRoutineOptions(const ast::RoutineOptions& options, RoutineDefinition& routine) const;
   // Returns another routine with the schema, the name and the input types of `routine`, or null.
   const RoutineDefinition* FindSameSignature(const RoutineDefinition& routine) const;
-  Status StoreRoutine(const RoutineDefinition& routine);
+  Status StoreRoutine(RoutineDefinition routine);
   void RemoveRoutine(ObjectId id);
   void RemoveDependentRoutines(ObjectId id);
 

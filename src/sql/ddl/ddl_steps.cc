@@ -3,6 +3,7 @@
 #include "common/planning_work.h"
 #include "common/query_memory.h"
 #include "sql/catalog/sequence_state.h"
+#include "sql/expression/evaluator.h"
 #include "sql/planner/planner.h"
 
 namespace snapshard::sql {
@@ -52,7 +53,18 @@ size_t ChooseMemoryBudget() {
   return budget_bytes;
 }
 
+Task<Status> CallTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
+  for (const ExpressionPtr& call : calls)
+    CO_RETURN_IF_ERROR((co_await EvaluateAsync(*call, {}, context.evaluation)).GetStatus());
+  co_return Status();
+}
+
 }  // namespace
+
+Task<Status> FireTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
+  if (calls.empty()) co_return Status();
+  co_return co_await context.transaction.RunComputation(CallTriggers(std::move(calls), context));
+}
 
 Task<Status> DecodeCatalog(CatalogImage image, CatalogPointer& catalog) {
   CO_ASSIGN_OR_RETURN(catalog, Catalog::Decode(image, catalog.get()));
@@ -186,7 +198,7 @@ Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context
       result.command_tag = fmt::format("SELECT {}", row_count);
     }
   }
-  co_return Status();
+  co_return co_await FireTriggers(editor.GetTriggerCalls(/*is_before=*/false), context);
 }
 
 }  // namespace snapshard::sql

@@ -41,4 +41,6 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
 Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context, DdlEditor trial,
                             Transaction& transaction, CatalogPointer& catalog, DdlResult& result);
 
+Task<Status> FireTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context);
+
 }  // namespace snapshard::sql

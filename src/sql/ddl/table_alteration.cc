@@ -96,6 +96,10 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kSetTriggerMode:
     case kAttachPartition:
     case kDetachPartition:
+    case kEnableRowSecurity:
+    case kDisableRowSecurity:
+    case kForceRowSecurity:
+    case kExemptOwnerFromRowSecurity:
     case kSetOwner:
       return Pass::kOther;
   }
@@ -130,6 +134,7 @@ Status CheckPlainColumn(const TableDefinition& table, const ColumnDefinition& co
 }  // namespace
 
 Status DdlEditor::Apply(const ast::AlterTable& statement) {
+  if (statement.kind == ast::ObjectKind::kType) return AlterCompositeType(statement);
   const bool is_any_kind = statement.kind == ast::ObjectKind::kTable;
   ASSIGN_OR_RETURN(
       const Relation relation,
@@ -170,6 +175,12 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   }
   if (action.kind == ActionKind::kValidateConstraint) {
     return ValidateConstraint(std::move(table), action.name);
+  }
+  if (action.kind >= ActionKind::kEnableRowSecurity && action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {
+    (action.kind < ActionKind::kForceRowSecurity ? table.has_row_security : table.forces_row_security) =
+        action.kind == ActionKind::kEnableRowSecurity || action.kind == ActionKind::kForceRowSecurity;
+    StoreTable(std::move(table));
+    return {};
   }
   const Result<ColumnPosition> position = ResolveColumn(table, action.name);
   if (!position.IsOk()) {
@@ -453,7 +464,7 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
       for (IndexKey& key : index.keys) {
         RETURN_IF_ERROR(rebind(key.expression, StoredExpressionKind::kIndexKey));
       }
-      RETURN_IF_ERROR(CheckIndexKeys(index.keys));
+      if (index.HasEntries()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
     }
     return {};
   };

@@ -101,7 +101,7 @@ Status DdlEditor::Apply(const ast::CreateEnum& statement) {
 Status DdlEditor::Apply(const ast::AlterEnum& statement) {
   ASSIGN_OR_RETURN(const UserTypeDefinition definition,
                    OpenType(statement.name, ast::ObjectKind::kType));
-  if (definition.is_domain)
+  if (definition.is_domain || definition.IsComposite())
     return MakeError(sql_state::kWrongObjectType, "{} is not an enum", definition.name);
   EnumType type = *definition.type.enum_type;
   size_t index = type.labels.size();
@@ -144,6 +144,10 @@ Status DdlEditor::RenameType(const ast::ObjectName& object, const std::string& s
     if (std::exchange(definition.schema_id, target->id) == target->id) return {};
   }
   RETURN_IF_ERROR(CheckTypeNameIsFree(definition.schema_id, definition.name));
+  if (definition.IsComposite()) {
+    Store(definition.id, definition);
+    return {};
+  }
   if (definition.is_domain) {
     StoreDomain(definition, /*validates_rows=*/false);
   } else {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
+#include "sql/catalog/user_types.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
@@ -56,6 +57,8 @@ class SchemaDumper {
         before_.push_back("CREATE SCHEMA " + QuoteIdentifier(schema->name) +
                           (has_role ? " AUTHORIZATION " + QuoteIdentifier(schema->owner) : ""));
       }
+      for (const auto& [name, id] : schema->extension_ids)
+        before_.push_back(fmt::format("CREATE EXTENSION {} SCHEMA {}", QuoteIdentifier(name), QuoteIdentifier(schema->name)));
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object, /*sets_owner=*/is_predefined);
     }
   }
@@ -82,6 +85,7 @@ class SchemaDumper {
     }
     std::vector<std::string> expressions;
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
+      for (const ObjectId id : ListUsedTypeIds(*table)) AddDependency(id);
       violation_queries_.merge(
           DumpTable(catalog_, *table,
                     {.creation = before_, .expressions = expressions, .after_data = after_}));
@@ -164,6 +168,8 @@ class SchemaDumper {
     const std::string name = FormatRoutineSignature(catalog_, access, routine);
     after_.push_back(fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", name));
     AddAttributes("ROUTINE", name, routine);
+    for (const EventTrigger& trigger : routine.event_triggers)
+      after_.push_back(fmt::format("CREATE EVENT TRIGGER {} ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION {}", QuoteIdentifier(trigger.name), name));
   }
 
   void AddView(const ViewDefinition& view) {

@@ -13,6 +13,13 @@ namespace snapshard::sql {
 void DumpType(const Catalog& catalog, const UserTypeDefinition& type, TableStatements statements) {
   const AccessContext access{.search_path = {}};
   const std::string name = FormatUserTypeName(catalog, access, type);
+  if (type.IsComposite()) {
+    std::vector<std::string> fields;
+    fields.reserve(type.fields.size());
+    for (const NamedColumn& field : type.fields) fields.push_back(QuoteIdentifier(field.name) + " " + field.type.ToSql());
+    statements.creation.push_back(fmt::format("CREATE TYPE {} AS ({})", name, fmt::join(fields, ", ")));
+    return;
+  }
   if (!type.is_domain) {
     std::vector<std::string> labels;
     labels.reserve(type.type.enum_type->labels.size());

@@ -20,6 +20,7 @@ struct NodeStatistics {
   uint64_t row_count = 0;
   uint64_t request_count = 0;
   std::set<GroupId> groups;
+  std::chrono::duration<double, std::milli> elapsed_time{};  // Including that of its children.
 };
 
 // A request that returns no rows, and whose outcome has not been read.

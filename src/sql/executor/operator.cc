@@ -15,8 +15,11 @@ class CountingOperator final : public Operator {
   }
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    const auto start_time = std::chrono::steady_clock::now();
     CO_RETURN_IF_ERROR(co_await input_->Produce(batch, row_count_hint));
-    (*coordinator_.statistics)[&node_].row_count += batch.GetRowCount();
+    NodeStatistics& statistics = (*coordinator_.statistics)[&node_];
+    statistics.row_count += batch.GetRowCount();
+    statistics.elapsed_time += std::chrono::steady_clock::now() - start_time;
     is_finished_ = input_->IsFinished();
     co_return {};
   }

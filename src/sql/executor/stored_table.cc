@@ -214,6 +214,7 @@ BucketId StoredTable::ComputeBucket(RowView row) const {
 Result<std::optional<IndexEntry>> StoredTable::ComputeEntry(
     const IndexDefinition& index, RowView row, std::string_view row_key,
     const EvaluationContext& context) const {
+  if (!index.HasEntries()) return std::optional<IndexEntry>();
   if (index.predicate) {
     ASSIGN_OR_RETURN(const bool is_included, EvaluatePredicate(*index.predicate, row, context));
     if (!is_included) return std::optional<IndexEntry>();

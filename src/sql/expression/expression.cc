@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/planning_work.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/types/comparison.h"
 
@@ -265,6 +266,10 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
                              expression->function.definition == nullptr &&
                              expression->type.modifier == Type::kNoModifier;
   return is_relabeling ? SkipRelabeling(expression->arguments[0]) : expression;
+}
+
+bool IsInlinedCall(const Expression& node) {
+  return node.kind == ExpressionKind::kCall && node.function.definition->name == kInlinedRoutineFunctionName;
 }
 
 bool IsRoutineCall(const Expression& node) {

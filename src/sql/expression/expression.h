@@ -141,6 +141,8 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression);
 
 // Whether `node` calls a function or a procedure of the catalog.
 bool IsRoutineCall(const Expression& node);
+// The same for a call whose second argument is the function's body, and is its result.
+bool IsInlinedCall(const Expression& node);
 
 // Calls `visit` on every node, parents first.
 void VisitExpression(const Expression& root, absl::FunctionRef<void(const Expression&)> visit);

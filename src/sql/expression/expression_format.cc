@@ -41,7 +41,7 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
   if (name == kDomainCastFunctionName && call.arguments[1]->kind == kConstant)
     return fmt::format("({})::{}", arguments[0],
                        FormatValue(TypeId::kRegtype, call.arguments[1]->value));
-  if (IsRoutineCall(call))
+  if (IsRoutineCall(call) || IsInlinedCall(call))
     return FormatList(call.arguments[0]->value.AsString(),
                       {arguments.begin() + 2, arguments.end()});
   // PostgreSQL has these only as keywords.

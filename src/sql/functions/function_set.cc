@@ -43,7 +43,7 @@ FunctionSet CreateBuiltinFunctions() {
   for (const auto add_family : {AddAggregates,
                                 AddArithmeticOperators,
                                 AddArrayFunctions,
-                                AddByteaFunctions,
+                                AddBitStringFunctions, AddByteaFunctions,
                                 AddCasts,
                                 AddCollectingAggregates,
                                 AddOrderedSetAggregates,

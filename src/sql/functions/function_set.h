@@ -231,6 +231,7 @@ FunctionSet CreateBuiltinFunctions();
 void AddAggregates(FunctionSet& set);
 void AddArithmeticOperators(FunctionSet& set);
 void AddArrayFunctions(FunctionSet& set);
+void AddBitStringFunctions(FunctionSet& set);
 void AddByteaFunctions(FunctionSet& set);
 void AddCasts(FunctionSet& set);
 void AddCollectingAggregates(FunctionSet& set);

@@ -1,5 +1,6 @@
 #include "sql/functions/pattern_translator.h"
 
+#include <re2/re2.h>
 #include <algorithm>
 #include <charconv>
 #include <cwctype>
@@ -333,10 +334,22 @@ class PatternTranslator {
   size_t repetition_count_ = 0;  // Of groups, and of characters with a variable count.
 };
 
+// Beside a mandatory word character, \m and \M equal \y. Only a simple pattern is examined.
+std::string ReplaceWordAnchors(string_view pattern) {
+  static const LazyRE2 kSimplePattern = {R"((?:[^\\|?*{[]|\\[wsdmM])*)"};
+  static const LazyRE2 kWordStart = {R"(\\m(\(*(?:\w|\\[wd])))"};
+  static const LazyRE2 kWordEnd = {R"(((?:(?:^|[^\\])\w|\\[wd])[+)]*)\\M)"};
+  std::string result(pattern);
+  if (!RE2::FullMatch(result, *kSimplePattern)) return result;
+  RE2::GlobalReplace(&result, *kWordStart, R"(\\y\1)");
+  RE2::GlobalReplace(&result, *kWordEnd, R"(\1\\y)");
+  return result;
+}
+
 }  // namespace
 
 Result<TranslatedPattern> TranslatePattern(string_view pattern, PatternOptions options) {
-  return PatternTranslator(pattern, options).Translate();
+  return PatternTranslator(ReplaceWordAnchors(pattern), options).Translate();
 }
 
 Error MakeUnsupportedPatternError(string_view construct) {

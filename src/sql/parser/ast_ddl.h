@@ -139,6 +139,7 @@ struct CreateIndex {
   bool is_unique = false;
   bool is_nulls_not_distinct = false;
   bool is_concurrent = false;
+  std::string method;
   std::vector<IndexElement> elements;
   NameList included_columns;
   ExpressionPointer predicate;
@@ -202,6 +203,10 @@ struct AlterTableAction {
     kDistributeByHash,
     kDistributeByReplication,
     kSetTriggerMode,
+    kEnableRowSecurity,
+    kDisableRowSecurity,
+    kForceRowSecurity,
+    kExemptOwnerFromRowSecurity,
     kAttachPartition,
     kDetachPartition,
     kSetOwner
@@ -328,6 +333,29 @@ struct SetSchemaOwner {
   std::string owner;
 };
 
+struct CreateCompositeType {
+  QualifiedName name;
+  std::vector<ColumnDefinition> fields;
+};
+
+struct ExtensionCommand {
+  enum class Kind : uint8_t { kCreate, kDrop, kComment };
+  Kind kind = Kind::kCreate;
+  NameList names;
+  bool is_conditional = false;  // IF EXISTS or IF NOT EXISTS.
+  std::string schema;
+};
+
+struct EventTriggerCommand {
+  std::string name;
+  std::optional<QualifiedName> function;  // Nothing for DROP.
+  bool has_if_exists = false;
+};
+
+struct Reindex {
+  ObjectName object;
+};
+
 struct Ddl;
 
 // DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END'.
@@ -340,7 +368,7 @@ struct Ddl {
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
-               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, AlterSetting>
+               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType, ExtensionCommand, Reindex, EventTriggerCommand, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

@@ -159,6 +159,7 @@ struct IndexElement {
   ExpressionPointer expression;
   bool is_descending = false;
   bool is_nulls_first = false;
+  std::optional<QualifiedName> operator_class;
 
   SNAPSHARD_FIELDS(column, expression, is_descending, is_nulls_first)
 };

@@ -136,7 +136,12 @@ struct Maintenance {
   std::vector<QualifiedName> tables;
 };
 
-struct Unlisten {};
+struct ChannelCommand {
+  enum class Kind : uint8_t { kListen, kUnlisten, kNotify };
+  Kind kind = Kind::kListen;
+  std::string channel;  // Empty for UNLISTEN *.
+  std::string payload;
+};
 
 struct SetConstraints {
   std::vector<QualifiedName> names;  // Empty for ALL.

@@ -1,5 +1,6 @@
 #include <absl/strings/numbers.h>
 
+#include "sql/parser/ast_traversal.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/tree_converter.h"
 
@@ -187,7 +188,12 @@ void TreeConverter::ConvertLiteral(const A_Const& node, ast::Expression& output)
   auto& literal = output.node.emplace<ast::Literal>();
   if (node.isnull) return;
   const NodeTag tag = node.val.node.type;
-  if (tag == T_BitString) return Refuse("a bit string", node.location);
+  if (tag == T_BitString) {
+    auto& cast = output.node.emplace<ast::Cast>();
+    cast.operand = ast::MakeNode(ast::Literal{kString, node.val.bsval.bsval});
+    cast.type.name = {"pg_catalog", "bit"};
+    return;
+  }
   literal.kind = tag == T_Integer   ? kInteger
                  : tag == T_Float   ? kNumber
                  : tag == T_Boolean ? kBoolean

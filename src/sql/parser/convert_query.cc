@@ -252,11 +252,8 @@ std::vector<ast::IndexElement> TreeConverter::ConvertIndexElements(const List* n
   std::vector<ast::IndexElement> elements;
   for (const IndexElem* node : GetElements<IndexElem>(nodes)) {
     if (node->collation != nullptr) ConvertCollation(node->collation, -1);
-    if (node->opclass != nullptr) {
-      // The pattern classes order bytewise, as every index does here.
-      const std::string name = ConvertQualifiedName(node->opclass).name;
-      RefuseIf(!name.ends_with("_pattern_ops"), fmt::format("operator class \"{}\"", name));
-    }
+    std::optional<ast::QualifiedName> operator_class;
+    if (node->opclass != nullptr) operator_class = ConvertQualifiedName(node->opclass);
     const bool is_descending = node->ordering == SORTBY_DESC;
     elements.push_back({.column = ToText(node->name),
                         .expression = ConvertExpression(node->expr),
@@ -264,6 +261,7 @@ std::vector<ast::IndexElement> TreeConverter::ConvertIndexElements(const List* n
                         .is_nulls_first = node->nulls_ordering == SORTBY_NULLS_DEFAULT
                                               ? is_descending
                                               : node->nulls_ordering == SORTBY_NULLS_FIRST});
+    elements.back().operator_class = std::move(operator_class);
   }
   return elements;
 }

@@ -38,7 +38,6 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_DropInherit, "INHERIT"},
       {AT_DropOf, "OF"},
       {AT_ReplicaIdentity, "REPLICA IDENTITY"},
-      {AT_NoForceRowSecurity, "ROW LEVEL SECURITY"},
       {AT_GenericOptions, "OPTIONS"},
       {AT_DetachPartitionFinalize, "DETACH PARTITION FINALIZE"}};
   for (const auto& [last_type, name] : kNamesByLastType) {
@@ -128,7 +127,8 @@ ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node*
 }
 
 ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
-  RefuseIf(std::string_view(node.accessMethod) != "btree",
+  const std::string method = node.accessMethod;
+  RefuseIf(method != "btree" && (node.unique || (method != "gin" && method != "hash" && method != "brin")),
            fmt::format("index method \"{}\"", node.accessMethod));
   CheckStorageOptions(node.options, node.tableSpace);
   ast::CreateIndex index{.name = ToText(node.idxname),
@@ -137,8 +137,16 @@ ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
                          .is_unique = node.unique,
                          .is_nulls_not_distinct = node.nulls_not_distinct,
                          .is_concurrent = node.concurrent,
+.method = method,
                          .elements = ConvertIndexElements(node.indexParams),
                          .predicate = ConvertExpression(node.whereClause)};
+  for (const ast::IndexElement& element : index.elements) {
+    const std::string name = element.operator_class ? element.operator_class->name : "";
+    constexpr std::string_view kGinClasses[] = {"array_ops", "gin_trgm_ops", "jsonb_ops", "jsonb_path_ops", "tsvector_ops"};
+    // The pattern classes order bytewise, as every index does here.
+    const bool is_known = method == "gin" ? std::ranges::count(kGinClasses, name) > 0 : name.ends_with("_pattern_ops");
+    RefuseIf(!name.empty() && !is_known, fmt::format("operator class \"{}\"", name));
+  }
   for (const IndexElem* column : GetElements<IndexElem>(node.indexIncludingParams)) {
     RefuseIf(column->name == nullptr, "an expression in INCLUDE");
     index.included_columns.push_back(ToText(column->name));
@@ -229,6 +237,14 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       action.partition = ConvertPartition(*command.name, command.bound);
       break;
     }
+    case AT_EnableRowSecurity:
+    case AT_DisableRowSecurity:
+      action.kind = node.subtype == AT_EnableRowSecurity ? kEnableRowSecurity : kDisableRowSecurity;
+      break;
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+      action.kind = node.subtype == AT_ForceRowSecurity ? kForceRowSecurity : kExemptOwnerFromRowSecurity;
+      break;
     case AT_ChangeOwner:
       action.kind = kSetOwner;
       action.name = ConvertRole(*node.newowner);

@@ -1,5 +1,7 @@
 #include "sql/parser/sql_scanner.h"
 
+#include <charconv>
+#include <vector>
 #include <algorithm>
 #include <utility>
 
@@ -183,6 +185,42 @@ std::string RedactLiterals(std::string_view text) {
     copied_size = token->offset + token->size;
   }
   return result.append(text.substr(copied_size));
+}
+
+std::string NormalizeStatementText(std::string_view text) {
+  std::vector<SqlToken> tokens;
+  uint64_t parameter_count = 0;
+  SqlScanner scanner(text);
+  while (const std::optional<SqlToken> token = scanner.ReadToken()) {
+    if (token->kind == Kind::kParameter) {
+      uint16_t number = 0;
+      std::from_chars(&text[token->offset] + 1, &text[token->offset] + token->size, number);
+      parameter_count = std::max<uint64_t>(parameter_count, number);
+    } else if (token->kind != Kind::kSemicolon) {
+      tokens.push_back(*token);
+    }
+  }
+  std::string result;
+  bool is_in_quotes = false;
+  const auto append = [&](std::string_view part) {
+    for (const char byte : part) {
+      is_in_quotes ^= byte == '"';
+      if (is_in_quotes || static_cast<uint8_t>(byte) > ' ') {
+        result.push_back(byte);
+      } else if (!result.empty() && result.back() != ' ') {
+        result.push_back(' ');
+      }
+    }
+  };
+  size_t copied_size = 0;
+  for (const SqlToken& token : tokens) {
+    append(text.substr(copied_size, token.offset - copied_size));
+    append(token.kind == Kind::kComment ? " " : "$" + std::to_string(++parameter_count));
+    copied_size = token.offset + token.size;
+  }
+  append(text.substr(copied_size));
+  if (result.ends_with(' ')) result.pop_back();
+  return result;
 }
 
 }  // namespace snapshard

@@ -70,4 +70,7 @@ std::string ReplaceCommentsBySpaces(std::string_view text);
 // Replaces each literal and comment by "?", so that the text can be logged.
 std::string RedactLiterals(std::string_view text);
 
+// Replaces each literal by a new parameter, and each run of white space and comments by a space.
+std::string NormalizeStatementText(std::string_view text);
+
 }  // namespace snapshard

@@ -246,7 +246,7 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
       source.table->IsReplicated() ? kReplicatedTableRowCount : kHashedTableRowCount;
   AccessPath best = *builder.BuildPath(source.table->FindClusteredIndex(), guessed_count);
   for (const IndexDefinition& index : source.table->indexes) {
-    if (index.is_clustered || index.state != BuildState::kValid) continue;
+    if (index.is_clustered || index.state != BuildState::kValid || !index.HasEntries()) continue;
     std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count);
     if (!path) continue;
     const bool reads_first_rows = preference.has_limit && !preference.order.empty();

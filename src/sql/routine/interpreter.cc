@@ -91,7 +91,7 @@ class Interpreter {
   Task<Result<Value>> RunCall(RowView inputs) {
     if (routine_.is_strict && !routine_.IsTrigger() && std::ranges::any_of(inputs, &Value::IsNull))
       co_return routine_.returns_set ? Value::FromArray({}) : Value();
-    const auto& parameters = routine_.IsTrigger() ? GetTriggerParameters() : routine_.parameters;
+    const auto& parameters = GetBodyParameters(routine_);
     for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
       const RoutineParameter& parameter = parameters[index];
       const DataType type = GetDataType(host_.GetCatalog(), parameter.type_id);
@@ -563,7 +563,7 @@ class Interpreter {
   }
 
   static Status CheckFieldCount(const Value& value, const DataType& type) {
-    if (type.fields.empty() || value.IsNull() ||
+    if (!type.IsRow() || value.IsNull() ||
         (value.GetKind() == ValueKind::kRecord &&
          value.AsRecord().fields.size() == type.fields.size()))
       return {};

@@ -44,6 +44,14 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
                ? ConvertRow(value, DataType::FromRow(target.type, value), catalog, context)
                : value;
   }
+  if (target.type.is_array && !target.fields.empty() && value.GetKind() == ValueKind::kArray) {
+    const DataType element_type{.type = TypeId::kRecord, .fields = target.fields};
+    Array array = value.AsArray();
+    for (Value& element : array.elements) {
+      ASSIGN_OR_RETURN(element, ConvertValue({element, source.type.GetElementType()}, element_type, catalog, context));
+    }
+    return MakeArray(std::move(array.elements), array.lower_bound);
+  }
   const bool is_converted =
       value.IsNull() || source.type == target.type || source.type.WithoutModifier() == target.type;
   const auto* domain =
@@ -129,6 +137,13 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   }
   for (size_t index = 0; index < query.references.size(); ++index) {
     const Reference& reference = query.references[index];
+    const DataType& type = slots_[reference.target.variable].type;
+    for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size(); ++field_index) {
+      inputs.values.emplace_back();
+      inputs.types.push_back(type.fields[field_index].type);
+      ast::NameList& names = inputs.expanded_names.emplace_back(reference.names);
+      names.insert(names.end(), {"", type.fields[field_index].name});
+    }
     if (!reference.is_star) continue;
     const Value row = reference.target.field.empty() ? slots_[reference.target.variable].GetRow()
                                                      : inputs.values[index];

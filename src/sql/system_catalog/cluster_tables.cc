@@ -1,5 +1,6 @@
 // The system tables that do not describe relations.
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
@@ -76,7 +77,15 @@ ObjectId GetCollationId(Type type, std::string_view name) {
 
 void WriteAccessMethods(RowWriter& writer) {
   writer.AddRow({{"oid", kHeapMethodId}, {"amname", "heap"}, {"amtype", "t"}});
-  writer.AddRow({{"oid", kBtreeMethodId}, {"amname", "btree"}});
+  for (const auto& [name, id] : kIndexMethodIds) writer.AddRow({{"oid", id}, {"amname", name}});
+}
+
+void WriteExtensions(RowWriter& writer) {
+  for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>()) {
+    for (const auto& [name, id] : schema->extension_ids) {
+      writer.AddRow({{"oid", id}, {"extname", name}, {"extowner", GetRoleId(writer.GetCatalog(), schema->owner)}, {"extnamespace", schema->id}, {"extversion", FindExtension(name)->version}});
+    }
+  }
 }
 
 void WriteCollations(RowWriter& writer) {

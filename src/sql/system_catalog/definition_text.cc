@@ -81,6 +81,7 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(index, keys.size());
+    if (!index.HasEntries() && !index.operator_classes[keys.size()].empty()) text += " " + index.operator_classes[keys.size()];
     if (key.order.is_descending) text += " DESC";
     if (key.order.is_nulls_first != key.order.is_descending)
       text += key.order.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -94,12 +95,12 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
 
 std::string DefinitionFormatter::FormatIndex(const IndexDefinition& index) const {
   return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree {}{}{}",
+      "CREATE {}INDEX {} ON {}{} USING {} {}{}{}",
       index.is_unique || index.is_deferrable ? "UNIQUE " : "", QuoteIdentifier(index.name),
       table_.IsPartitioned() ? "ONLY " : "",
       FormatRelationName(catalog_, is_pretty_ ? access_ : AccessContext{.search_path = {}},
                          {.table = &table_}),
-      FormatIndexColumns(index), FormatNullTreatment(index),
+      index.method, FormatIndexColumns(index), FormatNullTreatment(index),
       index.predicate == nullptr ? "" : " WHERE " + FormatCondition(index.predicate));
 }
 

@@ -210,6 +210,10 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
 }  // namespace
 
 void WriteClasses(RowWriter& writer) {
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
+    if (!type->IsComposite()) continue;
+    writer.AddRow({{"oid", type->id}, {"relname", type->name}, {"relnamespace", type->schema_id}, {"reltype", type->id}, {"relowner", GetRoleId(writer.GetCatalog(), type->owner)}, {"relkind", "c"}, {"relnatts", type->fields.size()}});
+  }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     const OwnedObject& object = relation.GetOwnedObject();
     const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
@@ -220,11 +224,13 @@ void WriteClasses(RowWriter& writer) {
          {"relname", relation.GetName()},
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-         {"relam", relation.index != nullptr ? kBtreeMethodId
+         {"relam", relation.index != nullptr ? kIndexMethodIds.at(relation.index->method)
                    : kind == "r"             ? kHeapMethodId
                                              : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
+{"relrowsecurity", table != nullptr && table->has_row_security},
+{"relforcerowsecurity", table != nullptr && table->forces_row_security},
          {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
          {"relispartition",
           is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
@@ -249,6 +255,11 @@ void WriteClasses(RowWriter& writer) {
 }
 
 void WriteAttributes(RowWriter& writer) {
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
+    for (int number = 0; const NamedColumn& field : type->fields) {
+      writer.AddRow({{"attrelid", type->id}, {"attname", field.name}, {"atttypid", field.type.GetOid()}, {"attlen", field.type.GetSize()}, {"attnum", ++number}, {"atttypmod", field.type.modifier}, {"attcollation", GetCollationId(field.type)}});
+    }
+  }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     int number = 0;
     std::vector<ColumnDefinition> columns = ListColumns(relation);

@@ -99,7 +99,7 @@ std::optional<std::string> DescribeRoutine(int64_t id, const FunctionCall& call)
 std::optional<std::string> DescribeTrigger(int64_t id, std::optional<bool> is_pretty,
                                            const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
-  for (const auto* table : host.GetCatalog().List<TableDefinition>()) {
+  for (const auto* table : host.GetCatalog().ListDependents<TableDefinition>(id)) {
     for (const TriggerDefinition& trigger : table->triggers) {
       if (trigger.id == id)
         return FormatTrigger(host.GetCatalog(), host.GetAccessContext(), *table, trigger,
@@ -149,6 +149,14 @@ void WriteTriggers(RowWriter& writer) {
                      {"tgnargs", trigger.arguments.size()},
                      {"tgattr", Value::FromArray(column_numbers, /*lower_bound=*/0)},
                      {"tgargs", arguments}});
+    }
+  }
+}
+
+void WriteEventTriggers(RowWriter& writer) {
+  for (const auto* routine : writer.GetCatalog().ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
+    for (const EventTrigger& trigger : routine->event_triggers) {
+      writer.AddRow({{"oid", trigger.id}, {"evtname", trigger.name}, {"evtevent", "ddl_command_end"}, {"evtowner", kAdministratorId}, {"evtfoid", routine->id}, {"evtenabled", "O"}, {"evttags", Value::FromArray({Value::FromString("CREATE TABLE")})}});
     }
   }
 }

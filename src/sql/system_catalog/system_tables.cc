@@ -60,9 +60,9 @@ std::span<const SystemTable> GetSystemTables() {
        "objoid:oid classoid:oid objsubid:int4 description:text"},
       {3501, "pg_enum", WriteEnumLabels,
        "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
-      {3466, "pg_event_trigger", nullptr,
+      {3466, "pg_event_trigger", WriteEventTriggers,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
-      {3079, "pg_extension", nullptr,
+      {3079, "pg_extension", WriteExtensions,
        "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
        "extconfig:_oid extcondition:_text"},
       {2328, "pg_foreign_data_wrapper", nullptr,

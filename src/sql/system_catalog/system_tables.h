@@ -20,7 +20,7 @@ inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kTriggerTableId = 2620;
 inline constexpr ObjectId kHeapMethodId = 2;
-inline constexpr ObjectId kBtreeMethodId = 403;
+inline const std::map<std::string, ObjectId> kIndexMethodIds = {{"btree", 403}, {"hash", 405}, {"gin", 2742}, {"brin", 3580}};
 inline constexpr ObjectId kArrayInputFunctionId = 750;
 
 inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;
@@ -117,6 +117,7 @@ void WriteRules(RowWriter& writer);
 void WriteAccessMethods(RowWriter& writer);
 void WriteCollations(RowWriter& writer);
 void WriteDatabases(RowWriter& writer);
+void WriteExtensions(RowWriter& writer);
 void WriteInitialPrivileges(RowWriter& writer);
 void WriteNamespaces(RowWriter& writer);
 void WriteRoleMembers(RowWriter& writer);
@@ -127,6 +128,7 @@ void WriteTablespaces(RowWriter& writer);
 // In routine_catalog.cc.
 void WriteLanguages(RowWriter& writer);
 void WriteRoutines(RowWriter& writer);
+void WriteEventTriggers(RowWriter& writer);
 void WriteTriggers(RowWriter& writer);
 void AddRoutineReaders(FunctionSet& set);
 // These convert a regproc or a regprocedure, whichever `call` returns.

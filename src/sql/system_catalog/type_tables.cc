@@ -21,24 +21,29 @@ void WriteType(RowWriter& writer, const UserTypeDefinition& object, bool is_arra
   const TypeDefinition& definition = type.GetDefinition();
   const bool is_pseudo =
       definition.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown;
+  const bool is_composite = !object.fields.empty() && !is_array;
+  const auto get_oid = [&](bool of_array) {
+    if (object.id != 0) return object.id + (of_array ? 1 : 0);
+    return (of_array ? Type::ArrayOf(object.type) : object.type).GetOid();
+  };
   const int size = type.GetSize();
   const TableDefinition table = object.MakeValueTable();
   const Value default_text =
       FormatDomainExpression(writer, table, table.columns[0].GetWrittenDefault());
-  writer.AddRow({{"oid", object.is_domain ? object.id : type.GetOid()},
+  writer.AddRow({{"oid", get_oid(is_array)},
                  {"typname", (is_array ? "_" : "") + object.name},
                  {"typnamespace", object.schema_id},
                  {"typowner", GetRoleId(writer.GetCatalog(), object.owner)},
                  {"typlen", size},
                  {"typbyval", size > 0 && size <= 8},
-                 {"typtype", object.is_domain         ? "d"
+                 {"typrelid", is_composite ? object.id : 0}, {"typtype", object.IsComposite() && object.id != 0 ? (is_array ? "b" : "c") : object.is_domain         ? "d"
                              : type.Is(TypeId::kEnum) ? "e"
                              : is_pseudo              ? "p"
                                                       : "b"},
                  {"typcategory", std::string(1, static_cast<char>(type.GetCategory()))},
                  {"typispreferred", definition.is_preferred && !type.is_array && !object.is_domain},
-                 {"typelem", is_array ? object.type.GetOid() : 0},
-                 {"typarray", is_array || object.is_domain ? 0 : Type::ArrayOf(type).GetOid()},
+                 {"typelem", is_array ? get_oid(false) : 0},
+                 {"typarray", is_array || object.is_domain ? 0 : get_oid(true)},
                  // Drivers recognize an array type by this function.
                  {"typinput", is_array ? Value::FromNamedOid(kArrayInputFunctionId, "array_in")
                                        : Value::FromNamedOid(0, "-")},
@@ -66,7 +71,7 @@ void WriteTypes(RowWriter& writer) {
 void WriteEnumLabels(RowWriter& writer) {
   ObjectId row_id = ~ObjectId{0};  // Nothing refers to a label's OID.
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
-    if (type->is_domain) continue;
+    if (type->is_domain || type->IsComposite()) continue;
     const std::vector<EnumLabel>& labels = type->type.enum_type->labels;
     row_id -= labels.size();
     for (size_t index = 0; index < labels.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "sql/types/string_codecs.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
@@ -214,6 +215,13 @@ Result<Value> ReadValue(Type type, Decoder& decoder) {
       return Value::FromString(decoder.ReadBytes(type.GetSize()));
     case kBytea:
       return Value::FromString(read_rest());
+    case kBit:
+    case kVarbit:
+    case kInet:
+    case kTsvector: {
+      ASSIGN_OR_RETURN(const std::string value, FindStringCodec(type.id)->parse_binary(read_rest()));
+      return Value::FromString(value);
+    }
     case kPgSnapshot:
       return ReadSnapshot(decoder);
     case kChar:
@@ -273,6 +281,10 @@ void AppendBinary(Type type, const Value& value, std::string& output) {
     case ValueKind::kRecord:
       return AppendRecord(value.AsRecord(), output);
     default:
+      if (const StringCodec* codec = FindStringCodec(type.id)) {
+        output += codec->format_binary(value.AsString());
+        return;
+      }
       if (type.id == TypeId::kPgSnapshot) return AppendSnapshot(value.AsString(), output);
       if (type.id == TypeId::kChar) {
         return output.push_back(static_cast<char>(DecodeInternalChar(value.AsString())));

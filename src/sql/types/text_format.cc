@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "sql/types/string_codecs.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/enum_type.h"
@@ -171,6 +172,13 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
       ASSIGN_OR_RETURN(const Jsonb json, ParseJsonb(text));
       return Value::FromString(json.bytes, ValueKind::kJsonb);
     }
+    case kBit:
+    case kVarbit:
+    case kInet:
+    case kTsvector: {
+      ASSIGN_OR_RETURN(const std::string value, FindStringCodec(type.id)->parse_text(text));
+      return Value::FromString(value);
+    }
     case kPgSnapshot: {
       ASSIGN_OR_RETURN(const SnapshotFields fields, ParseSnapshotText(text));
       return Value::FromString(
@@ -253,6 +261,10 @@ void AppendText(Type type, const Value& value, const SessionSettings& settings,
     case ValueKind::kRecord:
       return AppendRecordText(value.AsRecord(), settings, output);
     default:
+      if (const StringCodec* codec = FindStringCodec(type.id)) {
+        output += codec->format_text(value.AsString());
+        return;
+      }
       if (type.id == TypeId::kUuid) return AppendUuid(value.AsString(), output);
       if (type.id == TypeId::kChar) {
         output += FormatInternalChar(DecodeInternalChar(value.AsString()));

@@ -31,6 +31,7 @@ constexpr TypeDefinition kDefinitions[] = {
     {kFloat4, "float4", "real", 1021, 4, Category::kNumeric},
     {kFloat8, "float8", "double precision", 1022, 8, Category::kNumeric, true},
     {kUnknown, "unknown", "unknown", 0, -2, Category::kUnknown},
+    {kInet, "inet", "inet", 1041, -1, Category::kNetwork, true},
     {kAclItem, "aclitem", "aclitem", 1034, 12, Category::kUser},
     {kBpchar, "bpchar", "character", 1014, -1, Category::kString},
     {kVarchar, "varchar", "character varying", 1015, -1, Category::kString},
@@ -39,6 +40,8 @@ constexpr TypeDefinition kDefinitions[] = {
     {kTimestamp, "timestamp", "timestamp without time zone", 1115, 8, Category::kDateTime},
     {kTimestampTz, "timestamptz", "timestamp with time zone", 1185, 8, Category::kDateTime, true},
     {kInterval, "interval", "interval", 1187, 16, Category::kTimespan, true},
+    {kBit, "bit", "bit", 1561, -1, Category::kBitString},
+    {kVarbit, "varbit", "bit varying", 1563, -1, Category::kBitString, true},
     {kNumeric, "numeric", "numeric", 1231, -1, Category::kNumeric},
     {kRegprocedure, "regprocedure", "regprocedure", 2207, 4, Category::kNumeric},
     {kRegclass, "regclass", "regclass", 2210, 4, Category::kNumeric},
@@ -51,6 +54,7 @@ constexpr TypeDefinition kDefinitions[] = {
     {kAnyNonArray, "anynonarray", "anynonarray", 0, 4, Category::kPseudo},
     {kUuid, "uuid", "uuid", 2951, 16, Category::kUser},
     {kAnyEnum, "anyenum", "anyenum", 0, 4, Category::kPseudo},
+    {kTsvector, "tsvector", "tsvector", 3643, -1, Category::kUser},
     {kJsonb, "jsonb", "jsonb", 3807, -1, Category::kUser},
     {kRegnamespace, "regnamespace", "regnamespace", 4090, 4, Category::kNumeric},
     {kRegrole, "regrole", "regrole", 4097, 4, Category::kNumeric},
@@ -61,11 +65,10 @@ constexpr TypeDefinition kDefinitions[] = {
 static_assert(std::ranges::is_sorted(kDefinitions, {}, &TypeDefinition::id));
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
-    "bit",       "box",       "cid",      "cidr",       "circle",  "daterange", "inet",
-    "int4range", "int8range", "jsonpath", "line",       "lseg",    "macaddr",   "macaddr8",
+    "box",       "cid",      "cidr",       "circle",  "daterange", "int4range", "int8range", "jsonpath", "line",       "lseg",    "macaddr",   "macaddr8",
     "money",     "numrange",  "path",     "pg_lsn",     "point",   "polygon",   "refcursor",
     "regconfig", "regoper",   "tid",      "timetz",     "tsquery", "tsrange",   "tstzrange",
-    "tsvector",  "varbit",    "xml",      "regoperator"};
+    "xml",      "regoperator"};
 
 // The names and OIDs are placeholders for those of the EnumType.
 constexpr TypeDefinition kEnumDefinition = {kEnum, "enum", "enum", 1, 4, Category::kEnum};
@@ -134,7 +137,7 @@ TypeCategory Type::GetCategory() const {
   return is_array && category != Category::kPseudo ? Category::kArray : category;
 }
 
-bool Type::IsComparable() const { return id != kJson && id != kVoid && id != kPgSnapshot; }
+bool Type::IsComparable() const { return id != kJson && id != kVoid && id != kPgSnapshot && id != kTsvector; }
 
 bool Type::IsObjectReference() const {
   return id == kRegclass || id == kRegtype || id == kRegproc || id == kRegprocedure ||
@@ -150,6 +153,7 @@ std::string Type::ToString() const {
 }
 
 std::string Type::ToSql() const {
+  if (id == kBit && modifier == kNoModifier) return is_array ? R"("bit"[])" : R"("bit")";
   if (id != kBpchar || modifier != kNoModifier) return ToString();
   return is_array ? "bpchar[]" : "bpchar";
 }

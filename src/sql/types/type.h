@@ -35,6 +35,7 @@ enum class TypeId : uint16_t {
   kFloat4 = 700,        // kFloat, exactly representable as a float
   kFloat8 = 701,        // kFloat
   kUnknown = 705,       // kString: a literal or parameter whose type is not yet resolved
+  kInet = 869,  // kString: see inet.cc
   kAclItem = 1033,      // kString
   kBpchar = 1042,       // kPaddedString: char(n)
   kVarchar = 1043,      // kString
@@ -43,6 +44,8 @@ enum class TypeId : uint16_t {
   kTimestamp = 1114,    // kInteger: microseconds since 2000-01-01 00:00
   kTimestampTz = 1184,  // kInteger: microseconds since 2000-01-01 00:00 UTC
   kInterval = 1186,     // kInterval
+  kBit = 1560,  // kString of the digits 0 and 1, as is kVarbit
+  kVarbit = 1562,
   kNumeric = 1700,      // kNumeric
   kRegprocedure = 2202,
   kRegclass = 2205,
@@ -52,6 +55,7 @@ enum class TypeId : uint16_t {
   kInternal = 2281,  // any kind: the partial state of an aggregate
   kUuid = 2950,      // kString of 16 bytes
   kEnum = 3501,      // kNamedOid. Its OID is that of Type::enum_type.
+  kTsvector = 3614,  // kString: the normalized text form
   kJsonb = 3802,     // kJsonb
   kRegnamespace = 4089,
   kRegrole = 4096,
@@ -72,11 +76,13 @@ enum class TypeCategory : char {
   kBoolean = 'B',
   kDateTime = 'D',
   kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
+  kBitString = 'V',
   kUnknown = 'X',
   kInternal = 'Z',
 };

@@ -138,6 +138,10 @@ Result<int32_t> EncodeModifier(TypeId id, std::span<const int32_t> arguments) {
     case TypeId::kVarchar:
       RETURN_IF_ERROR(CheckArgument("length", arguments[0], 1, kMaxLength));
       return arguments[0] + kModifierOffset;
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      RETURN_IF_ERROR(CheckArgument("length", arguments[0], 1, 1 << 20));
+      return arguments[0];
     case TypeId::kNumeric: {
       const int32_t scale = arguments.size() == 2 ? arguments[1] : 0;
       RETURN_IF_ERROR(CheckArgument("NUMERIC precision", arguments[0], 1, kMaxNumericPrecision));
@@ -203,6 +207,15 @@ Result<Value> ApplyModifier(Type type, Value value, bool is_explicit) {
     case TypeId::kBpchar:
     case TypeId::kVarchar:
       return ApplyLength(type, std::move(value), is_explicit);
+    case TypeId::kBit:
+    case TypeId::kVarbit: {
+      std::string bits(value.AsString());
+      const size_t size = type.id == TypeId::kBit ? type.modifier : std::min<size_t>(type.modifier, bits.size());
+      if (size != bits.size() && !is_explicit)
+        return MakeError(SqlState(type.id == TypeId::kBit ? "22026" : "22001"), "bit string length {} does not match type {}", bits.size(), type.ToString());
+      bits.resize(size, '0');
+      return Value::FromString(bits);
+    }
     case TypeId::kNumeric:
       return ApplyPrecision(type.modifier, value.AsNumeric());
     case TypeId::kTime:

@@ -51,6 +51,9 @@ create table invalid partition of entries ${bound};
 -- let invalid: create unique index on entries (id) ; alter table entries drop day ; alter table entries alter day type timestamp ; alter table march drop amount ; alter table march rename amount to total
 -- let invalid: drop index march_amount_idx ; alter table march drop constraint entries_amount_check ; alter table march drop constraint entries_account_fkey ; alter table accounts detach partition march
 -- let invalid: alter table entries detach partition accounts ; alter table entries attach partition accounts for values from ('2050-01-01') to (maxvalue) ; alter table entries add check (amount < 100) ; create unique index on entries (day)
+-- let invalid: alter table entries add foreign key (amount) references late_amounts (amount)
+create table late_amounts (amount int primary key);
+insert into late_amounts select distinct amount from entries where day >= '2026-02-01';
 ${invalid};
 
 alter table entries detach partition march;

@@ -24,9 +24,8 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
     std::string_view text, expected_name;
   } kTestCases[] = {
       {"/* a */ create or replace rule r as on insert to t do nothing", "CREATE RULE"},
-      {"CREATE TYPE e AS (a int)", "CREATE TYPE"},
+      {"CREATE TYPE e AS RANGE (subtype = int)", "CREATE TYPE"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
-      {"LISTEN a", "LISTEN"},
       {"PREPARE TRANSACTION 'a'", "PREPARE TRANSACTION"},
       {"MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE", "MERGE"},
       {"COPY t FROM 'rows.csv'", "COPY with a file"},
@@ -34,16 +33,14 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
       {"UPDATE t SET a[1] = 1", "assignment to a part of a column"},
       {"SELECT * FROM t TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"},
       {"SELECT 'a' COLLATE \"en_US\"", "collation \"en_US\""},
-      {"SELECT B'1'", "a bit string"},
       {"SELECT xmlelement(name a)", "XML"},
       {"CREATE TEMP TABLE t (a int)", "TEMPORARY"},
       {"CREATE TABLE t (a int[][])", "a multidimensional array"},
       {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY hash"},
       {"CREATE TABLE t (a int) WITH (oids)", "storage parameter \"oids\""},
       {"CREATE TABLE t (a int) DISTRIBUTE BY ROUNDROBIN", "DISTRIBUTE BY ROUNDROBIN"},
-      {"CREATE INDEX ON t USING gin (a)", "index method \"gin\""},
+      {"CREATE INDEX ON t USING gist (a)", "index method \"gist\""},
       {"CREATE RECURSIVE VIEW v (a) AS SELECT 1", "CREATE RECURSIVE VIEW"},
-      {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ROW LEVEL SECURITY"},
       {"ALTER TABLE t DISABLE RULE r", "ALTER TABLE ENABLE or DISABLE RULE"},
       {"CREATE ROLE r VALID UNTIL '2030-01-01'", "role option \"validUntil\""},
       {"GRANT SELECT (a) ON t TO r", "a privilege on a column"},
@@ -61,7 +58,7 @@ TEST(ParserTest, ReportsBytePositions) {
     uint32_t expected_position;
   } kTestCases[] = {
       {"SELECT 'é' FROM FROM", 18},
-      {"SELECT 'é'; SELECT B'1'", 21},
+      {"SELECT 'é'; SELECT f(VARIADIC a)", 21},
       {"CREATE TABLE t (a int) DISTRIBUTE BY HASH (a, b)", 24},
       {"CREATE TABLE t (a int) DISTRIBUTE BY HASH (a); SELEC", 48},
       {"CREATE SCHEMA s DISTRIBUTE BY REPLICATION", 17},

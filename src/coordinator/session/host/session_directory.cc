@@ -75,7 +75,7 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
   });
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).coordinator_index;
   for (const uint16_t index : options_.get_coordinator_indexes()) {
-    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
+    if (!request.IsForAllLoops() && index != target_index) continue;
     if (index == environment_.node_id.index) {
       QueryLocalLoops(call_id, request);
     } else {
@@ -85,6 +85,33 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
   AddReply(call_id, {});
   while (!outcome->reply) co_await outcome->has_reply.Wait();
   co_return *std::move(outcome->reply);
+}
+
+void SessionDirectory::PublishNotifications(const SessionRequest& request) {
+  constexpr size_t kMaxUnansweredSize = size_t{32} << 20;
+  size_t size = sizeof(request);
+  for (const auto& [channel, payload] : request.notifications) size += channel.size() + payload.size();
+  for (const uint16_t index : options_.get_coordinator_indexes()) {
+    if (index == environment_.node_id.index) continue;
+    NotificationLink& peer = notification_links_[index];
+    if (peer.exchange == nullptr) {
+      peer.exchange = std::make_unique<Exchange>([this, index, &peer](std::optional<std::string_view> reply) {
+        if (reply && !peer.unanswered_sizes.empty()) {
+          peer.unanswered_size -= peer.unanswered_sizes.front();
+          peer.unanswered_sizes.pop_front();
+        } else {
+          notification_links_.erase(index);
+        }
+      });
+      peer.exchange->link = environment_.network.Connect({.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
+    }
+    if (peer.unanswered_size > kMaxUnansweredSize) continue;
+    peer.unanswered_size += peer.unanswered_sizes.emplace_back(size);
+    peer.exchange->link->Send(request);
+  }
+  const auto shared_request = std::make_shared<const SessionRequest>(request);
+  for (uint16_t index = 0; index < group_.GetLoopCount(); ++index)
+    group_.PostToDirectory(index, [shared_request](SessionDirectory& target) { target.handle_request_(*shared_request); });
 }
 
 // The caller adds one empty reply after it has sent all requests.
@@ -103,7 +130,7 @@ void SessionDirectory::QueryLocalLoops(uint64_t call_id, const SessionRequest& r
   };
   const uint16_t target_index = SessionAddress::FromProcessId(request.process_id).loop_index;
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index) {
-    if (request.kind != SessionRequest::Kind::kList && index != target_index) continue;
+    if (!request.IsForAllLoops() && index != target_index) continue;
     if (group_.PostToDirectory(index, answer)) ++calls_.at(call_id).missing_reply_count;
   }
 }
@@ -132,6 +159,7 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
   call.reply.is_signaled |= reply.is_signaled;
   call.reply.is_denied |= reply.is_denied;
   if (reply.snapshot) call.reply.snapshot = std::move(reply.snapshot);
+  MergeStatementTotals(std::move(reply.statements), call.reply.statements);
   std::ranges::move(reply.sessions, std::back_inserter(call.reply.sessions));
   std::ranges::copy(reply.unreachable_coordinators,
                     std::back_inserter(call.reply.unreachable_coordinators));

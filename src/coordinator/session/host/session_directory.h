@@ -3,6 +3,7 @@
 // Requests about sessions of any loop of any coordinator: cancel, terminate and list.
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include "common/functional.h"
 #include "common/task.h"
 #include "coordinator/session/host/session_options.h"
+#include "coordinator/session/host/statement_statistics.h"
 #include "rpc/node_environment.h"
 #include "txn/global_lock.h"
 #include "txn/identifiers.h"
@@ -59,17 +61,26 @@ struct SessionActivity {
                    xmin, locks)
 };
 
+struct Notification {
+  std::string channel;
+  std::string payload;
+  SNAPSHARD_FIELDS(channel, payload)
+};
+
 struct SessionRequest {
-  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kList, kGetSnapshot };
+  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kGetSnapshot, kList, kListStatements, kResetStatements, kNotify };
+
+  bool IsForAllLoops() const { return kind >= Kind::kList; }
 
   Kind kind = Kind::kList;
-  int32_t process_id = 0;  // Unless kList.
+  int32_t process_id = 0;  // The target, or for kNotify the sender.
   uint32_t secret = 0;
   // The requester, who may signal and inspect only sessions of the same role unless a superuser.
   std::optional<ObjectId> role_id;
   bool is_superuser = false;
+  std::vector<Notification> notifications;
 
-  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser)
+  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser, notifications)
 };
 
 struct SessionSnapshot {
@@ -86,8 +97,9 @@ struct SessionReply {
   std::vector<SessionActivity> sessions;
   std::vector<uint16_t> unreachable_coordinators;
   std::optional<SessionSnapshot> snapshot;
+  std::vector<StatementTotals> statements;
 
-  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot)
+  SNAPSHARD_FIELDS(is_signaled, is_denied, sessions, unreachable_coordinators, snapshot, statements)
 };
 
 // The session servers of one coordinator process, one per event loop. Thread-safe. It outlives
@@ -108,7 +120,7 @@ class SessionServerGroup {
   std::vector<SessionDirectory*> directories_;
 };
 
-// One per loop. A request to another coordinator uses a link of its own, since requests are rare.
+// One per loop. A request to another coordinator uses a link of its own, since requests are rare. Only notifications share a lasting one.
 class SessionDirectory {
  public:
   // `handle_request` answers for the sessions of this loop.
@@ -118,9 +130,13 @@ class SessionDirectory {
   ~SessionDirectory();
 
   EventLoop& GetLoop() { return environment_.loop; }
+  StatementStatistics& GetStatementStatistics() { return statement_statistics_; }  // Of this loop.
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
+  // Every loop receives the requests of this one in order, and at most once. A coordinator misses
+  // those that are sent while it is unreachable or far behind.
+  void PublishNotifications(const SessionRequest& request);
 
  private:
   class Exchange;
@@ -129,6 +145,12 @@ class SessionDirectory {
     SessionReply reply;
     size_t missing_reply_count = 0;
     Function<void(SessionReply)> on_reply;
+  };
+
+  struct NotificationLink {
+    std::unique_ptr<Exchange> exchange;
+    std::deque<size_t> unanswered_sizes;
+    size_t unanswered_size = 0;  // Their sum.
   };
 
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
@@ -145,6 +167,8 @@ class SessionDirectory {
   Function<SessionReply(const SessionRequest&)> handle_request_;
   std::map<uint64_t, Call> calls_;
   std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
+  std::map<uint16_t, NotificationLink> notification_links_;  // By coordinator index.
+  StatementStatistics statement_statistics_;
   uint64_t next_id_ = 0;
 };
 

@@ -52,6 +52,7 @@ Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStre
     : state_(host, process_id, std::move(stream), ReadSystemView, CallRoutine,
              std::move(on_close)) {
   state_.block.SetContextSource([this] { return state_.GetEvaluationContext(); });
+  state_.block.SetChannelCommandHandler([this] { ApplyChannelCommands(); });
   state_.block.SetWholeTransactionTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;
@@ -325,6 +326,7 @@ void Session::SendReadyForQuery() {
   state_.EndRequest();
   state_.variables.ReportChanges(GetOutput());
   const BlockState state = state_.block.GetState();
+  if (!queued_notifications_.empty() && state == BlockState::kIdle) GetOutput() += std::exchange(queued_notifications_, {});
   pgwire::WriteReadyForQuery(GetOutput(),
                              state == BlockState::kExplicit ? TransactionIndicator::kInBlock
                              : state == BlockState::kFailed ? TransactionIndicator::kFailed
@@ -365,6 +367,9 @@ void Session::SendCompletion(const Completion& completion) {
   if (state_.block.GetState() == BlockState::kIdle) state_.connection.RemoveCheckpoint();
   ++executed_statement_count_;
   state_.EndStatement();
+  if (completion.statement != nullptr) {
+    state_.host.GetDirectory().GetStatementStatistics().RecordCall(state_.roles.GetLoginRoleId(), completion.statement, state_.GetLastStatementDuration(), completion.row_count.value_or(0));
+  }
 }
 
 }  // namespace snapshard

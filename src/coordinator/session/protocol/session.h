@@ -23,6 +23,8 @@ class Session {
   SessionState& GetState() { return state_; }
   // Ends the session with 57P01 if it is waiting for the client outside a transaction.
   void EndIfIdle();
+  // Sends those of its channels to the client, at once or after the current transaction.
+  void ReceiveNotifications(const SessionRequest& request);
 
  private:
   // Beyond this many messages or statements, a pipeline or a script is bulk work: each further one
@@ -56,6 +58,7 @@ class Session {
   // Passes the statement of a Query, a Parse or a Bind to TransactionBlock::RecordRequest().
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
+  void ApplyChannelCommands();
 
   Task<> HandleQuery(std::string_view body);
   Task<Result<SimpleQuery>> ParseSimpleQuery(std::string_view body);
@@ -112,6 +115,8 @@ class Session {
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;
+  std::set<std::string> channels_;
+  std::string queued_notifications_;  // As protocol messages.
   bool is_waiting_for_message_ = false;
   // Last, because its frames refer to the other members.
   Task<> task_;

@@ -77,13 +77,14 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session,
 Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
-  if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() &&
+  if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !routine.IsEventTrigger() &&
       !session.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);
   const ScopedValue trigger_depth(session.trigger_depth,
                                   session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
+  const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger() ? &call.arguments.back() : session.ddl_commands);
   // The caller's plan can be older than the columns of a row type, so its fields count.
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
   if (call[1].IsNull())

@@ -154,7 +154,7 @@ Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) con
   const auto* maintenance = node.GetIf<ast::Maintenance>();
   std::string_view context;
   if (!needs_idle_tables && !node.GetIf<ast::SetVariable>() && !node.GetIf<ast::ShowVariable>() &&
-      !node.GetIf<ast::Explain>() &&
+      !node.GetIf<ast::Explain>() && !node.GetIf<ast::ChannelCommand>() &&
       (maintenance == nullptr || maintenance->command_tag == "VACUUM")) {
     context = "a function";
   } else if (read_view_ != nullptr) {

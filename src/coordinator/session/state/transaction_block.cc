@@ -227,6 +227,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
        .modes = modes_,
        .pending_checks =
            pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
+.channel_commands = channel_commands_.SaveState(),
        .charge = std::move(charge),
        .catalog_charge = std::move(catalog_charge),
        .total_catalog_size = total_catalog_size});
@@ -290,6 +291,7 @@ Status TransactionBlock::UndoToLastSavepoint() {
   variables_.RestoreState(savepoint.variables);
   modes_ = savepoint.modes;
   catalog_ = savepoint.catalog;
+  channel_commands_.RestoreState(savepoint.channel_commands);
   if (pending_checks_ != nullptr) pending_checks_->RestoreState(savepoint.pending_checks);
   if (!savepoint.command_id) return {};
   RETURN_IF_ERROR(transaction_->RollBackToCommand(*savepoint.command_id));
@@ -335,6 +337,7 @@ Task<Status> TransactionBlock::Commit() {
     if (!status.IsOk()) co_return status;
   }
   portals_.HoldCursors();
+  if (!channel_commands_.GetCommands().empty()) apply_channel_commands_();
   End(/*is_committed=*/true);
   co_return Status();
 }
@@ -365,6 +368,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   variables_.EndTransaction(is_committed);
   savepoints_.clear();
   pending_checks_.reset();
+  channel_commands_ = {};
   checked_table_ids_.clear();
   catalog_.reset();
   state_ = State::kIdle;

@@ -11,6 +11,7 @@
 #include "common/query_memory.h"
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/session_host.h"
+#include "coordinator/session/state/channel_commands.h"
 #include "coordinator/session/state/client_connection.h"
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
@@ -164,6 +165,9 @@ class TransactionBlock {
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
   // Null unless the transaction has used a deferrable constraint.
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
+  ChannelCommands& GetChannelCommands() { return channel_commands_; }
+  // It is called after the commit of a transaction that has such commands.
+  void SetChannelCommandHandler(Function<void()> handler) { apply_channel_commands_ = std::move(handler); }
   // For deferred triggers.
   void SetContextSource(Function<sql::EvaluationContext()> get_context) {
     get_context_ = std::move(get_context);
@@ -241,6 +245,7 @@ class TransactionBlock {
     uint64_t portal_serial_number = 0;
     Modes modes;
     sql::PendingChecks::State pending_checks;
+    ChannelCommands::State channel_commands;
     Quota::Charge charge;
     MemoryCharge catalog_charge;  // For the definitions that the previous savepoint does not have.
     int64_t total_catalog_size = 0;  // Of the charges up to this savepoint.
@@ -280,6 +285,8 @@ class TransactionBlock {
   std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
   Function<bool()> test_is_whole_;
   Function<sql::EvaluationContext()> get_context_;
+  ChannelCommands channel_commands_;
+  Function<void()> apply_channel_commands_;
   Status pending_error_;
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.

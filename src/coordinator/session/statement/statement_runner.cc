@@ -211,7 +211,9 @@ Task<Result<std::optional<Completion>>> RunPortal(SessionState& session, Portal&
     co_await session.GetSequenceState().FinishStatement();
   }
   if (row_count == row_limit) co_return std::nullopt;
-  co_return GetCompletion(portal, row_count);
+  Completion completion = GetCompletion(portal, row_count);
+  completion.statement = portal.prepared->statement;
+  co_return completion;
 }
 
 }  // namespace snapshard

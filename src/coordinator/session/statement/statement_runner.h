@@ -15,6 +15,7 @@ namespace snapshard {
 struct Completion {
   std::string tag;
   std::optional<uint64_t> row_count;
+  std::shared_ptr<ParsedStatement> statement;
 };
 
 // Returns null if the statement returns no rows.

@@ -154,6 +154,7 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(session_.variables.Set("role", std::nullopt, /*is_local=*/false));
       session_.variables.ResetAll();
       CO_RETURN_IF_ERROR(co_await UnlockAllAdvisoryLocks(session_));
+      CO_RETURN_IF_ERROR(block_.GetChannelCommands().Add({ast::ChannelCommand::Kind::kUnlisten}));
       session_.portals.CloseNamedPortals();
       session_.prepared_statements.RemoveNamedStatements();
     }
@@ -392,10 +393,10 @@ class UtilityRunner {
     co_return co_await block_.RunPendingChecks(/*is_commit=*/false);
   }
 
-  // Connection pools send it. There is no LISTEN, so it has nothing to do.
-  Task<Status> Run(const ast::Unlisten& /*statement*/) {
-    portal_.command_tag = "UNLISTEN";
-    co_return Status();
+  Task<Status> Run(const ast::ChannelCommand& statement) {
+    constexpr std::array<const char*, 3> kTags = {"LISTEN", "UNLISTEN", "NOTIFY"};
+    portal_.command_tag = kTags[static_cast<size_t>(statement.kind)];
+    co_return block_.GetChannelCommands().Add(statement);
   }
 
   // PrepareStatement() refuses ast::Rejected, and StartPortal() runs ast::Query.

@@ -4,6 +4,7 @@
 
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/operator_views.h"
+#include "coordinator/session/views/statement_views.h"
 #include "net/address.h"
 #include "sql/catalog/virtual_table.h"
 
@@ -38,13 +39,7 @@ Value MakeNullableInteger(std::optional<Integer> value) {
 }
 
 Task<Result<SessionReply>> ListSessions(SessionState& session) {
-  CO_ASSIGN_OR_RETURN(SessionReply reply,
-                      co_await session.QuerySessions(SessionRequest::Kind::kList));
-  for (const uint16_t index : reply.unreachable_coordinators) {
-    session.SendNotice(pgwire::Severity::kWarning,
-                       MakeError(sql_state::kWarning,
-                                 "coordinator-{} is unreachable: its sessions are missing", index));
-  }
+  CO_ASSIGN_OR_RETURN(SessionReply reply, co_await QueryAllCoordinators(session, SessionRequest::Kind::kList, "its sessions are missing"));
   std::ranges::sort(reply.sessions, {}, &SessionActivity::process_id);
   co_return reply;
 }
@@ -149,6 +144,7 @@ std::vector<SystemView> DefineSystemViews() {
       {12201, "pg_settings", {{"name", TypeId::kText}, {"setting", TypeId::kText}}, ReadSettings},
       {12291, "pg_cursors", {{"name", TypeId::kText}, {"is_holdable", TypeId::kBool}}, ReadCursors},
   };
+  views.push_back(DefineStatementView());
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
   return views;
 }

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sql/catalog/catalog.h"
+#include "sql/parser/ast_expression.h"
+
+// The features of these extensions are built in. Creating one only records it in a schema.
+
+namespace snapshard::sql {
+
+struct Extension {
+  std::string_view name;
+  std::string_view version;
+  std::string_view function_names;  // Separated by spaces. Some are not implemented.
+};
+
+const Extension* FindExtension(std::string_view name);
+// Returns the name of the built-in function that `name` denotes through a created extension, or an
+// empty string. Fails with 0A000 if that function is not implemented.
+Result<std::string> ResolveExtensionFunction(const Catalog& catalog, const ast::QualifiedName& name);
+// Returns null unless the extension has been created.
+const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
+
+}  // namespace snapshard::sql
