@@ -51,8 +51,12 @@ void WriteNegotiateProtocolVersion(std::string& output,
   for (const std::string_view option : unrecognized_options) writer.WriteString(option);
 }
 
-void WriteNotification(std::string& output, int32_t process_id, std::string_view channel, std::string_view payload) {
-  MessageWriter(output, 'A').WriteInteger<int32_t>(process_id).WriteString(channel).WriteString(payload);
+void WriteNotification(std::string& output, int32_t process_id, std::string_view channel,
+                       std::string_view payload) {
+  MessageWriter(output, 'A')
+      .WriteInteger<int32_t>(process_id)
+      .WriteString(channel)
+      .WriteString(payload);
 }
 
 void WriteParameterStatus(std::string& output, std::string_view name, std::string_view value) {

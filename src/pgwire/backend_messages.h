@@ -56,7 +56,8 @@ void WriteEmptyMessage(std::string& output, char type);
 void WriteAuthentication(std::string& output, AuthenticationCode code, std::string_view data = {});
 void WriteNegotiateProtocolVersion(std::string& output,
                                    std::span<const std::string_view> unrecognized_options);
-void WriteNotification(std::string& output, int32_t process_id, std::string_view channel, std::string_view payload);
+void WriteNotification(std::string& output, int32_t process_id, std::string_view channel,
+                       std::string_view payload);
 void WriteParameterStatus(std::string& output, std::string_view name, std::string_view value);
 void WriteBackendKeyData(std::string& output, CancelKey key);
 void WriteReadyForQuery(std::string& output, TransactionIndicator indicator);

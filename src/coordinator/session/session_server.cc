@@ -99,14 +99,16 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
     return request.is_superuser || request.role_id == state.roles.GetLoginRoleId();
   };
   SessionReply reply;
-  if (request.kind == Kind::kListStatements) return {.statements = host_.GetDirectory().GetStatementStatistics().ListTotals()};
+  if (request.kind == Kind::kListStatements)
+    return {.statements = host_.GetDirectory().GetStatementStatistics().ListTotals()};
   if (request.kind == Kind::kResetStatements) {
     host_.GetDirectory().GetStatementStatistics().Reset();
     return reply;
   }
   if (request.kind == Kind::kNotify) {
     // A session may terminate itself.
-    for (auto entry = sessions_.begin(); entry != sessions_.end();) (entry++)->second->ReceiveNotifications(request);
+    for (auto entry = sessions_.begin(); entry != sessions_.end();)
+      (entry++)->second->ReceiveNotifications(request);
     return reply;
   }
   if (request.kind == Kind::kList) {

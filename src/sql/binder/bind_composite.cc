@@ -5,12 +5,20 @@
 
 namespace snapshard::sql {
 
-Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& operand, const UserTypeDefinition& definition, Type type) {
+Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& operand,
+                                                       const UserTypeDefinition& definition,
+                                                       Type type) {
   if (record_ != nullptr || keeps_domain_casts_)
-    return MakeError(sql_state::kFeatureNotSupported, "a cast to a composite type is not supported in a view or a stored expression");
-  if (operand->kind == ExpressionKind::kConstant) return resolver_.Coerce(operand, type, CoercionContext::kExplicit);
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        "a cast to a composite type is not supported in a view or a stored expression");
+  if (operand->kind == ExpressionKind::kConstant)
+    return resolver_.Coerce(operand, type, CoercionContext::kExplicit);
   if (operand->kind != (type.is_array ? ExpressionKind::kArray : ExpressionKind::kRow))
-    return MakeError(sql_state::kFeatureNotSupported, R"(a cast to composite type "{}" is supported only for a row constructor, or an array of those)", definition.name);
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        R"(a cast to composite type "{}" is supported only for a row constructor, or an array of those)",
+        definition.name);
   Expressions values = operand->arguments;
   if (type.is_array) {
     for (ExpressionPtr& element : values) {
@@ -19,17 +27,20 @@ Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& oper
     return ReplaceArguments(operand, std::move(values));
   }
   if (values.size() != definition.fields.size())
-    return MakeError(sql_state::kCannotCoerce, "cannot cast a row of {} fields to type {}", values.size(), definition.name);
+    return MakeError(sql_state::kCannotCoerce, "cannot cast a row of {} fields to type {}",
+                     values.size(), definition.name);
   std::vector<std::string> names;
   for (const NamedColumn& field : definition.fields) {
     ExpressionPtr& value = values[names.size()];
-    ASSIGN_OR_RETURN(value, resolver_.Coerce(RefreshParameter(value), field.type, CoercionContext::kExplicit));
+    ASSIGN_OR_RETURN(
+        value, resolver_.Coerce(RefreshParameter(value), field.type, CoercionContext::kExplicit));
     names.push_back(field.name);
   }
   return MakeRow(std::move(values), names);
 }
 
-bool StatementBinder::ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields, NamedExpressions& columns) {
+bool StatementBinder::ExpandArrayElement(const Scope& scope, const Expression& array,
+                                         Project& fields, NamedExpressions& columns) {
   if (variables_ == nullptr || array.kind != ExpressionKind::kParameter) return false;
   ast::NameList names = variables_->names[array.index];
   names.emplace_back();
@@ -38,7 +49,10 @@ bool StatementBinder::ExpandArrayElement(const Scope& scope, const Expression& a
   const ExpressionPtr element = columns.back().expression;
   columns.pop_back();
   for (size_t index = 0; const NamedExpression& field : element_fields)
-    columns.push_back({field.name, AddProjection(scope, field.name, MakeRecordField(element, index++, field.expression->type), fields)});
+    columns.push_back(
+        {field.name,
+         AddProjection(scope, field.name, MakeRecordField(element, index++, field.expression->type),
+                       fields)});
   return true;
 }
 

@@ -375,7 +375,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
   } else {
     ASSIGN_OR_RETURN(operand, BindExpression(scope, *node.operand));
   }
-  if (user_type != nullptr && user_type->IsComposite()) return CastToComposite(operand, *user_type, type);
+  if (user_type != nullptr && user_type->IsComposite())
+    return CastToComposite(operand, *user_type, type);
   if (record_ != nullptr && record_->Find(*node.operand) != nullptr)
     record_->expressions[node.operand.get()].needs_cast = false;
   // PostgreSQL moves a COLLATE clause above a cast, and omits a cast to the operand's own domain.

@@ -288,13 +288,17 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
 }
 
 bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
-  return table.has_row_security && !(table.forces_row_security ? IsSuperuser(catalog_, *access_) : HasRole(catalog_, *access_, table.owner));
+  return table.has_row_security &&
+         !(table.forces_row_security ? IsSuperuser(catalog_, *access_)
+                                     : HasRole(catalog_, *access_, table.owner));
 }
 
 Status StatementBinder::ApplyRowSecurity(const TableDefinition& table, PlanNode& scan) const {
   if (!IsSubjectToRowSecurity(table)) return {};
   if (access_->is_dumping)
-    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", table.name);
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     R"(query would be affected by row-level security policy for table "{}")",
+                     table.name);
   // No condition moves below a limit, so none can reveal a row by an error.
   AddParent(scan, Limit{.count = MakeConstant(Value::FromInteger(0), TypeId::kInt8)});
   return {};
@@ -419,7 +423,8 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
       added.columns.push_back(columns.back().expression->index);
     }
-    const bool is_expanded = name == "unnest" && ExpandArrayElement(scope, *call.arguments[0], fields, columns);
+    const bool is_expanded =
+        name == "unnest" && ExpandArrayElement(scope, *call.arguments[0], fields, columns);
     if (!is_expanded && added.columns.size() == 1)
       columns.back().collation =
           DeriveCollation(columns.back().expression->type, operand_collations);

@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "sql/catalog/extensions.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/extensions.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard::sql {
@@ -99,7 +99,8 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
   }
   if (arguments.size() == 1 && record_ == nullptr && FindOverloads(node.name.name).empty()) {
     ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType({.name = node.name}));
-    if (type != nullptr && !type->is_domain && !type->IsComposite()) return resolver_.Coerce(arguments[0], type->type, CoercionContext::kExplicit);
+    if (type != nullptr && !type->is_domain && !type->IsComposite())
+      return resolver_.Coerce(arguments[0], type->type, CoercionContext::kExplicit);
   }
   ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(node, arguments));
   const FunctionDefinition& function = *call.function.definition;
@@ -167,8 +168,8 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
   ASSIGN_OR_RETURN(std::string name, ResolveExtensionFunction(catalog_, node.name));
   if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
-  ASSIGN_OR_RETURN(ResolvedCall call, resolver_.ResolveFunction(name,
-                                             std::move(arguments), node.function_id));
+  ASSIGN_OR_RETURN(ResolvedCall call,
+                   resolver_.ResolveFunction(name, std::move(arguments), node.function_id));
   if (record_ != nullptr) record_->functions[&node] = call.function.definition;
   RETURN_IF_ERROR(CheckCallSyntax(node, *call.function.definition));
   for (ExpressionPtr& argument : call.arguments) {

@@ -65,7 +65,9 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
   RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
   if (privilege == kInsertPrivilege && IsSubjectToRowSecurity(*relation.table))
-    return MakeError(sql_state::kInsufficientPrivilege, R"(new row violates row-level security policy for table "{}")", relation.GetName());
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     R"(new row violates row-level security policy for table "{}")",
+                     relation.GetName());
   return MakeTableReference(scope, relation.GetId(),
                             node.alias.empty() ? node.table.name : node.alias);
 }

@@ -10,9 +10,12 @@ namespace snapshard::sql {
 
 Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call) {
   const RoutineDefinition& routine = *call.routine;
-  const Error error{.code = sql_state::kFeatureNotSupported,
-      .message = fmt::format("function {} is not supported in a check, an index or a generated column", routine.name),
-      .hint = "It must be IMMUTABLE, and return one expression that calls only built-in functions."};
+  const Error error{
+      .code = sql_state::kFeatureNotSupported,
+      .message = fmt::format(
+          "function {} is not supported in a check, an index or a generated column", routine.name),
+      .hint =
+          "It must be IMMUTABLE, and return one expression that calls only built-in functions."};
   static const LazyRE2 kReturnPattern = {R"((?is)\s*BEGIN\s+RETURN\b(.*);\s*END\s*;?\s*)"};
   std::string text = routine.body;
   if (routine.language == "plpgsql") {
@@ -20,9 +23,12 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
     text.insert(0, "SELECT ");
   }
   const auto statements = ParseStatements(text);
-  const auto* query = statements.IsOk() && statements->size() == 1 ? statements->front()->GetIf<ast::Query>() : nullptr;
-  if (query == nullptr || routine.volatility != Volatility::kImmutable || routine.returns_set || !routine.settings.empty() ||
-      call.result.domain_id != 0 || call.result.type.id == TypeId::kRecord || routine.parameters.size() != call.inputs.size())
+  const auto* query = statements.IsOk() && statements->size() == 1
+                          ? statements->front()->GetIf<ast::Query>()
+                          : nullptr;
+  if (query == nullptr || routine.volatility != Volatility::kImmutable || routine.returns_set ||
+      !routine.settings.empty() || call.result.domain_id != 0 ||
+      call.result.type.id == TypeId::kRecord || routine.parameters.size() != call.inputs.size())
     return error;
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, routine, kExecutePrivilege, "function"));
 
@@ -37,14 +43,21 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
     types.insert(types.end(), 2, type.type);
     if (routine.is_strict) null_tests.push_back(MakeIsNull(call.inputs[index]));
   }
-  const Result<ExpressionPtr> bound = BindSimpleQuery(*query, {.catalog = catalog_, .access = *access_, .parameter_types = types, .variables = &variables});
-  if (!bound.IsOk() || *bound == nullptr || (*bound)->Has(Expression::kCoordinatorOnly | Expression::kVolatile)) return error;
+  const Result<ExpressionPtr> bound = BindSimpleQuery(
+      *query,
+      {.catalog = catalog_, .access = *access_, .parameter_types = types, .variables = &variables});
+  if (!bound.IsOk() || *bound == nullptr ||
+      (*bound)->Has(Expression::kCoordinatorOnly | Expression::kVolatile))
+    return error;
   ExpressionPtr body = RewriteExpression(*bound, [&](const ExpressionPtr& node) {
     return node->kind == ExpressionKind::kParameter ? call.inputs[node->index / 2] : nullptr;
   });
   ASSIGN_OR_RETURN(body, resolver_.Coerce(body, call.result.type, CoercionContext::kAssignment));
   if (!null_tests.empty()) {
-    body = MakeExpression({.kind = ExpressionKind::kCase, .type = body->type, .arguments = {MakeOr(std::move(null_tests)), MakeConstant({}, body->type), body}});
+    body = MakeExpression(
+        {.kind = ExpressionKind::kCase,
+         .type = body->type,
+         .arguments = {MakeOr(std::move(null_tests)), MakeConstant({}, body->type), body}});
   }
   return sql::CheckDepth(MakeInlinedCall(routine, body, call.inputs));
 }

@@ -217,9 +217,11 @@ class StatementBinder {
                       NamedExpressions& output) const;
 
   // bind_composite.cc
-  ExpressionResult CastToComposite(const ExpressionPtr& operand, const UserTypeDefinition& definition, Type type);
+  ExpressionResult CastToComposite(const ExpressionPtr& operand,
+                                   const UserTypeDefinition& definition, Type type);
   // If the fields of the elements of `array` are known, they replace the last of `columns`.
-  bool ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields, NamedExpressions& columns);
+  bool ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields,
+                          NamedExpressions& columns);
 
   // inline_routine.cc
   ExpressionResult InlineRoutineCall(const RoutineCall& call);
@@ -420,7 +422,7 @@ class StatementBinder {
   std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
-  bool inlines_routines_ = false;  // For an expression that data nodes evaluate.
+  bool inlines_routines_ = false;    // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;

@@ -18,7 +18,8 @@ struct VariableNames {
   // table} is the array of its rows, and each following {"", table, column} has the type of a
   // column.
   std::vector<ast::NameList> names;
-  // `name.*` stands for those of the parameters from this index on that extend `name`. Those that extend {name, ""} have the types of the fields of an array's elements.
+  // `name.*` stands for those of the parameters from this index on that extend `name`. Those that
+  // extend {name, ""} have the types of the fields of an array's elements.
   size_t first_expanded_index = 0;
   NameConflictRule conflict_rule = NameConflictRule::kError;
 };

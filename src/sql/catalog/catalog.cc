@@ -51,7 +51,8 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
       std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
     }
   } else if (const auto* routine = std::get_if<RoutineDefinition>(&object)) {
-    return routine->event_triggers.empty() ? routine->dependency_ids : std::vector{kEventTriggerTypeId};
+    return routine->event_triggers.empty() ? routine->dependency_ids
+                                           : std::vector{kEventTriggerTypeId};
   }
   return ids;
 }

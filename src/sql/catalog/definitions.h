@@ -189,7 +189,8 @@ struct IndexDefinition {
                    is_nulls_not_distinct, is_clustered, is_global, constraint, constraint_id, state,
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
-                         query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method, operator_classes)
+                         query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method,
+                         operator_classes)
 };
 
 struct CheckDefinition {
@@ -318,7 +319,7 @@ struct TableDefinition : OwnedObject {
   ObjectId parent_id = 0;                   // Of a partition.
   PartitionBound bound;
   ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
-  bool has_row_security = false;  // There are no policies, so it hides every row.
+  bool has_row_security = false;      // There are no policies, so it hides every row.
   bool forces_row_security = false;
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
@@ -338,7 +339,8 @@ struct TableDefinition : OwnedObject {
   SNAPSHARD_OBJECT_FIELDS(storage_id, columns, distribution_column, is_distribution_explicit,
                           indexes, checks, foreign_keys, incoming_foreign_keys)
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
-                         parent_id, bound, partition_condition, has_row_security, forces_row_security)
+                         parent_id, bound, partition_condition, has_row_security,
+                         forces_row_security)
 };
 
 struct NamedColumn {

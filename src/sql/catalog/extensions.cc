@@ -11,8 +11,12 @@ constexpr Extension kExtensions[] = {
     {"btree_gist", "1.7"},
     {"pg_stat_statements", "1.10", "pg_stat_statements_reset"},
     {"pg_trgm", "1.6", "similarity word_similarity strict_word_similarity show_trgm"},
-    {"pgcrypto", "1.3", "digest hmac gen_random_bytes gen_random_uuid crypt gen_salt encrypt decrypt pgp_sym_encrypt pgp_sym_decrypt pgp_pub_encrypt pgp_pub_decrypt armor dearmor"},
-    {"uuid-ossp", "1.1", "uuid_generate_v4 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v5 uuid_nil"}};
+    {"pgcrypto", "1.3",
+     "digest hmac gen_random_bytes gen_random_uuid crypt gen_salt encrypt decrypt pgp_sym_encrypt "
+     "pgp_sym_decrypt pgp_pub_encrypt pgp_pub_decrypt armor dearmor"},
+    {"uuid-ossp", "1.1",
+     "uuid_generate_v4 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v5 "
+     "uuid_nil"}};
 
 }  // namespace
 
@@ -28,7 +32,8 @@ const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_
   return nullptr;
 }
 
-Result<std::string> ResolveExtensionFunction(const Catalog& catalog, const ast::QualifiedName& name) {
+Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
+                                             const ast::QualifiedName& name) {
   if (name.schema.empty() && !FindOverloads(name.name).empty()) return std::string();
   for (const Extension& extension : kExtensions) {
     if (std::ranges::count(SplitText(extension.function_names, " "), name.name) == 0) continue;
@@ -36,7 +41,9 @@ Result<std::string> ResolveExtensionFunction(const Catalog& catalog, const ast::
     if (schema == nullptr || (!name.schema.empty() && name.schema != schema->name)) break;
     if (name.name == "uuid_generate_v4") return std::string("gen_random_uuid");
     if (!FindOverloads(name.name).empty()) return name.name;
-    return MakeError(sql_state::kFeatureNotSupported, R"(function {} of extension "{}" is not supported)", name.name, extension.name);
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(function {} of extension "{}" is not supported)", name.name,
+                     extension.name);
   }
   return std::string();
 }

@@ -16,7 +16,8 @@ struct Extension {
 const Extension* FindExtension(std::string_view name);
 // Returns the name of the built-in function that `name` denotes through a created extension, or an
 // empty string. Fails with 0A000 if that function is not implemented.
-Result<std::string> ResolveExtensionFunction(const Catalog& catalog, const ast::QualifiedName& name);
+Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
+                                             const ast::QualifiedName& name);
 // Returns null unless the extension has been created.
 const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
 

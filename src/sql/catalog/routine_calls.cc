@@ -4,6 +4,7 @@
 #include "sql/catalog/user_types.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -51,7 +52,8 @@ ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& 
   return MakeCall(std::move(function), std::move(inputs));
 }
 
-ExpressionPtr MakeInlinedCall(const RoutineDefinition& routine, const ExpressionPtr& body, std::vector<ExpressionPtr> inputs) {
+ExpressionPtr MakeInlinedCall(const RoutineDefinition& routine, const ExpressionPtr& body,
+                              std::vector<ExpressionPtr> inputs) {
   Expression call = *MakeRoutineCall(routine, {body->type.WithoutModifier()}, std::move(inputs));
   call.function.definition = FindOverloads(kInlinedRoutineFunctionName).front();
   call.function.argument_types[1] = body->type;

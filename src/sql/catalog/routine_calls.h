@@ -24,7 +24,8 @@ class RoutineHost {
 // Requires: `inputs` have the types of the routine's input parameters.
 ExpressionPtr MakeRoutineCall(const RoutineDefinition& routine, const DataType& result,
                               std::vector<ExpressionPtr> inputs);
-ExpressionPtr MakeInlinedCall(const RoutineDefinition& routine, const ExpressionPtr& body, std::vector<ExpressionPtr> inputs);
+ExpressionPtr MakeInlinedCall(const RoutineDefinition& routine, const ExpressionPtr& body,
+                              std::vector<ExpressionPtr> inputs);
 // Replaces each body by NULL, which leaves what the text of `expression` shows.
 ExpressionPtr RemoveInlinedBodies(const ExpressionPtr& expression);
 // Returns a set-returning function that takes the value of such a call, and yields each result.

@@ -84,7 +84,8 @@ DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
     return {.type = TypeId::kRecord, .fields = ListColumnTypes(catalog.FindRelation(type_id))};
   if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id)) {
     DataType result{*ResolveTypeOid(catalog, type_id)};
-    for (const NamedColumn& field : composite->fields) result.fields.push_back({.type = field.type, .name = field.name});
+    for (const NamedColumn& field : composite->fields)
+      result.fields.push_back({.type = field.type, .name = field.name});
     return result;
   }
   const auto* user_type = catalog.Find<UserTypeDefinition>(type_id);
@@ -215,7 +216,8 @@ std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog,
   std::set<ObjectId> ids;
   const auto add_type = [&](ObjectId type_id) {
     if (type_id < kFirstUserObjectId) return;
-    if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id)) type_id = composite->id;
+    if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id))
+      type_id = composite->id;
     const DataType type = GetDataType(catalog, type_id);
     ids.insert(type.type.is_array && type.domain_id == 0 ? type.type.GetElementType().GetOid()
                                                          : type_id);

@@ -9,9 +9,10 @@ namespace snapshard::sql {
 // The type of a parameter, a result or a variable, under one catalog.
 struct DataType {
   Type type;
-  ObjectId domain_id = 0;        // If it is set, `type` is the domain's base type.
-  std::vector<DataType> fields;  // Of a row type or its array. Empty for `record`, which takes any row.
-  std::string name;              // Of a field.
+  ObjectId domain_id = 0;  // If it is set, `type` is the domain's base type.
+  std::vector<DataType>
+      fields;        // Of a row type or its array. Empty for `record`, which takes any row.
+  std::string name;  // Of a field.
 
   bool IsRow() const { return !fields.empty() && !type.is_array; }
   // These convert between a row type and a record of NULLs. A type without fields is NULL.

@@ -56,28 +56,39 @@ const std::vector<RoutineParameter>& GetTriggerParameters() {
 
 const std::vector<RoutineParameter>& GetBodyParameters(const RoutineDefinition& routine) {
   constexpr auto kTextId = static_cast<ObjectId>(TypeId::kText);
-  static const std::vector<RoutineParameter> kEventParameters = {{.name = "tg_event", .type_id = kTextId}, {.name = "tg_tag", .type_id = kTextId}};
+  static const std::vector<RoutineParameter> kEventParameters = {
+      {.name = "tg_event", .type_id = kTextId}, {.name = "tg_tag", .type_id = kTextId}};
   if (routine.IsEventTrigger()) return kEventParameters;
   return routine.IsTrigger() ? GetTriggerParameters() : routine.parameters;
 }
 
-ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefinition& routine, const TableDefinition& new_table) {
+ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefinition& routine,
+                                   const TableDefinition& new_table) {
   Row commands;
   const auto add_command = [&](const char* tag, const Relation& relation) {
-    commands.insert(commands.end(), {Value::FromInteger(catalog.FindRelation(kSystemSchemaId, "pg_class").GetId()), Value::FromInteger(relation.GetId()), Value::FromInteger(0),
-        Value::FromString(tag), Value::FromString(relation.GetKindName()), Value::FromString(catalog.Find<SchemaDefinition>(new_table.schema_id)->name),
-        Value::FromString(FormatRelationName(catalog, {.search_path = {}}, relation)), Value::FromBool(false)});
+    commands.insert(commands.end(),
+                    {Value::FromInteger(catalog.FindRelation(kSystemSchemaId, "pg_class").GetId()),
+                     Value::FromInteger(relation.GetId()), Value::FromInteger(0),
+                     Value::FromString(tag), Value::FromString(relation.GetKindName()),
+                     Value::FromString(catalog.Find<SchemaDefinition>(new_table.schema_id)->name),
+                     Value::FromString(FormatRelationName(catalog, {.search_path = {}}, relation)),
+                     Value::FromBool(false)});
   };
   const auto sequences = catalog.ListDependents<SequenceDefinition>(new_table.id);
-  for (const SequenceDefinition* sequence : sequences) add_command("CREATE SEQUENCE", {.sequence = sequence});
+  for (const SequenceDefinition* sequence : sequences)
+    add_command("CREATE SEQUENCE", {.sequence = sequence});
   add_command("CREATE TABLE", {&new_table});
   for (const IndexDefinition& index : new_table.indexes) {
     if (index.parent_id == 0) add_command("CREATE INDEX", {&new_table, &index});
   }
-  if (std::ranges::count(new_table.foreign_keys, new_table.id, &ForeignKeyDefinition::table_id) > 0) add_command("ALTER TABLE", {&new_table});
-  for (const SequenceDefinition* sequence : sequences) add_command("ALTER SEQUENCE", {.sequence = sequence});
-  return MakeRoutineCall(routine, {TypeId::kVoid}, {MakeConstant(Value::FromString("ddl_command_end"), TypeId::kText),
-      MakeConstant(Value::FromString("CREATE TABLE"), TypeId::kText), MakeConstant(Value::FromArray(std::move(commands)), TypeId::kInternal)});
+  if (std::ranges::count(new_table.foreign_keys, new_table.id, &ForeignKeyDefinition::table_id) > 0)
+    add_command("ALTER TABLE", {&new_table});
+  for (const SequenceDefinition* sequence : sequences)
+    add_command("ALTER SEQUENCE", {.sequence = sequence});
+  return MakeRoutineCall(routine, {TypeId::kVoid},
+                         {MakeConstant(Value::FromString("ddl_command_end"), TypeId::kText),
+                          MakeConstant(Value::FromString("CREATE TABLE"), TypeId::kText),
+                          MakeConstant(Value::FromArray(std::move(commands)), TypeId::kInternal)});
 }
 
 std::vector<const TriggerDefinition*> ListTriggers(

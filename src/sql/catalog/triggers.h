@@ -12,7 +12,8 @@ const std::vector<RoutineParameter>& GetTriggerParameters();
 // Those, the implicit inputs of an event trigger's function, or else the declared parameters.
 const std::vector<RoutineParameter>& GetBodyParameters(const RoutineDefinition& routine);
 // Its last input is an array with the values of pg_event_trigger_ddl_commands(), row by row.
-ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefinition& routine, const TableDefinition& new_table);
+ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefinition& routine,
+                                   const TableDefinition& new_table);
 
 // The triggers of `table` with exactly that `timing` (TriggerDefinition::kBefore, kRow, both or
 // neither) that `event` fires, in order. `written_positions` are the targets of an UPDATE.

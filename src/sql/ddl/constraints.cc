@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "common/computation.h"
-#include "sql/catalog/routine_calls.h"
-#include "sql/parser/parser.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/portable_definitions.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
@@ -18,6 +17,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
+#include "sql/parser/parser.h"
 
 namespace snapshard::sql {
 namespace {
@@ -53,7 +53,7 @@ std::vector<ColumnPosition> GetKeyColumns(const IndexDefinition& index) {
 std::string GetKeyName(const TableDefinition& table, const Expression& key) {
   if (key.kind == ExpressionKind::kColumn) return table.columns[key.index].name;
   if (key.kind == ExpressionKind::kCast) return GetKeyName(table, *key.arguments[0]);
-  if (IsInlinedCall(key)) return "expr";
+  if (IsInlinedCall(key)) return std::string(key.arguments[0]->value.AsString());
   if (key.kind == ExpressionKind::kCoalesce) return "coalesce";
   const bool is_named_call =
       key.kind == ExpressionKind::kCall && std::isalpha(key.function.definition->name[0]) != 0;
@@ -186,12 +186,15 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
                      "constraint");
   }
   if (catalog_->Find<TableDefinition>(table.id) == nullptr && RemoveInlinedBodies(value) != value)
-    return MakeError(sql_state::kFeatureNotSupported, "user-defined functions are not supported in a domain");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "user-defined functions are not supported in a domain");
   if (kind == kConversion) return value;
   if (kind == kIndexKey || kind == kIndexPredicate) value = RemoveDomainChecks(value);
   if (kind != kCheck && kind != kDefault) value = UseDefaultIntervalStyle(value);
-  // As in PostgreSQL, a generated column trusts a function's IMMUTABLE. An index could lose entries.
-  const bool is_immutable = !value->Has(Expression::kVolatile | Expression::kCoordinatorOnly) &&
+  // As in PostgreSQL, a generated column trusts a function's IMMUTABLE. An index could lose
+  // entries.
+  const bool is_immutable =
+      !value->Has(Expression::kVolatile | Expression::kCoordinatorOnly) &&
       !(kind == kGeneration ? RemoveInlinedBodies(value) : value)->Has(Expression::kUsesSettings) &&
       (was_stable || options_.access.is_restoring || !IsStableInPostgresql(value));
   if (kind == kCheck || kind == kDefault || is_immutable) {
@@ -227,14 +230,17 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
                                  kCreatePrivilege, "schema"));
   IndexDefinition index{.name = statement.name,
                         .is_unique = statement.is_unique,
-                        .is_nulls_not_distinct = statement.is_nulls_not_distinct, .method = statement.method};
+                        .is_nulls_not_distinct = statement.is_nulls_not_distinct,
+                        .method = statement.method};
 
   for (const ast::IndexElement& element : statement.elements) {
     ASSIGN_OR_RETURN(index.keys.emplace_back(), BindIndexKey(table, element));
     if (index.method != "gin") continue;
     const ast::QualifiedName name = element.operator_class.value_or(ast::QualifiedName());
-    const SchemaDefinition* schema = name.name == "gin_trgm_ops" ? FindExtensionSchema(*catalog_, "pg_trgm") : nullptr;
-    index.operator_classes.push_back((schema == nullptr ? "" : QuoteIdentifier(schema->name) + ".") + name.name);
+    const SchemaDefinition* schema =
+        name.name == "gin_trgm_ops" ? FindExtensionSchema(*catalog_, "pg_trgm") : nullptr;
+    index.operator_classes.push_back(
+        (schema == nullptr ? "" : QuoteIdentifier(schema->name) + ".") + name.name);
   }
   if (index.HasEntries()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
   ASSIGN_OR_RETURN(index.included_columns, ResolveColumns(table, statement.included_columns, ""));
@@ -253,18 +259,24 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
     return SkipOrFail(statement.has_if_not_exists, status.GetError());
   }
   if (!index.HasEntries())
-    AddNotice(sql_state::kSuccessfulCompletion, fmt::format(R"(GIN index "{}" is only recorded: it has no entries, and no query uses it)", index.name));
+    AddNotice(
+        sql_state::kSuccessfulCompletion,
+        fmt::format(R"(GIN index "{}" is only recorded: it has no entries, and no query uses it)",
+                    index.name));
   AddIndex(table, std::move(index));
   return {};
 }
 
 Status DdlEditor::Apply(const ast::Reindex& statement) {
-  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.object.relation, statement.object.kind));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   OpenRelation(statement.object.relation, statement.object.kind));
   const TableDefinition& root = *relation.table;
   for (TableDefinition table : root.IsPartitioned() ? root.partitions : std::vector{root}) {
     std::vector<ObjectId> index_ids;
     for (IndexDefinition& index : table.indexes) {
-      if (index.is_clustered || index.state != BuildState::kValid || (relation.index != nullptr && table.FindIndex(relation.GetId()) != &index)) continue;
+      if (index.is_clustered || index.state != BuildState::kValid ||
+          (relation.index != nullptr && table.FindIndex(relation.GetId()) != &index))
+        continue;
       ApplyChange({.dropped_storage_ids = {std::exchange(index.storage_id, AllocateId())}});
       index_ids.push_back(index.id);
     }

@@ -284,7 +284,8 @@ class DdlEditor {
   // composite_types.cc
   Status Apply(const ast::CreateCompositeType& statement);
   Status AlterCompositeType(const ast::AlterTable& statement);
-  Status ChangeField(UserTypeDefinition& type, const ast::AlterTableAction& action, const ast::ColumnDefinition& node) const;
+  Status ChangeField(UserTypeDefinition& type, const ast::AlterTableAction& action,
+                     const ast::ColumnDefinition& node) const;
 
   // event_triggers.cc
   Status Apply(const ast::EventTriggerCommand& statement);

@@ -145,7 +145,8 @@ Status DdlEditor::ResolveColumnType(const ast::ColumnDefinition& node,
   ASSIGN_OR_RETURN(const UserTypeDefinition* type,
                    LookUpUserType(*catalog_, options_.access, name.name));
   if (type != nullptr && type->IsComposite())
-    return MakeError(sql_state::kFeatureNotSupported, R"(storing composite type "{}" is not supported)", type->name);
+    return MakeError(sql_state::kFeatureNotSupported,
+                     R"(storing composite type "{}" is not supported)", type->name);
   ASSIGN_OR_RETURN(column.type, type != nullptr
                                     ? GetValueType(*type, name)
                                     : ResolveTypeName(*catalog_, options_.access, name));

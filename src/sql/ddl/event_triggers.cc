@@ -7,16 +7,27 @@ Status DdlEditor::Apply(const ast::EventTriggerCommand& statement) {
   RETURN_IF_ERROR(CheckSuperuser("create or drop an event trigger"));
   for (const auto* listed : catalog_->ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
     RoutineDefinition routine = *listed;
-    if (std::erase_if(routine.event_triggers, [&](const EventTrigger& trigger) { return trigger.name == statement.name; }) == 0) continue;
-    if (statement.function) return MakeError(sql_state::kDuplicateObject, R"(event trigger "{}" already exists)", statement.name);
+    if (std::erase_if(routine.event_triggers, [&](const EventTrigger& trigger) {
+          return trigger.name == statement.name;
+        }) == 0)
+      continue;
+    if (statement.function)
+      return MakeError(sql_state::kDuplicateObject, R"(event trigger "{}" already exists)",
+                       statement.name);
     Store(routine.id, routine);
     return {};
   }
   if (!statement.function)
-    return SkipOrFail(statement.has_if_exists, MakeError(sql_state::kUndefinedObject, R"(event trigger "{}" does not exist)", statement.name));
-  ASSIGN_OR_RETURN(const RoutineDefinition* function, ResolveRoutine(*catalog_, options_.access, {"function", *statement.function, std::vector<ast::RoutineParameter>()}));
+    return SkipOrFail(statement.has_if_exists,
+                      MakeError(sql_state::kUndefinedObject, R"(event trigger "{}" does not exist)",
+                                statement.name));
+  ASSIGN_OR_RETURN(
+      const RoutineDefinition* function,
+      ResolveRoutine(*catalog_, options_.access,
+                     {"function", *statement.function, std::vector<ast::RoutineParameter>()}));
   if (!function->IsEventTrigger())
-    return MakeError(sql_state::kInvalidObjectDefinition, "function {} must return type event_trigger", function->name);
+    return MakeError(sql_state::kInvalidObjectDefinition,
+                     "function {} must return type event_trigger", function->name);
   RoutineDefinition routine = *function;
   routine.event_triggers.push_back({AllocateId(), statement.name});
   Store(routine.id, routine);
@@ -27,7 +38,8 @@ void DdlEditor::AddEventTriggers(ObjectId new_table_id) {
   std::map<std::string, ExpressionPtr> calls;
   for (const auto* routine : catalog_->ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
     for (const EventTrigger& trigger : routine->event_triggers)
-      calls[trigger.name] = MakeEventTriggerCall(*catalog_, *routine, *catalog_->GetTable(new_table_id));
+      calls[trigger.name] =
+          MakeEventTriggerCall(*catalog_, *routine, *catalog_->GetTable(new_table_id));
   }
   for (const auto& [name, call] : calls) after_trigger_calls_.push_back(call);
 }

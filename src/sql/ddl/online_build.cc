@@ -64,7 +64,9 @@ Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
   for (const TableDefinition* table : catalog->ListTablesWithBuilds()) {
     const auto* parent = catalog->Find<TableDefinition>(table->parent_id);
     bool is_covered = false;  // By the pass over its parent.
-    if (parent != nullptr) VisitMembers(*parent, [&](const auto& member) { is_covered |= member.builder_id == builder_id; });
+    if (parent != nullptr)
+      VisitMembers(*parent,
+                   [&](const auto& member) { is_covered |= member.builder_id == builder_id; });
     if (is_covered) continue;
     VisitMembers(*table, [&](const auto& member) {
       if (member.builder_id == builder_id && member.state == BuildState::kBuilding &&

@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/catalog/user_types.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/triggers.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/routine/validation.h"
 
@@ -146,7 +146,8 @@ Status DdlEditor::AddParameter(const ast::RoutineParameter& node,
 Status DdlEditor::SetResultType(const ast::CreateRoutine& statement,
                                 RoutineDefinition& routine) const {
   ObjectId& id = routine.result_type_id;
-  if (const std::string name = statement.result_type ? statement.result_type->type.name.name : ""; name == "trigger" || name == "event_trigger") {
+  if (const std::string name = statement.result_type ? statement.result_type->type.name.name : "";
+      name == "trigger" || name == "event_trigger") {
     id = name == "trigger" ? kTriggerTypeId : kEventTriggerTypeId;
     if (routine.language == "plpgsql" && routine.parameters.empty() && !routine.returns_set)
       return {};
@@ -215,11 +216,15 @@ Status DdlEditor::StoreRoutine(RoutineDefinition routine) {
   if (FindSameSignature(routine) != nullptr)
     return MakeError(sql_state::kDuplicateFunction,
                      R"(function "{}" already exists with same argument types)", routine.name);
-  if (old != nullptr &&
-      (std::tie(old->body, old->is_strict, old->volatility) != std::tie(routine.body, routine.is_strict, routine.volatility) || !routine.settings.empty())) {
+  if (old != nullptr && (std::tie(old->body, old->is_strict, old->volatility) !=
+                             std::tie(routine.body, routine.is_strict, routine.volatility) ||
+                         !routine.settings.empty())) {
     for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(routine.id)) {
       if (std::ranges::count(ListUsedTypeIds(*table), routine.id) > 0)
-        return MakeError(sql_state::kFeatureNotSupported, R"(changing function {} is not supported while a check, an index or a generated column of table "{}" calls it)", routine.name, table->name);
+        return MakeError(
+            sql_state::kFeatureNotSupported,
+            R"(changing function {} is not supported while a check, an index or a generated column of table "{}" calls it)",
+            routine.name, table->name);
     }
   }
   Store(routine.id, routine);
@@ -298,11 +303,13 @@ void DdlEditor::RemoveRoutine(ObjectId id) {
   if (routine == nullptr) return;  // It was a dependent of an earlier object.
   if (!drop_targets_.contains(id))
     dependents_.push_back("function " + FormatRoutineName(*catalog_, options_.access, *routine));
-  for (const EventTrigger& trigger : routine->event_triggers) dependents_.push_back("event trigger " + trigger.name);
+  for (const EventTrigger& trigger : routine->event_triggers)
+    dependents_.push_back("event trigger " + trigger.name);
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   RemoveDefaultsThatUse(id, ListCalledRoutines);
-  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id)) RemoveTypeUses(table->id, id);
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
+    RemoveTypeUses(table->id, id);
   for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(id))
     RemoveTriggersIf(table->id, [&](const auto& trigger) {
       return std::ranges::count(ListTriggerRoutines(trigger), id) > 0;

@@ -176,9 +176,12 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   if (action.kind == ActionKind::kValidateConstraint) {
     return ValidateConstraint(std::move(table), action.name);
   }
-  if (action.kind >= ActionKind::kEnableRowSecurity && action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {
-    (action.kind < ActionKind::kForceRowSecurity ? table.has_row_security : table.forces_row_security) =
-        action.kind == ActionKind::kEnableRowSecurity || action.kind == ActionKind::kForceRowSecurity;
+  if (action.kind >= ActionKind::kEnableRowSecurity &&
+      action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {
+    (action.kind < ActionKind::kForceRowSecurity ? table.has_row_security
+                                                 : table.forces_row_security) =
+        action.kind == ActionKind::kEnableRowSecurity ||
+        action.kind == ActionKind::kForceRowSecurity;
     StoreTable(std::move(table));
     return {};
   }

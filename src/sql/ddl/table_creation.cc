@@ -234,7 +234,8 @@ Status DdlEditor::Apply(const ast::CreateTable& statement) {
   StoreTable(std::move(table));
   if (source != nullptr) RETURN_IF_ERROR(CopyMembers(*statement.like, *source, header->id));
   RETURN_IF_ERROR(AddConstraints(header->id, statement.constraints));
-  if (parent != nullptr) RETURN_IF_ERROR(AttachPartition(parent->id, header->id, *statement.partition_of));
+  if (parent != nullptr)
+    RETURN_IF_ERROR(AttachPartition(parent->id, header->id, *statement.partition_of));
   AddEventTriggers(header->id);
   return {};
 }

@@ -4,11 +4,11 @@
 #include <set>
 
 #include "runtime/concurrent_tasks.h"
-#include "sql/catalog/user_types.h"
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/routine_format.h"
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/dump/table_dump.h"
 #include "sql/dump/type_dump.h"
@@ -58,7 +58,8 @@ class SchemaDumper {
                           (has_role ? " AUTHORIZATION " + QuoteIdentifier(schema->owner) : ""));
       }
       for (const auto& [name, id] : schema->extension_ids)
-        before_.push_back(fmt::format("CREATE EXTENSION {} SCHEMA {}", QuoteIdentifier(name), QuoteIdentifier(schema->name)));
+        before_.push_back(fmt::format("CREATE EXTENSION {} SCHEMA {}", QuoteIdentifier(name),
+                                      QuoteIdentifier(schema->name)));
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object, /*sets_owner=*/is_predefined);
     }
   }
@@ -169,7 +170,10 @@ class SchemaDumper {
     after_.push_back(fmt::format("REVOKE EXECUTE ON ROUTINE {} FROM PUBLIC", name));
     AddAttributes("ROUTINE", name, routine);
     for (const EventTrigger& trigger : routine.event_triggers)
-      after_.push_back(fmt::format("CREATE EVENT TRIGGER {} ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION {}", QuoteIdentifier(trigger.name), name));
+      after_.push_back(
+          fmt::format("CREATE EVENT TRIGGER {} ON ddl_command_end WHEN TAG IN ('CREATE TABLE') "
+                      "EXECUTE FUNCTION {}",
+                      QuoteIdentifier(trigger.name), name));
   }
 
   void AddView(const ViewDefinition& view) {

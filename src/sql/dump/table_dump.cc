@@ -40,8 +40,11 @@ class TableDumper {
         fmt::format("CREATE TABLE {} ({}){}{}", name_, fmt::join(elements_, ", "),
                     table_.IsPartitioned() ? " PARTITION BY " + FormatPartitionKey(table_) : "",
                     FormatDistribution()));
-    for (const auto& [is_set, verb] : {std::pair(table_.has_row_security, "ENABLE"), std::pair(table_.forces_row_security, "FORCE")}) {
-      if (is_set) statements_.after_data.push_back(fmt::format("ALTER TABLE {} {} ROW LEVEL SECURITY", name_, verb));
+    for (const auto& [is_set, verb] : {std::pair(table_.has_row_security, "ENABLE"),
+                                       std::pair(table_.forces_row_security, "FORCE")}) {
+      if (is_set)
+        statements_.after_data.push_back(
+            fmt::format("ALTER TABLE {} {} ROW LEVEL SECURITY", name_, verb));
     }
     if (const IndexDefinition* key = table_.FindPrimaryKey())
       AddViolationQuery(statements_.creation.back(), *key);

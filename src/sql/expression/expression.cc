@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/planning_work.h"
-#include "sql/functions/user_type_functions.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/types/comparison.h"
 
 namespace snapshard::sql {
@@ -269,7 +269,8 @@ const ExpressionPtr& SkipRelabeling(const ExpressionPtr& expression) {
 }
 
 bool IsInlinedCall(const Expression& node) {
-  return node.kind == ExpressionKind::kCall && node.function.definition->name == kInlinedRoutineFunctionName;
+  return node.kind == ExpressionKind::kCall &&
+         node.function.definition->name == kInlinedRoutineFunctionName;
 }
 
 bool IsRoutineCall(const Expression& node) {

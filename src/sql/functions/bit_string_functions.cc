@@ -5,12 +5,14 @@ namespace {
 
 Result<int64_t> GetBit(std::string_view bits, int64_t index) {
   if (index >= 0 && index < std::ssize(bits)) return bits[index] - '0';
-  return MakeError(sql_state::kArraySubscriptError, "bit index {} out of valid range (0..{})", index, std::ssize(bits) - 1);
+  return MakeError(sql_state::kArraySubscriptError, "bit index {} out of valid range (0..{})",
+                   index, std::ssize(bits) - 1);
 }
 
 template <typename Integer>
 Result<int64_t> ConvertToInteger(std::string_view bits) {
-  if (bits.size() > 8 * sizeof(Integer)) return MakeError(sql_state::kNumericValueOutOfRange, "integer out of range");
+  if (bits.size() > 8 * sizeof(Integer))
+    return MakeError(sql_state::kNumericValueOutOfRange, "integer out of range");
   uint64_t number = 0;
   for (const char bit : bits) number = 2 * number + (bit - '0');
   return static_cast<Integer>(number);

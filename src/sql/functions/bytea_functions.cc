@@ -6,8 +6,8 @@
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
-#include "sql/types/string_codecs.h"
 #include "sql/functions/function_set.h"
+#include "sql/types/string_codecs.h"
 
 namespace snapshard::sql {
 namespace {
@@ -105,16 +105,22 @@ Result<std::string> ComputeNamedDigest(string_view data, const FunctionCall& cal
   unsigned char digest[EVP_MAX_MD_SIZE];
   unsigned size = 0;
   const string_view key = call[1].AsString();
-  const bool is_computed = algorithm != nullptr && (call.arguments.size() == 2
-      ? EVP_Digest(data.data(), data.size(), digest, &size, algorithm, nullptr) == 1
-      : HMAC(algorithm, key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(data.data()), data.size(), digest, &size) != nullptr);
+  const bool is_computed =
+      algorithm != nullptr &&
+      (call.arguments.size() == 2
+           ? EVP_Digest(data.data(), data.size(), digest, &size, algorithm, nullptr) == 1
+           : HMAC(algorithm, key.data(), static_cast<int>(key.size()),
+                  reinterpret_cast<const unsigned char*>(data.data()), data.size(), digest,
+                  &size) != nullptr);
   if (is_computed) return std::string(digest, digest + size);
-  return MakeError(sql_state::kInvalidParameterValue, R"(hash algorithm "{}" does not exist)", name);
+  return MakeError(sql_state::kInvalidParameterValue, R"(hash algorithm "{}" does not exist)",
+                   name);
 }
 
 Result<std::string> GenerateRandomBytes(int64_t size) {
   unsigned char bytes[1024];
-  if (size < 1 || size > std::ssize(bytes)) return MakeError(SqlState("39000"), "length {} is not in the range 1..{}", size, sizeof(bytes));
+  if (size < 1 || size > std::ssize(bytes))
+    return MakeError(SqlState("39000"), "length {} is not in the range 1..{}", size, sizeof(bytes));
   CHECK_EQ(RAND_bytes(bytes, static_cast<int>(size)), 1);
   return std::string(bytes, bytes + size);
 }

@@ -241,6 +241,7 @@ void AddDatetimeFormatting(FunctionSet& set);
 void AddDatetimeFunctions(FunctionSet& set);
 void AddDatetimeScanning(FunctionSet& set);
 void AddGeneralFunctions(FunctionSet& set);
+void AddHashFunctions(FunctionSet& set);
 void AddJsonAccessors(FunctionSet& set);
 void AddJsonBuilders(FunctionSet& set);
 void AddJsonbOperators(FunctionSet& set);

@@ -13,9 +13,9 @@ using enum TypeId;
 
 constexpr std::string_view kFunctionNames =
     "aclcontains aclexplode aclinsert aclremove acosd acosh amvalidate array_fill "
-    "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd current_query currtid2 "
+    "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd currtid2 "
     "dexp dlog1 dlog10 dround dtrunc factorial get_bit get_current_ts_config getdatabaseencoding "
-    "gin_clean_pending_list hashtext hashtextextended int4inc int8dec int8inc is_normalized "
+    "gin_clean_pending_list int4inc int8dec int8inc is_normalized "
     "isempty json_object json_strip_nulls jsonb_object jsonb_set_lax like loread lower_inc "
     "lower_inf lowrite makeaclitem mxid_age nameconcatoid normalize notlike oidvectortypes "
     "parse_ident point regexp_instr row_security_active satisfies_hash_partition set_bit setseed "

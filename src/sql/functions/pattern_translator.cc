@@ -1,6 +1,7 @@
 #include "sql/functions/pattern_translator.h"
 
 #include <re2/re2.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cwctype>

@@ -51,7 +51,10 @@ Result<Value> CheckDomain(const FunctionCall& call) {
 
 void AddUserTypeFunctions(FunctionSet& set) {
   using enum TypeId;
-  set.Add(kInlinedRoutineFunctionName, {kAny, kAny}, kAny, [](const Value& /*routine*/, const Value& body) { return body; }).AcceptNulls().MarkVariadic();
+  set.Add(kInlinedRoutineFunctionName, {kAny, kAny}, kAny,
+          [](const Value& /*routine*/, const Value& body) { return body; })
+      .AcceptNulls()
+      .MarkVariadic();
   set.AddDefinition("enum_first", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<true>)
       .AcceptNulls()
       .MarkStable();

@@ -368,7 +368,8 @@ struct Ddl {
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
-               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType, ExtensionCommand, Reindex, EventTriggerCommand, AlterSetting>
+               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType,
+               ExtensionCommand, Reindex, EventTriggerCommand, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

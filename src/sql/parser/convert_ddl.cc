@@ -126,7 +126,8 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       const auto& raw = CastNode<CompositeTypeStmt>(node);
       ast::CreateCompositeType type{ConvertRelationName(*raw.typevar)};
       std::vector<ast::Constraint> no_constraints;
-      for (const ColumnDef* field : GetElements<ColumnDef>(raw.coldeflist)) type.fields.push_back(ConvertColumn(*field, no_constraints));
+      for (const ColumnDef* field : GetElements<ColumnDef>(raw.coldeflist))
+        type.fields.push_back(ConvertColumn(*field, no_constraints));
       return {std::move(type), "CREATE TYPE"};
     }
     case T_CreateExtensionStmt: {
@@ -139,9 +140,13 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
     }
     case T_ReindexStmt: {
       const auto& raw = CastNode<ReindexStmt>(node);
-      RefuseIf(raw.relation == nullptr || raw.params != nullptr, "REINDEX of a schema or a database, or with CONCURRENTLY or another option");
+      RefuseIf(raw.relation == nullptr || raw.params != nullptr,
+               "REINDEX of a schema or a database, or with CONCURRENTLY or another option");
       if (HasFailed()) return {};
-      return {ast::Reindex{{raw.kind == REINDEX_OBJECT_INDEX ? ast::ObjectKind::kIndex : ast::ObjectKind::kTable, ConvertRelationName(*raw.relation)}}, "REINDEX"};
+      return {ast::Reindex{{raw.kind == REINDEX_OBJECT_INDEX ? ast::ObjectKind::kIndex
+                                                             : ast::ObjectKind::kTable,
+                            ConvertRelationName(*raw.relation)}},
+              "REINDEX"};
     }
     case T_AlterEnumStmt:
       return ConvertAlterEnum(CastNode<AlterEnumStmt>(node));
@@ -193,7 +198,9 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
 ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
   if (node.removeType == OBJECT_EXTENSION) {
     RefuseIf(node.behavior == DROP_CASCADE, "DROP EXTENSION with CASCADE");
-    return {ast::ExtensionCommand{ast::ExtensionCommand::Kind::kDrop, ConvertNames(node.objects), node.missing_ok}, "DROP EXTENSION"};
+    return {ast::ExtensionCommand{ast::ExtensionCommand::Kind::kDrop, ConvertNames(node.objects),
+                                  node.missing_ok},
+            "DROP EXTENSION"};
   }
   ast::Drop drop{.kind = ConvertObjectKind(node.removeType),
                  .has_if_exists = node.missing_ok,
@@ -235,7 +242,9 @@ ast::Ddl TreeConverter::ConvertRename(const RenameStmt& node) {
 
 ast::Ddl TreeConverter::ConvertComment(const CommentStmt& node) {
   if (node.objtype == OBJECT_EXTENSION)
-    return {ast::ExtensionCommand{ast::ExtensionCommand::Kind::kComment, {ConvertScalar(node.object)}}, "COMMENT"};
+    return {
+        ast::ExtensionCommand{ast::ExtensionCommand::Kind::kComment, {ConvertScalar(node.object)}},
+        "COMMENT"};
   using enum ast::ObjectKind;
   ast::Comment comment{.object = {.kind = ConvertObjectKind(node.objtype)},
                        .text = ToText(node.comment)};

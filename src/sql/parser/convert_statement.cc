@@ -149,12 +149,15 @@ TreeConverter::StatementNode TreeConverter::ConvertStatement(const Node* node) {
     case T_DoStmt:
       return ConvertDo(CastNode<DoStmt>(node));
     case T_UnlistenStmt:
-      return ast::ChannelCommand{ast::ChannelCommand::Kind::kUnlisten, ToText(CastNode<UnlistenStmt>(node).conditionname)};
+      return ast::ChannelCommand{ast::ChannelCommand::Kind::kUnlisten,
+                                 ToText(CastNode<UnlistenStmt>(node).conditionname)};
     case T_ListenStmt:
-      return ast::ChannelCommand{ast::ChannelCommand::Kind::kListen, CastNode<ListenStmt>(node).conditionname};
+      return ast::ChannelCommand{ast::ChannelCommand::Kind::kListen,
+                                 CastNode<ListenStmt>(node).conditionname};
     case T_NotifyStmt: {
       const auto& raw = CastNode<NotifyStmt>(node);
-      return ast::ChannelCommand{ast::ChannelCommand::Kind::kNotify, raw.conditionname, ToText(raw.payload)};
+      return ast::ChannelCommand{ast::ChannelCommand::Kind::kNotify, raw.conditionname,
+                                 ToText(raw.payload)};
     }
     default:
       return ConvertDdl(node);

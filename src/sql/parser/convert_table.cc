@@ -128,7 +128,8 @@ ast::Ddl TreeConverter::ConvertCreateTableAs(const IntoClause& into, const Node*
 
 ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
   const std::string method = node.accessMethod;
-  RefuseIf(method != "btree" && (node.unique || (method != "gin" && method != "hash" && method != "brin")),
+  RefuseIf(method != "btree" &&
+               (node.unique || (method != "gin" && method != "hash" && method != "brin")),
            fmt::format("index method \"{}\"", node.accessMethod));
   CheckStorageOptions(node.options, node.tableSpace);
   ast::CreateIndex index{.name = ToText(node.idxname),
@@ -137,14 +138,16 @@ ast::Ddl TreeConverter::ConvertCreateIndex(const IndexStmt& node) {
                          .is_unique = node.unique,
                          .is_nulls_not_distinct = node.nulls_not_distinct,
                          .is_concurrent = node.concurrent,
-.method = method,
+                         .method = method,
                          .elements = ConvertIndexElements(node.indexParams),
                          .predicate = ConvertExpression(node.whereClause)};
   for (const ast::IndexElement& element : index.elements) {
     const std::string name = element.operator_class ? element.operator_class->name : "";
-    constexpr std::string_view kGinClasses[] = {"array_ops", "gin_trgm_ops", "jsonb_ops", "jsonb_path_ops", "tsvector_ops"};
+    constexpr std::string_view kGinClasses[] = {"array_ops", "gin_trgm_ops", "jsonb_ops",
+                                                "jsonb_path_ops", "tsvector_ops"};
     // The pattern classes order bytewise, as every index does here.
-    const bool is_known = method == "gin" ? std::ranges::count(kGinClasses, name) > 0 : name.ends_with("_pattern_ops");
+    const bool is_known = method == "gin" ? std::ranges::count(kGinClasses, name) > 0
+                                          : name.ends_with("_pattern_ops");
     RefuseIf(!name.empty() && !is_known, fmt::format("operator class \"{}\"", name));
   }
   for (const IndexElem* column : GetElements<IndexElem>(node.indexIncludingParams)) {
@@ -243,7 +246,8 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       break;
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
-      action.kind = node.subtype == AT_ForceRowSecurity ? kForceRowSecurity : kExemptOwnerFromRowSecurity;
+      action.kind =
+          node.subtype == AT_ForceRowSecurity ? kForceRowSecurity : kExemptOwnerFromRowSecurity;
       break;
     case AT_ChangeOwner:
       action.kind = kSetOwner;

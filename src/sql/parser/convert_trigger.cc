@@ -44,15 +44,21 @@ std::optional<ast::Ddl> TreeConverter::ConvertTriggerDdl(const Node* node) {
   if (node->type == T_CreateTrigStmt) return ConvertCreateTrigger(CastNode<CreateTrigStmt>(node));
   if (node->type == T_CreateEventTrigStmt) {
     const auto& raw = CastNode<CreateEventTrigStmt>(node);
-    const DefElem* filter = list_length(raw.whenclause) == 1 ? GetElements<DefElem>(raw.whenclause)[0] : nullptr;
-    RefuseIf(ToText(raw.eventname) != "ddl_command_end" || filter == nullptr || ToText(filter->defname) != "tag" || ConvertNames(&CastNode<List>(filter->arg)) != ast::NameList{"CREATE TABLE"},
+    const DefElem* filter =
+        list_length(raw.whenclause) == 1 ? GetElements<DefElem>(raw.whenclause)[0] : nullptr;
+    RefuseIf(ToText(raw.eventname) != "ddl_command_end" || filter == nullptr ||
+                 ToText(filter->defname) != "tag" ||
+                 ConvertNames(&CastNode<List>(filter->arg)) != ast::NameList{"CREATE TABLE"},
              "an event trigger other than ON ddl_command_end WHEN TAG IN ('CREATE TABLE')");
-    return ast::Ddl{ast::EventTriggerCommand{raw.trigname, ConvertQualifiedName(raw.funcname)}, "CREATE EVENT TRIGGER"};
+    return ast::Ddl{ast::EventTriggerCommand{raw.trigname, ConvertQualifiedName(raw.funcname)},
+                    "CREATE EVENT TRIGGER"};
   }
   if (node->type == T_DropStmt && CastNode<DropStmt>(node).removeType == OBJECT_EVENT_TRIGGER) {
     const auto& raw = CastNode<DropStmt>(node);
     RefuseIf(list_length(raw.objects) > 1, "DROP EVENT TRIGGER with several names");
-    return ast::Ddl{ast::EventTriggerCommand{ConvertNames(raw.objects)[0], std::nullopt, raw.missing_ok}, "DROP EVENT TRIGGER"};
+    return ast::Ddl{
+        ast::EventTriggerCommand{ConvertNames(raw.objects)[0], std::nullopt, raw.missing_ok},
+        "DROP EVENT TRIGGER"};
   }
   if (node->type == T_DropStmt && CastNode<DropStmt>(node).removeType == OBJECT_TRIGGER) {
     const auto& raw = CastNode<DropStmt>(node);

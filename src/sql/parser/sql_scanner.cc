@@ -1,9 +1,9 @@
 #include "sql/parser/sql_scanner.h"
 
-#include <charconv>
-#include <vector>
 #include <algorithm>
+#include <charconv>
 #include <utility>
+#include <vector>
 
 namespace snapshard {
 namespace {

@@ -35,10 +35,10 @@ Signature GetSignature(const RoutineDefinition& routine) {
       .name = routine.name,
       .is_sql = routine.language == "sql",
       .has_outputs = std::ranges::any_of(routine.parameters, &RoutineParameter::IsOutput),
-      .returns_void = routine.IsEventTrigger() || routine.result_type_id == Type(TypeId::kVoid).GetOid(),
+      .returns_void =
+          routine.IsEventTrigger() || routine.result_type_id == Type(TypeId::kVoid).GetOid(),
       .returns_set = routine.returns_set};
-  for (const RoutineParameter& parameter :
-       GetBodyParameters(routine))
+  for (const RoutineParameter& parameter : GetBodyParameters(routine))
     signature.parameters.push_back({parameter.name, parameter.IsInput()});
   return signature;
 }

@@ -48,7 +48,8 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
     const DataType element_type{.type = TypeId::kRecord, .fields = target.fields};
     Array array = value.AsArray();
     for (Value& element : array.elements) {
-      ASSIGN_OR_RETURN(element, ConvertValue({element, source.type.GetElementType()}, element_type, catalog, context));
+      ASSIGN_OR_RETURN(element, ConvertValue({element, source.type.GetElementType()}, element_type,
+                                             catalog, context));
     }
     return MakeArray(std::move(array.elements), array.lower_bound);
   }
@@ -138,7 +139,8 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   for (size_t index = 0; index < query.references.size(); ++index) {
     const Reference& reference = query.references[index];
     const DataType& type = slots_[reference.target.variable].type;
-    for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size(); ++field_index) {
+    for (size_t field_index = 0; type.type.is_array && field_index < type.fields.size();
+         ++field_index) {
       inputs.values.emplace_back();
       inputs.types.push_back(type.fields[field_index].type);
       ast::NameList& names = inputs.expanded_names.emplace_back(reference.names);

@@ -83,7 +83,11 @@ void WriteAccessMethods(RowWriter& writer) {
 void WriteExtensions(RowWriter& writer) {
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>()) {
     for (const auto& [name, id] : schema->extension_ids) {
-      writer.AddRow({{"oid", id}, {"extname", name}, {"extowner", GetRoleId(writer.GetCatalog(), schema->owner)}, {"extnamespace", schema->id}, {"extversion", FindExtension(name)->version}});
+      writer.AddRow({{"oid", id},
+                     {"extname", name},
+                     {"extowner", GetRoleId(writer.GetCatalog(), schema->owner)},
+                     {"extnamespace", schema->id},
+                     {"extversion", FindExtension(name)->version}});
     }
   }
 }

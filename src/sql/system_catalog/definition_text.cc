@@ -74,14 +74,15 @@ std::string DefinitionFormatter::FormatIndexColumn(const IndexDefinition& index,
   // The grammar accepts a column or a function call without parentheses.
   const bool is_call = key.expression->kind == ExpressionKind::kCall &&
                        text.starts_with(key.expression->function.definition->name + "(");
-  return key.GetColumn() || is_call ? text : fmt::format("({})", text);
+  return key.GetColumn() || is_call || IsInlinedCall(*key.expression) ? text : fmt::format("({})", text);
 }
 
 std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index) const {
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(index, keys.size());
-    if (!index.HasEntries() && !index.operator_classes[keys.size()].empty()) text += " " + index.operator_classes[keys.size()];
+    if (!index.HasEntries() && !index.operator_classes[keys.size()].empty())
+      text += " " + index.operator_classes[keys.size()];
     if (key.order.is_descending) text += " DESC";
     if (key.order.is_nulls_first != key.order.is_descending)
       text += key.order.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";

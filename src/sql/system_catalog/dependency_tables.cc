@@ -40,7 +40,8 @@ void AddDependency(RowWriter& writer, ObjectAddress dependent, ObjectAddress ref
 void AddSchemaAndTypes(RowWriter& writer, ObjectId class_id, const auto& object) {
   AddDependency(writer, {class_id, object.id}, {kNamespaceTableId, object.schema_id});
   for (const ObjectId type_id : ListUsedTypeIds(object)) {
-    if (type_id != object.id) AddDependency(writer, {class_id, object.id}, GetAddress(writer.GetCatalog(), type_id));
+    if (type_id != object.id)
+      AddDependency(writer, {class_id, object.id}, GetAddress(writer.GetCatalog(), type_id));
   }
 }
 

@@ -212,7 +212,13 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
 void WriteClasses(RowWriter& writer) {
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
     if (!type->IsComposite()) continue;
-    writer.AddRow({{"oid", type->id}, {"relname", type->name}, {"relnamespace", type->schema_id}, {"reltype", type->id}, {"relowner", GetRoleId(writer.GetCatalog(), type->owner)}, {"relkind", "c"}, {"relnatts", type->fields.size()}});
+    writer.AddRow({{"oid", type->id},
+                   {"relname", type->name},
+                   {"relnamespace", type->schema_id},
+                   {"reltype", type->id},
+                   {"relowner", GetRoleId(writer.GetCatalog(), type->owner)},
+                   {"relkind", "c"},
+                   {"relnatts", type->fields.size()}});
   }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     const OwnedObject& object = relation.GetOwnedObject();
@@ -229,8 +235,8 @@ void WriteClasses(RowWriter& writer) {
                                              : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
-{"relrowsecurity", table != nullptr && table->has_row_security},
-{"relforcerowsecurity", table != nullptr && table->forces_row_security},
+         {"relrowsecurity", table != nullptr && table->has_row_security},
+         {"relforcerowsecurity", table != nullptr && table->forces_row_security},
          {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
          {"relispartition",
           is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
@@ -257,7 +263,13 @@ void WriteClasses(RowWriter& writer) {
 void WriteAttributes(RowWriter& writer) {
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
     for (int number = 0; const NamedColumn& field : type->fields) {
-      writer.AddRow({{"attrelid", type->id}, {"attname", field.name}, {"atttypid", field.type.GetOid()}, {"attlen", field.type.GetSize()}, {"attnum", ++number}, {"atttypmod", field.type.modifier}, {"attcollation", GetCollationId(field.type)}});
+      writer.AddRow({{"attrelid", type->id},
+                     {"attname", field.name},
+                     {"atttypid", field.type.GetOid()},
+                     {"attlen", field.type.GetSize()},
+                     {"attnum", ++number},
+                     {"atttypmod", field.type.modifier},
+                     {"attcollation", GetCollationId(field.type)}});
     }
   }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {

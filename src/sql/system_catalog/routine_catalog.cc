@@ -154,9 +154,16 @@ void WriteTriggers(RowWriter& writer) {
 }
 
 void WriteEventTriggers(RowWriter& writer) {
-  for (const auto* routine : writer.GetCatalog().ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
+  for (const auto* routine :
+       writer.GetCatalog().ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
     for (const EventTrigger& trigger : routine->event_triggers) {
-      writer.AddRow({{"oid", trigger.id}, {"evtname", trigger.name}, {"evtevent", "ddl_command_end"}, {"evtowner", kAdministratorId}, {"evtfoid", routine->id}, {"evtenabled", "O"}, {"evttags", Value::FromArray({Value::FromString("CREATE TABLE")})}});
+      writer.AddRow({{"oid", trigger.id},
+                     {"evtname", trigger.name},
+                     {"evtevent", "ddl_command_end"},
+                     {"evtowner", kAdministratorId},
+                     {"evtfoid", routine->id},
+                     {"evtenabled", "O"},
+                     {"evttags", Value::FromArray({Value::FromString("CREATE TABLE")})}});
     }
   }
 }

@@ -20,7 +20,8 @@ inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kTriggerTableId = 2620;
 inline constexpr ObjectId kHeapMethodId = 2;
-inline const std::map<std::string, ObjectId> kIndexMethodIds = {{"btree", 403}, {"hash", 405}, {"gin", 2742}, {"brin", 3580}};
+inline const std::map<std::string, ObjectId> kIndexMethodIds = {
+    {"btree", 403}, {"hash", 405}, {"gin", 2742}, {"brin", 3580}};
 inline constexpr ObjectId kArrayInputFunctionId = 750;
 
 inline constexpr PrivilegeMask kAllTablePrivileges = kUsagePrivilege - 1;

@@ -36,10 +36,12 @@ void WriteType(RowWriter& writer, const UserTypeDefinition& object, bool is_arra
                  {"typowner", GetRoleId(writer.GetCatalog(), object.owner)},
                  {"typlen", size},
                  {"typbyval", size > 0 && size <= 8},
-                 {"typrelid", is_composite ? object.id : 0}, {"typtype", object.IsComposite() && object.id != 0 ? (is_array ? "b" : "c") : object.is_domain         ? "d"
-                             : type.Is(TypeId::kEnum) ? "e"
-                             : is_pseudo              ? "p"
-                                                      : "b"},
+                 {"typrelid", is_composite ? object.id : 0},
+                 {"typtype", object.IsComposite() && object.id != 0 ? (is_array ? "b" : "c")
+                             : object.is_domain                     ? "d"
+                             : type.Is(TypeId::kEnum)               ? "e"
+                             : is_pseudo                            ? "p"
+                                                                    : "b"},
                  {"typcategory", std::string(1, static_cast<char>(type.GetCategory()))},
                  {"typispreferred", definition.is_preferred && !type.is_array && !object.is_domain},
                  {"typelem", is_array ? get_oid(false) : 0},

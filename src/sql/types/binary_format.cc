@@ -2,10 +2,10 @@
 
 #include <charconv>
 
-#include "sql/types/string_codecs.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/string_codecs.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -219,7 +219,8 @@ Result<Value> ReadValue(Type type, Decoder& decoder) {
     case kVarbit:
     case kInet:
     case kTsvector: {
-      ASSIGN_OR_RETURN(const std::string value, FindStringCodec(type.id)->parse_binary(read_rest()));
+      ASSIGN_OR_RETURN(const std::string value,
+                       FindStringCodec(type.id)->parse_binary(read_rest()));
       return Value::FromString(value);
     }
     case kPgSnapshot:

@@ -39,15 +39,19 @@ Result<std::string> ParseInetText(std::string_view text) {
   std::string address(is_ipv4 ? kIpv4Size : kIpv6Size, '\0');
   uint32_t prefix_length = 8 * address.size();
   if (inet_pton(is_ipv4 ? AF_INET : AF_INET6, host.c_str(), address.data()) != 1 ||
-      (host != text && !absl::SimpleAtoi(std::string(text.substr(host.size() + 1)), &prefix_length)) || prefix_length > 8 * address.size())
-    return MakeError(sql_state::kInvalidTextRepresentation, R"(invalid input syntax for type inet: "{}")", text);
+      (host != text &&
+       !absl::SimpleAtoi(std::string(text.substr(host.size() + 1)), &prefix_length)) ||
+      prefix_length > 8 * address.size())
+    return MakeError(sql_state::kInvalidTextRepresentation,
+                     R"(invalid input syntax for type inet: "{}")", text);
   return MakeInet(address, static_cast<int>(prefix_length));
 }
 
 Result<std::string> ParseInetBinary(std::string_view bytes) {
   const std::string_view address = bytes.substr(std::min<size_t>(4, bytes.size()));
-  if ((address.size() != kIpv4Size && address.size() != kIpv6Size) || bytes[0] != GetFamilyCode(address) ||
-      static_cast<uint8_t>(bytes[1]) > 8 * address.size() || static_cast<uint8_t>(bytes[3]) != address.size())
+  if ((address.size() != kIpv4Size && address.size() != kIpv6Size) ||
+      bytes[0] != GetFamilyCode(address) || static_cast<uint8_t>(bytes[1]) > 8 * address.size() ||
+      static_cast<uint8_t>(bytes[3]) != address.size())
     return MakeError(sql_state::kInvalidBinaryRepresentation, "invalid external inet value");
   return MakeInet(address, static_cast<uint8_t>(bytes[1]));
 }
@@ -56,12 +60,15 @@ std::string FormatInetText(std::string_view value) {
   const auto [address, prefix_length] = SplitInet(value);
   char host[INET6_ADDRSTRLEN];
   inet_ntop(address.size() == kIpv4Size ? AF_INET : AF_INET6, address.data(), host, sizeof(host));
-  return prefix_length == 8 * address.size() ? std::string(host) : fmt::format("{}/{}", host, prefix_length);
+  return prefix_length == 8 * address.size() ? std::string(host)
+                                             : fmt::format("{}/{}", host, prefix_length);
 }
 
 std::string FormatInetBinary(std::string_view value) {
   const auto [address, prefix_length] = SplitInet(value);
-  return std::string{GetFamilyCode(address), static_cast<char>(prefix_length), 0, static_cast<char>(address.size())} + address;
+  return std::string{GetFamilyCode(address), static_cast<char>(prefix_length), 0,
+                     static_cast<char>(address.size())} +
+         address;
 }
 
 }  // namespace

@@ -4,11 +4,11 @@
 #include <charconv>
 #include <cmath>
 
-#include "sql/types/string_codecs.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/json_parser.h"
+#include "sql/types/string_codecs.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 

@@ -47,7 +47,8 @@ class LexemeParser {
   std::string ParseWord() {
     const bool is_quoted = Accept('\'');
     std::string word;
-    while (is_quoted ? !Accept('\'') || text_.starts_with('\'') : !IsAtSeparator() && (word.empty() || text_[0] != ':')) {
+    while (is_quoted ? !Accept('\'') || text_.starts_with('\'')
+                     : !IsAtSeparator() && (word.empty() || text_[0] != ':')) {
       Accept('\\');
       if (text_.empty()) return "";
       word.push_back(TakeByte());
@@ -58,8 +59,10 @@ class LexemeParser {
   bool ParsePositions(Positions& positions) {
     do {
       size_t position = 0;
-      while (!text_.empty() && absl::ascii_isdigit(text_[0])) position = std::min(10 * position + (TakeByte() - '0'), kMaxPosition);
-      const size_t weight = IsAtSeparator() || text_[0] == ',' ? 0 : kWeights.find(absl::ascii_toupper(TakeByte()));
+      while (!text_.empty() && absl::ascii_isdigit(text_[0]))
+        position = std::min(10 * position + (TakeByte() - '0'), kMaxPosition);
+      const size_t weight =
+          IsAtSeparator() || text_[0] == ',' ? 0 : kWeights.find(absl::ascii_toupper(TakeByte()));
       if (position == 0 || weight == std::string_view::npos) return false;
       positions[position] = std::max(positions[position], weight);
       if (positions.size() > kMaxPositionCount) positions.erase(std::prev(positions.end()));
@@ -71,16 +74,22 @@ class LexemeParser {
 };
 
 Result<std::string> ParseTsvectorText(std::string_view text) {
-  if (text.size() > kMaxTextSize) return MakeError(sql_state::kProgramLimitExceeded, "the input of a tsvector exceeds the limit of {} bytes", kMaxTextSize);
+  if (text.size() > kMaxTextSize)
+    return MakeError(sql_state::kProgramLimitExceeded,
+                     "the input of a tsvector exceeds the limit of {} bytes", kMaxTextSize);
   const std::optional<Lexemes> lexemes = LexemeParser(text).ParseLexemes();
-  if (!lexemes) return MakeError(sql_state::kSyntaxError, R"(syntax error in tsvector: "{}")", text);
+  if (!lexemes)
+    return MakeError(sql_state::kSyntaxError, R"(syntax error in tsvector: "{}")", text);
   std::string value;
   for (const auto& [word, positions] : *lexemes) {
-    value += fmt::format("{}'{}'", value.empty() ? "" : " ", absl::StrReplaceAll(word, {{"'", "''"}, {"\\", "\\\\"}}));
+    value += fmt::format("{}'{}'", value.empty() ? "" : " ",
+                         absl::StrReplaceAll(word, {{"'", "''"}, {"\\", "\\\\"}}));
     for (char separator = ':'; const auto& [position, weight] : positions)
-      value += fmt::format("{}{}{}", std::exchange(separator, ','), position, kWeights.substr(weight, weight == 0 ? 0 : 1));
+      value += fmt::format("{}{}{}", std::exchange(separator, ','), position,
+                           kWeights.substr(weight, weight == 0 ? 0 : 1));
   }
-  return value.size() > kMaxTextSize ? ParseTsvectorText(value) : value;  // A restore must accept it.
+  return value.size() > kMaxTextSize ? ParseTsvectorText(value)
+                                     : value;  // A restore must accept it.
 }
 
 Result<std::string> RefuseTsvectorBinary(std::string_view /*bytes*/) {
@@ -92,13 +101,15 @@ std::string FormatTsvectorBinary(std::string_view value) {
   std::string bytes = EncodeBigEndian(lexemes.size(), 4);
   for (const auto& [word, positions] : lexemes) {
     bytes += word + '\0' + EncodeBigEndian(positions.size(), 2);
-    for (const auto& [position, weight] : positions) bytes += EncodeBigEndian(weight << 14 | position, 2);
+    for (const auto& [position, weight] : positions)
+      bytes += EncodeBigEndian(weight << 14 | position, 2);
   }
   return bytes;
 }
 
 }  // namespace
 
-const StringCodec kTsvectorCodec = {ParseTsvectorText, RefuseTsvectorBinary, CopyString, FormatTsvectorBinary};
+const StringCodec kTsvectorCodec = {ParseTsvectorText, RefuseTsvectorBinary, CopyString,
+                                    FormatTsvectorBinary};
 
 }  // namespace snapshard::sql

@@ -65,10 +65,10 @@ constexpr TypeDefinition kDefinitions[] = {
 static_assert(std::ranges::is_sorted(kDefinitions, {}, &TypeDefinition::id));
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
-    "box",       "cid",      "cidr",       "circle",  "daterange", "int4range", "int8range", "jsonpath", "line",       "lseg",    "macaddr",   "macaddr8",
-    "money",     "numrange",  "path",     "pg_lsn",     "point",   "polygon",   "refcursor",
-    "regconfig", "regoper",   "tid",      "timetz",     "tsquery", "tsrange",   "tstzrange",
-    "xml",      "regoperator"};
+    "box",      "cid",    "cidr",    "circle",  "daterange", "int4range", "int8range",
+    "jsonpath", "line",   "lseg",    "macaddr", "macaddr8",  "money",     "numrange",
+    "path",     "pg_lsn", "point",   "polygon", "refcursor", "regconfig", "regoper",
+    "tid",      "timetz", "tsquery", "tsrange", "tstzrange", "xml",       "regoperator"};
 
 // The names and OIDs are placeholders for those of the EnumType.
 constexpr TypeDefinition kEnumDefinition = {kEnum, "enum", "enum", 1, 4, Category::kEnum};
@@ -137,7 +137,9 @@ TypeCategory Type::GetCategory() const {
   return is_array && category != Category::kPseudo ? Category::kArray : category;
 }
 
-bool Type::IsComparable() const { return id != kJson && id != kVoid && id != kPgSnapshot && id != kTsvector; }
+bool Type::IsComparable() const {
+  return id != kJson && id != kVoid && id != kPgSnapshot && id != kTsvector;
+}
 
 bool Type::IsObjectReference() const {
   return id == kRegclass || id == kRegtype || id == kRegproc || id == kRegprocedure ||

@@ -35,7 +35,7 @@ enum class TypeId : uint16_t {
   kFloat4 = 700,        // kFloat, exactly representable as a float
   kFloat8 = 701,        // kFloat
   kUnknown = 705,       // kString: a literal or parameter whose type is not yet resolved
-  kInet = 869,  // kString: see inet.cc
+  kInet = 869,          // kString: see inet.cc
   kAclItem = 1033,      // kString
   kBpchar = 1042,       // kPaddedString: char(n)
   kVarchar = 1043,      // kString
@@ -44,9 +44,9 @@ enum class TypeId : uint16_t {
   kTimestamp = 1114,    // kInteger: microseconds since 2000-01-01 00:00
   kTimestampTz = 1184,  // kInteger: microseconds since 2000-01-01 00:00 UTC
   kInterval = 1186,     // kInterval
-  kBit = 1560,  // kString of the digits 0 and 1, as is kVarbit
+  kBit = 1560,          // kString of the digits 0 and 1, as is kVarbit
   kVarbit = 1562,
-  kNumeric = 1700,      // kNumeric
+  kNumeric = 1700,  // kNumeric
   kRegprocedure = 2202,
   kRegclass = 2205,
   kRegtype = 2206,

@@ -210,9 +210,12 @@ Result<Value> ApplyModifier(Type type, Value value, bool is_explicit) {
     case TypeId::kBit:
     case TypeId::kVarbit: {
       std::string bits(value.AsString());
-      const size_t size = type.id == TypeId::kBit ? type.modifier : std::min<size_t>(type.modifier, bits.size());
+      const size_t size =
+          type.id == TypeId::kBit ? type.modifier : std::min<size_t>(type.modifier, bits.size());
       if (size != bits.size() && !is_explicit)
-        return MakeError(SqlState(type.id == TypeId::kBit ? "22026" : "22001"), "bit string length {} does not match type {}", bits.size(), type.ToString());
+        return MakeError(SqlState(type.id == TypeId::kBit ? "22026" : "22001"),
+                         "bit string length {} does not match type {}", bits.size(),
+                         type.ToString());
       bits.resize(size, '0');
       return Value::FromString(bits);
     }

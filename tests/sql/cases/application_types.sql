@@ -1,12 +1,13 @@
 -- Bit strings, inet, tsvector, composite types and the functions of extensions.
 
--- let value: B'0101' ; X'1f'::varbit ; '101'::bit(5) ; '10110'::varbit(3) ; '2'::bit ; ('x' || md5('a'))::bit(64)::bigint ; X'ffffffff'::int ; X'1ffffffff'::int ; get_bit(B'010', 1) ; get_bit(B'010', 3) ; B'01' < B'1'
+-- let value: B'0101' as bits ; X'1f'::varbit ; '101'::bit(5) ; '10110'::varbit(3) ; '2'::bit ; ('x' || md5('a'))::bit(64)::bigint ; X'ffffffff'::int ; X'1ffffffff'::int ; get_bit(B'010', 1) ; get_bit(B'010', 3) ; B'01' < B'1'
 -- let value: '10.1.2.3'::inet ; '10.1.2.3/8'::inet ; '::ffff:1.2.3.4'::inet ; '2001:db8::1/64'::inet ; '1.2.3.4/33'::inet ; 'x'::inet ; array['1.1.1.1'::inet] ; '1.1.1.1'::inet::text
 -- let value: 'b a b'::tsvector ; $$'it''s':3A,1 a\ b:2 c:20000b$$::tsvector ; 'a:0'::tsvector ; $$'open$$::tsvector ; ''::tsvector ; int8send(258) ; int4send(-1)
 -- let value: regexp_matches('x serials, id  serial,', '\m(\w+)\s+serial\M') ; 'ab' ~ '\mb' ; 'ab' ~ 'a\M'
 select ${value};
 -- binary
 select ${value};
+select hashtext(t), hashtextextended(t, 0), hashtextextended(t, -i * 5000000000) from generate_series(0, 30) i, left('é' || md5('a'), i) t;
 select a::inet from unnest(array['::1', '10.0.0.9/8', '10.0.0.1', '9.0.0.0', '10.0.0.0/16']) a order by 1;
 
 create type request as (account text, amount numeric(8, 2));
@@ -16,7 +17,7 @@ create function list_requests(requests request[]) returns setof request language
 -- let query: (('a', 1)::request).amount ; ('a', 1, 2)::request ; (null::request)::text is null
 select ${query};
 alter type request alter attribute amount type int, add attribute note text;
-select sum_requests(('a', 1.6, 'n'));
+select ('a', 1.6, 'n')::request::text;
 -- let invalid: drop type request ; create type request as (a int) ; create type twice as (a int, a int) ; alter type request drop attribute missing ; alter type request add value 'a'
 ${invalid};
 -- let unsupported: create table t (r request) ; select '(a,1,n)'::request ; create view v as select (('a', 1, 'n')::request).note

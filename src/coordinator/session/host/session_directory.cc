@@ -90,20 +90,23 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
 void SessionDirectory::PublishNotifications(const SessionRequest& request) {
   constexpr size_t kMaxUnansweredSize = size_t{32} << 20;
   size_t size = sizeof(request);
-  for (const auto& [channel, payload] : request.notifications) size += channel.size() + payload.size();
+  for (const auto& [channel, payload] : request.notifications)
+    size += channel.size() + payload.size();
   for (const uint16_t index : options_.get_coordinator_indexes()) {
     if (index == environment_.node_id.index) continue;
     NotificationLink& peer = notification_links_[index];
     if (peer.exchange == nullptr) {
-      peer.exchange = std::make_unique<Exchange>([this, index, &peer](std::optional<std::string_view> reply) {
-        if (reply && !peer.unanswered_sizes.empty()) {
-          peer.unanswered_size -= peer.unanswered_sizes.front();
-          peer.unanswered_sizes.pop_front();
-        } else {
-          notification_links_.erase(index);
-        }
-      });
-      peer.exchange->link = environment_.network.Connect({.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
+      peer.exchange =
+          std::make_unique<Exchange>([this, index, &peer](std::optional<std::string_view> reply) {
+            if (reply && !peer.unanswered_sizes.empty()) {
+              peer.unanswered_size -= peer.unanswered_sizes.front();
+              peer.unanswered_sizes.pop_front();
+            } else {
+              notification_links_.erase(index);
+            }
+          });
+      peer.exchange->link = environment_.network.Connect(
+          {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
     }
     if (peer.unanswered_size > kMaxUnansweredSize) continue;
     peer.unanswered_size += peer.unanswered_sizes.emplace_back(size);
@@ -111,7 +114,9 @@ void SessionDirectory::PublishNotifications(const SessionRequest& request) {
   }
   const auto shared_request = std::make_shared<const SessionRequest>(request);
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index)
-    group_.PostToDirectory(index, [shared_request](SessionDirectory& target) { target.handle_request_(*shared_request); });
+    group_.PostToDirectory(index, [shared_request](SessionDirectory& target) {
+      target.handle_request_(*shared_request);
+    });
 }
 
 // The caller adds one empty reply after it has sent all requests.

@@ -68,7 +68,16 @@ struct Notification {
 };
 
 struct SessionRequest {
-  enum class Kind : uint8_t { kCancelWithSecret, kCancel, kTerminate, kGetSnapshot, kList, kListStatements, kResetStatements, kNotify };
+  enum class Kind : uint8_t {
+    kCancelWithSecret,
+    kCancel,
+    kTerminate,
+    kGetSnapshot,
+    kList,
+    kListStatements,
+    kResetStatements,
+    kNotify
+  };
 
   bool IsForAllLoops() const { return kind >= Kind::kList; }
 
@@ -120,7 +129,8 @@ class SessionServerGroup {
   std::vector<SessionDirectory*> directories_;
 };
 
-// One per loop. A request to another coordinator uses a link of its own, since requests are rare. Only notifications share a lasting one.
+// One per loop. A request to another coordinator uses a link of its own, since requests are rare.
+// Only notifications share a lasting one.
 class SessionDirectory {
  public:
   // `handle_request` answers for the sessions of this loop.

@@ -14,7 +14,9 @@ constexpr size_t kMaxStoredTextSize = 4 << 10;
 
 std::string NormalizeText(const ParsedStatement& statement) {
   const sql::ast::Statement& node = statement.GetNode();
-  return NormalizeStatementText(sql::TruncateUtf8(std::string_view(*statement.GetText()).substr(node.text_offset, node.text_size), kMaxHashedTextSize));
+  return NormalizeStatementText(sql::TruncateUtf8(
+      std::string_view(*statement.GetText()).substr(node.text_offset, node.text_size),
+      kMaxHashedTextSize));
 }
 
 }  // namespace
@@ -44,10 +46,13 @@ void MergeStatementTotals(std::vector<StatementTotals> addition,
   totals = std::move(merged);
 }
 
-void StatementStatistics::RecordCall(ObjectId role_id, const std::shared_ptr<ParsedStatement>& statement,
+void StatementStatistics::RecordCall(ObjectId role_id,
+                                     const std::shared_ptr<ParsedStatement>& statement,
                                      std::chrono::microseconds duration, uint64_t row_count) {
-  Fingerprint& fingerprint = fingerprints_[reinterpret_cast<uintptr_t>(statement.get()) % fingerprints_.size()];
-  if (fingerprint.statement.owner_before(statement) || statement.owner_before(fingerprint.statement))
+  Fingerprint& fingerprint =
+      fingerprints_[reinterpret_cast<uintptr_t>(statement.get()) % fingerprints_.size()];
+  if (fingerprint.statement.owner_before(statement) ||
+      statement.owner_before(fingerprint.statement))
     fingerprint = {statement, std::hash<std::string>()(NormalizeText(*statement))};
   const StatementTotals::Key key{role_id, fingerprint.query_id};
   auto entry = entries_.find(key);

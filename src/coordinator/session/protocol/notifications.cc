@@ -6,13 +6,15 @@ namespace snapshard {
 
 void Session::ApplyChannelCommands() {
   using enum sql::ast::ChannelCommand::Kind;
-  SessionRequest request{.kind = SessionRequest::Kind::kNotify, .process_id = state_.identity.process_id};
+  SessionRequest request{.kind = SessionRequest::Kind::kNotify,
+                         .process_id = state_.identity.process_id};
   std::set<std::pair<std::string_view, std::string_view>> sent_notifications;
   for (const auto& [kind, channel, payload] : state_.block.GetChannelCommands().GetCommands()) {
     if (kind == kListen) channels_.insert(channel);
     if (kind == kUnlisten) channels_.erase(channel);
     if (kind == kUnlisten && channel.empty()) channels_.clear();
-    if (kind == kNotify && sent_notifications.emplace(channel, payload).second) request.notifications.push_back({channel, payload});
+    if (kind == kNotify && sent_notifications.emplace(channel, payload).second)
+      request.notifications.push_back({channel, payload});
   }
   if (!request.notifications.empty()) state_.host.GetDirectory().PublishNotifications(request);
 }
@@ -20,12 +22,17 @@ void Session::ApplyChannelCommands() {
 void Session::ReceiveNotifications(const SessionRequest& request) {
   if (channels_.empty() || !state_.connection.IsOpen()) return;
   for (const auto& [channel, payload] : request.notifications) {
-    if (channels_.contains(channel)) pgwire::WriteNotification(queued_notifications_, request.process_id, channel, payload);
+    if (channels_.contains(channel))
+      pgwire::WriteNotification(queued_notifications_, request.process_id, channel, payload);
   }
   if (queued_notifications_.size() > 2 * ChannelCommands::kMaxTotalSize) {
     channels_.clear();
-    state_.Terminate(MakeError(sql_state::kProgramLimitExceeded, "terminating connection because it has over {} bytes of undelivered notifications", 2 * ChannelCommands::kMaxTotalSize));
-  } else if (!queued_notifications_.empty() && is_waiting_for_message_ && state_.block.GetState() == TransactionBlock::State::kIdle &&
+    state_.Terminate(MakeError(
+        sql_state::kProgramLimitExceeded,
+        "terminating connection because it has over {} bytes of undelivered notifications",
+        2 * ChannelCommands::kMaxTotalSize));
+  } else if (!queued_notifications_.empty() && is_waiting_for_message_ &&
+             state_.block.GetState() == TransactionBlock::State::kIdle &&
              state_.connection.GetStream().GetQueuedSize() < ChannelCommands::kMaxTotalSize) {
     GetOutput() += std::exchange(queued_notifications_, {});
     state_.connection.Flush();

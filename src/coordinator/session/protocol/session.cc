@@ -326,7 +326,8 @@ void Session::SendReadyForQuery() {
   state_.EndRequest();
   state_.variables.ReportChanges(GetOutput());
   const BlockState state = state_.block.GetState();
-  if (!queued_notifications_.empty() && state == BlockState::kIdle) GetOutput() += std::exchange(queued_notifications_, {});
+  if (!queued_notifications_.empty() && state == BlockState::kIdle)
+    GetOutput() += std::exchange(queued_notifications_, {});
   pgwire::WriteReadyForQuery(GetOutput(),
                              state == BlockState::kExplicit ? TransactionIndicator::kInBlock
                              : state == BlockState::kFailed ? TransactionIndicator::kFailed
@@ -368,7 +369,9 @@ void Session::SendCompletion(const Completion& completion) {
   ++executed_statement_count_;
   state_.EndStatement();
   if (completion.statement != nullptr) {
-    state_.host.GetDirectory().GetStatementStatistics().RecordCall(state_.roles.GetLoginRoleId(), completion.statement, state_.GetLastStatementDuration(), completion.row_count.value_or(0));
+    state_.host.GetDirectory().GetStatementStatistics().RecordCall(
+        state_.roles.GetLoginRoleId(), completion.statement, state_.GetLastStatementDuration(),
+        completion.row_count.value_or(0));
   }
 }
 

@@ -84,7 +84,9 @@ Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionC
                             routine.is_security_definer ? &routine.owner : session.definer_role);
   const ScopedValue trigger_depth(session.trigger_depth,
                                   session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
-  const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger() ? &call.arguments.back() : session.ddl_commands);
+  const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger()
+                                                           ? &call.arguments.back()
+                                                           : session.ddl_commands);
   // The caller's plan can be older than the columns of a row type, so its fields count.
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
   if (call[1].IsNull())

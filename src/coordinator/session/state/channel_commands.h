@@ -19,11 +19,17 @@ class ChannelCommands {
 
   Status Add(sql::ast::ChannelCommand command) {
     if (command.kind == sql::ast::ChannelCommand::Kind::kNotify &&
-        (command.channel.empty() || command.channel.size() > sql::kMaxNameSize || command.payload.size() > kMaxPayloadSize))
-      return MakeError(sql_state::kInvalidParameterValue, "a channel name must have 1 to {} bytes, and a payload at most {} bytes", sql::kMaxNameSize, kMaxPayloadSize);
-    const size_t size = total_size_ + sizeof(command) + command.channel.size() + command.payload.size();
+        (command.channel.empty() || command.channel.size() > sql::kMaxNameSize ||
+         command.payload.size() > kMaxPayloadSize))
+      return MakeError(sql_state::kInvalidParameterValue,
+                       "a channel name must have 1 to {} bytes, and a payload at most {} bytes",
+                       sql::kMaxNameSize, kMaxPayloadSize);
+    const size_t size =
+        total_size_ + sizeof(command) + command.channel.size() + command.payload.size();
     if (size > kMaxTotalSize)
-      return MakeError(sql_state::kProgramLimitExceeded, "the notifications of a transaction exceed the limit of {} bytes", kMaxTotalSize);
+      return MakeError(sql_state::kProgramLimitExceeded,
+                       "the notifications of a transaction exceed the limit of {} bytes",
+                       kMaxTotalSize);
     total_size_ = size;
     commands_.push_back(std::move(command));
     return {};

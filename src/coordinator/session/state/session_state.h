@@ -78,7 +78,8 @@ class SessionState final : public sql::FunctionHost,
   void BeginStatement();
   void EndStatement();
   std::chrono::microseconds GetLastStatementDuration() const {
-    return std::chrono::microseconds(std::max<int64_t>(statement_end_timestamp_ - statement_timestamp_, 0));
+    return std::chrono::microseconds(
+        std::max<int64_t>(statement_end_timestamp_ - statement_timestamp_, 0));
   }
   // The text to which error positions refer, and that pg_stat_activity shows.
   const std::shared_ptr<const std::string>& GetStatementText() const { return statement_text_; }
@@ -138,7 +139,7 @@ class SessionState final : public sql::FunctionHost,
   bool is_starting_early = false;
   int64_t trigger_depth = 0;
   const sql::Value* ddl_commands = nullptr;  // Within an event trigger; see MakeEventTriggerCall().
-  RoutineFrame* routine_frame = nullptr;      // Of the innermost running call.
+  RoutineFrame* routine_frame = nullptr;     // Of the innermost running call.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
   // In a whole transaction, the statement whose last request lets the next one start early.
   std::weak_ptr<PortalRows> sending_statement;

@@ -227,7 +227,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
        .modes = modes_,
        .pending_checks =
            pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
-.channel_commands = channel_commands_.SaveState(),
+       .channel_commands = channel_commands_.SaveState(),
        .charge = std::move(charge),
        .catalog_charge = std::move(catalog_charge),
        .total_catalog_size = total_catalog_size});

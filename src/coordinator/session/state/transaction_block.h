@@ -167,7 +167,9 @@ class TransactionBlock {
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
   ChannelCommands& GetChannelCommands() { return channel_commands_; }
   // It is called after the commit of a transaction that has such commands.
-  void SetChannelCommandHandler(Function<void()> handler) { apply_channel_commands_ = std::move(handler); }
+  void SetChannelCommandHandler(Function<void()> handler) {
+    apply_channel_commands_ = std::move(handler);
+  }
   // For deferred triggers.
   void SetContextSource(Function<sql::EvaluationContext()> get_context) {
     get_context_ = std::move(get_context);

@@ -6,11 +6,11 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
-#include "crypto/crypto.h"
 #include "coordinator/session/views/statement_views.h"
+#include "crypto/crypto.h"
 #include "net/address.h"
-#include "sql/functions/function_set.h"
 #include "sql/dump/verification_plan.h"
+#include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard {
@@ -40,13 +40,19 @@ Result<Value> GetCurrentQuery(const FunctionCall& call) {
 }
 
 Result<std::unique_ptr<sql::RowGenerator>> ListDdlCommands(const FunctionCall& call) {
-  if (const Value* commands = GetSession(call).ddl_commands) return sql::MakeListGenerator(commands->AsArray().elements);
-  return MakeError(SqlState("39P03"), "pg_event_trigger_ddl_commands() can only be called in an event trigger function");
+  if (const Value* commands = GetSession(call).ddl_commands)
+    return sql::MakeListGenerator(commands->AsArray().elements);
+  return MakeError(
+      SqlState("39P03"),
+      "pg_event_trigger_ddl_commands() can only be called in an event trigger function");
 }
 
 Result<Value> QueueNotification(const FunctionCall& call) {
-  const auto get_text = [](const Value& value) { return std::string(value.IsNull() ? "" : value.AsString()); };
-  RETURN_IF_ERROR(GetSession(call).block.GetChannelCommands().Add({sql::ast::ChannelCommand::Kind::kNotify, get_text(call[0]), get_text(call[1])}));
+  const auto get_text = [](const Value& value) {
+    return std::string(value.IsNull() ? "" : value.AsString());
+  };
+  RETURN_IF_ERROR(GetSession(call).block.GetChannelCommands().Add(
+      {sql::ast::ChannelCommand::Kind::kNotify, get_text(call[0]), get_text(call[1])}));
   return Value::FromString("");
 }
 
@@ -214,10 +220,26 @@ void RegisterSessionFunctions() {
       {"current_database", {}, TypeId::kName, GetCurrentDatabase, kStable},
       {"inet_client_addr", {}, TypeId::kInet, GetClientAddress, kStable},
       {"current_query", {}, TypeId::kText, GetCurrentQuery, kStable},
-      {"pg_notify", {TypeId::kText, TypeId::kText}, TypeId::kVoid, QueueNotification, kVolatile, /*is_coordinator_only=*/true, /*is_strict=*/false},
+      {"pg_notify",
+       {TypeId::kText, TypeId::kText},
+       TypeId::kVoid,
+       QueueNotification,
+       kVolatile,
+       /*is_coordinator_only=*/true,
+       /*is_strict=*/false},
       {"pg_stat_statements_reset", {}, TypeId::kVoid, ResetStatementStatistics, kVolatile},
-      {.name = "pg_event_trigger_ddl_commands", .result_type = TypeId::kRecord, .implementation = ListDdlCommands, .volatility = kStable,
-       .output_columns = {{"classid", TypeId::kOid}, {"objid", TypeId::kOid}, {"objsubid", TypeId::kInt4}, {"command_tag", TypeId::kText}, {"object_type", TypeId::kText}, {"schema_name", TypeId::kText}, {"object_identity", TypeId::kText}, {"in_extension", TypeId::kBool}}},
+      {.name = "pg_event_trigger_ddl_commands",
+       .result_type = TypeId::kRecord,
+       .implementation = ListDdlCommands,
+       .volatility = kStable,
+       .output_columns = {{"classid", TypeId::kOid},
+                          {"objid", TypeId::kOid},
+                          {"objsubid", TypeId::kInt4},
+                          {"command_tag", TypeId::kText},
+                          {"object_type", TypeId::kText},
+                          {"schema_name", TypeId::kText},
+                          {"object_identity", TypeId::kText},
+                          {"in_extension", TypeId::kBool}}},
       {"pg_backend_pid", {}, TypeId::kInt4, GetProcessId, kStable},
       {"version", {}, TypeId::kText, GetVersion, kStable},
       {"pg_is_in_recovery", {}, TypeId::kBool, ReturnFalse, kStable},

@@ -70,10 +70,13 @@ Task<Result<Value>> ResetStatementStatistics(const sql::FunctionCall& call) {
   co_return Value::FromString("");
 }
 
-Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind, std::string_view consequence) {
+Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind,
+                                                std::string_view consequence) {
   CO_ASSIGN_OR_RETURN(SessionReply reply, co_await session.QuerySessions(kind));
   for (const uint16_t index : reply.unreachable_coordinators) {
-    session.SendNotice(pgwire::Severity::kWarning, MakeError(sql_state::kWarning, "coordinator-{} is unreachable: {}", index, consequence));
+    session.SendNotice(
+        pgwire::Severity::kWarning,
+        MakeError(sql_state::kWarning, "coordinator-{} is unreachable: {}", index, consequence));
   }
   co_return reply;
 }

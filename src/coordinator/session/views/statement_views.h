@@ -10,6 +10,7 @@ SystemView DefineStatementView();
 Task<Result<sql::Value>> ResetStatementStatistics(const sql::FunctionCall& call);
 
 // Warns of each unreachable coordinator, and of the `consequence`.
-Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind, std::string_view consequence);
+Task<Result<SessionReply>> QueryAllCoordinators(SessionState& session, SessionRequest::Kind kind,
+                                                std::string_view consequence);
 
 }  // namespace snapshard

@@ -39,7 +39,9 @@ Value MakeNullableInteger(std::optional<Integer> value) {
 }
 
 Task<Result<SessionReply>> ListSessions(SessionState& session) {
-  CO_ASSIGN_OR_RETURN(SessionReply reply, co_await QueryAllCoordinators(session, SessionRequest::Kind::kList, "its sessions are missing"));
+  CO_ASSIGN_OR_RETURN(SessionReply reply,
+                      co_await QueryAllCoordinators(session, SessionRequest::Kind::kList,
+                                                    "its sessions are missing"));
   std::ranges::sort(reply.sessions, {}, &SessionActivity::process_id);
   co_return reply;
 }
