@@ -103,7 +103,8 @@ bool IsIdentitySequence(const Catalog& catalog, const SequenceDefinition& sequen
 ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& access,
                                 const ExpressionPtr& expression) {
   return RewriteExpression(expression, [&](const ExpressionPtr& node) {
-    if (IsRoutineCall(*node) || IsInlinedCall(*node)) return UpdateRoutineName(catalog, access, node);
+    if (IsRoutineCall(*node) || IsInlinedCall(*node))
+      return UpdateRoutineName(catalog, access, node);
     if (!IsObjectConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
     return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),

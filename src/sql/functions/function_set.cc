@@ -45,10 +45,11 @@ FunctionSet CreateBuiltinFunctions() {
         AddBitStringFunctions,   AddByteaFunctions,       AddCasts,
         AddCollectingAggregates, AddOrderedSetAggregates, AddDatetimeFields,
         AddDatetimeFormatting,   AddDatetimeFunctions,    AddDatetimeScanning,
-        AddGeneralFunctions, AddHashFunctions,     AddJsonAccessors,        AddJsonBuilders,
-        AddJsonbOperators,       AddMathFunctions,        AddNumberFormatting,
-        AddPatternFunctions,     AddQuotingFunctions,     AddRangeBounds,
-        AddSeriesFunctions,      AddStringFunctions,      AddUserTypeFunctions}) {
+        AddGeneralFunctions,     AddHashFunctions,        AddJsonAccessors,
+        AddJsonBuilders,         AddJsonbOperators,       AddMathFunctions,
+        AddNumberFormatting,     AddPatternFunctions,     AddQuotingFunctions,
+        AddRangeBounds,          AddSeriesFunctions,      AddStringFunctions,
+        AddUserTypeFunctions}) {
     add_family(set);
   }
   return set;

@@ -29,7 +29,8 @@ int64_t HashText(std::string_view text, int64_t seed) {
   const size_t tail_start = text.size() - text.size() % sizeof(state);
   for (size_t index = 0; index < text.size(); ++index) {
     size_t offset = index % sizeof(state);
-    if (index >= tail_start && offset >= 8) ++offset;  // The tail skips the last word's lowest byte.
+    if (index >= tail_start && offset >= 8)
+      ++offset;  // The tail skips the last word's lowest byte.
     state[offset / 4] += uint32_t{static_cast<uint8_t>(text[index])} << offset % 4 * 8;
     if ((index + 1) % sizeof(state) == 0) MixState(state);
   }
@@ -45,7 +46,8 @@ int64_t HashText(std::string_view text, int64_t seed) {
 
 void AddHashFunctions(FunctionSet& set) {
   using enum TypeId;
-  set.Add("hashtext", {kText}, kInt4, [](std::string_view text) { return static_cast<int32_t>(HashText(text, 0)); });
+  set.Add("hashtext", {kText}, kInt4,
+          [](std::string_view text) { return static_cast<int32_t>(HashText(text, 0)); });
   set.Add<HashText>("hashtextextended", {kText, kInt8}, kInt8);
 }
 

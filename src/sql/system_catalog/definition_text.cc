@@ -74,7 +74,8 @@ std::string DefinitionFormatter::FormatIndexColumn(const IndexDefinition& index,
   // The grammar accepts a column or a function call without parentheses.
   const bool is_call = key.expression->kind == ExpressionKind::kCall &&
                        text.starts_with(key.expression->function.definition->name + "(");
-  return key.GetColumn() || is_call || IsInlinedCall(*key.expression) ? text : fmt::format("({})", text);
+  return key.GetColumn() || is_call || IsInlinedCall(*key.expression) ? text
+                                                                      : fmt::format("({})", text);
 }
 
 std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index) const {
