@@ -130,7 +130,7 @@ def test_newer_protocol_version_is_negotiated_down(open_wire):
         "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1",
         "COPY accounts FROM STDIN (ENCODING 'SJIS')",
         "COPY accounts TO STDOUT (ENCODING 'WIN1252')",
-        "LISTEN channel",
+        "CLUSTER accounts",
     ],
 )
 def test_unsupported_statement_is_refused(open_wire, statement):

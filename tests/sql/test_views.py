@@ -29,7 +29,8 @@ UNREPEATABLE = re.compile(
     re.IGNORECASE,
 )
 EXPECTED_REFUSAL = re.compile(
-    "row type of a relation is not supported in a view|permission denied for schema public")
+    "(composite type|row type of a relation) is not supported in a view"
+    "|permission denied for schema public")
 LITERAL = re.compile(r"'[^']*'")
 
 

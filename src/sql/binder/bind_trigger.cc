@@ -47,7 +47,7 @@ bool StatementBinder::ScanTransitionTable(Scope& scope, const ast::QualifiedName
                                  {row->index}}}});
   Range range{name.name};
   Project fields;
-  while (++index < names.size() && names[index].size() == 3) {
+  for (++index; index < names.size() && names[index].size() == 3; ++index) {
     const std::string& column_name = names[index].back();
     const ExpressionPtr field =
         MakeRecordField(row, range.columns.size(), statement_.parameter_types[index]);

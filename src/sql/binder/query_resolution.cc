@@ -17,7 +17,7 @@ namespace {
 void ResolveType(ast::TypeName& name, const BindContext& context) {
   if (name.oid != 0) return;
   const auto user_type = LookUpUserType(context.catalog, context.access, name.name);
-  if (!user_type.IsOk()) return;
+  if (!user_type.IsOk() || (*user_type != nullptr && (*user_type)->IsComposite())) return;
   const Result<Type> type = *user_type ? GetValueType(**user_type, name) : ResolveTypeName(name);
   if (!type.IsOk()) return;
   const bool is_domain = *user_type != nullptr && (*user_type)->is_domain;

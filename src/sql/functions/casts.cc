@@ -207,7 +207,7 @@ void AddCasts(FunctionSet& set) {
   for (const TypeId type : {TypeId::kText, TypeId::kVarchar}) {
     // Unlike the output, the cast always has the prefix length.
     set.AddCast(TypeId::kInet, type, CoercionContext::kAssignment, [](const Value& address) {
-      const std::string text = FormatValue(TypeId::kInet, address);
+      std::string text = FormatValue(TypeId::kInet, address);
       if (text.find('/') != std::string::npos) return text;
       return text + (text.find(':') == std::string::npos ? "/32" : "/128");
     });

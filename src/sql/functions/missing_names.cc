@@ -6,6 +6,8 @@
 
 #include "sql/functions/registry.h"
 
+#include "sql/types/string_codecs.h"
+
 namespace snapshard::sql {
 namespace {
 
@@ -42,6 +44,9 @@ constexpr std::string_view kImplementationFamilies =
     "jsonb?_(array_element|object_field)(_text)?|jsonb_(concat|delete|delete_path)|"
     "bool_a(ll|ny)true|btequalimage|d(cbrt|pow|sqrt)|(datetime|timedate)_pl|getpgusername|"
     "int2int4_sum|int8(dec|inc)_.*|integer_pl_date|mul_d_interval|multirange_.*|.*_trigger";
+
+// Nearly all functions and operators of such a type are missing.
+bool IsPartlySupported(const Type& type) { return FindStringCodec(type.id) != nullptr; }
 
 // A missing overload of a function that has others.
 struct Overload {
@@ -149,6 +154,7 @@ bool ContainsWord(std::string_view words, std::string_view word) {
 }  // namespace
 
 bool IsMissingFunction(std::string_view name, std::span<const Type> argument_types) {
+  if (name == "get_bit" || std::ranges::any_of(argument_types, IsPartlySupported)) return true;
   if (FindOverloads(name).empty()) {
     static const auto* const families =
         new RE2(fmt::format("{}|{}", kFunctionFamilies, kImplementationFamilies));
@@ -161,6 +167,7 @@ bool IsMissingFunction(std::string_view name, std::span<const Type> argument_typ
 }
 
 bool IsMissingOperator(std::string_view name, std::span<const Type> operand_types) {
+  if (std::ranges::any_of(operand_types, IsPartlySupported)) return true;
   if (operand_types.back().Is(kAclItem)) return ContainsWord("+ - = @> ", name);
   if (operand_types.front().Is(kXid) && operand_types.back().Is(kInt4))
     return ContainsWord("= <> ", name);

@@ -28,7 +28,7 @@ SELECT no_such_function(1);
 SELECT 1 + true;
 SELECT true::date;
 SELECT 1::no_such_type;
--- let unsupported: '1'::money ; '::1'::inet ; to_tsvector('a') ; '01:00+00'::timetz
+-- let unsupported: '1'::money ; '::1'::cidr ; to_tsvector('a') ; '01:00+00'::timetz
 -- expect: 0A000
 SELECT ${unsupported};
 

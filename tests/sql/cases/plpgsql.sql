@@ -108,6 +108,6 @@ do language plpgsql 'begin insert into accounts values (5); raise check_violatio
 do $$ declare name text; begin for name in values ('first'), ('second') loop execute format('create table %I (a int)', name); end loop; end $$;
 select id from accounts union all select a from second;
 
--- let unsupported: declare c cursor for select 1; begin end ; begin commit; end ; begin perform '1'::inet; exception when others then null; end
+-- let unsupported: declare c cursor for select 1; begin end ; begin commit; end ; begin perform '1'::money; exception when others then null; end
 -- expect: 0A000
 do $$ ${unsupported} $$;
