@@ -122,11 +122,11 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
   // A view addresses fields by index, which ALTER TABLE would change, and could depend on itself.
   if (record_ != nullptr && std::ranges::any_of(routine.dependency_ids, [&](ObjectId id) {
         const auto* type = catalog_.Find<UserTypeDefinition>(id);
- return type != nullptr ? type->IsComposite() : catalog_.FindRelation(id).Exists();
+        return type != nullptr ? type->IsComposite() : catalog_.FindRelation(id).Exists();
       })) {
-    return MakeError(
-        sql_state::kFeatureNotSupported,
-        "a function that takes or returns a composite type or the row type of a relation is not supported in a view");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a function that takes or returns a composite type or the row type of a "
+                     "relation is not supported in a view");
   }
   if (record_ != nullptr) record_->routine_ids[&node] = routine.id;
   RoutineCall call{.routine = &routine, .result = GetResultType(catalog_, routine)};

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "sql/functions/registry.h"
-
 #include "sql/types/string_codecs.h"
 
 namespace snapshard::sql {
