@@ -33,6 +33,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Several contended rows in one transaction](ordered-locks.md)
 - [Data primaries without deltas](restricted-snapshots.md)
 - [The round trips of ordinary payments](payment-round-trips.md)
+- [Handing a hot row over at COMMIT](lock-handovers.md)
 
 ## Replication and storage
 
@@ -107,6 +108,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Fewer system calls and wake-ups](system-calls.md)
 - [The cluster version](cluster-version.md)
 - [The ports on the reference layout](reference-layout.md)
+- [Continuous backup](continuous-backup.md)
 
 ## Testing and measurement
 
