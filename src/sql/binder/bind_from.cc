@@ -194,7 +194,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     output.lock_info.tables = {{table, false, true}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
-    RETURN_IF_ERROR(ApplyRowSecurity(*relation.table, output.plan));
+    RETURN_IF_ERROR(HideRows(kSelectPrivilege, /*reads_columns=*/false, output.plan));
   } else if (relation.virtual_table == nullptr || !relation.virtual_table->query_text.empty()) {
     RETURN_IF_ERROR(ExpandView(scope, relation, output));
   } else {
@@ -279,28 +279,12 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
     return error;
   }
   RETURN_IF_ERROR(Materialize(scope, output));
+  if (view != nullptr && view->is_security_barrier) AddParent(output.plan, Limit{.is_security_barrier = true});
   if (relation.sequence != nullptr) return {};
   const auto& columns = view != nullptr ? view->columns : relation.virtual_table->columns;
   for (size_t index = 0; index < std::min(columns.size(), output.columns.size()); ++index) {
     output.columns[index].name = columns[index].name;
   }
-  return {};
-}
-
-bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
-  return table.has_row_security &&
-         !(table.forces_row_security ? IsSuperuser(catalog_, *access_)
-                                     : HasRole(catalog_, *access_, table.owner));
-}
-
-Status StatementBinder::ApplyRowSecurity(const TableDefinition& table, PlanNode& scan) const {
-  if (!IsSubjectToRowSecurity(table)) return {};
-  if (access_->is_dumping)
-    return MakeError(sql_state::kInsufficientPrivilege,
-                     R"(query would be affected by row-level security policy for table "{}")",
-                     table.name);
-  // No condition moves below a limit, so none can reveal a row by an error.
-  AddParent(scan, Limit{.count = MakeConstant(Value::FromInteger(0), TypeId::kInt8)});
   return {};
 }
 

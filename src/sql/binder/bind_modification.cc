@@ -64,10 +64,6 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
   }
   RETURN_IF_ERROR(CheckIncludesPartitions(node.table, relation));
   RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *relation.table, privilege, "table"));
-  if (privilege == kInsertPrivilege && IsSubjectToRowSecurity(*relation.table))
-    return MakeError(sql_state::kInsufficientPrivilege,
-                     R"(new row violates row-level security policy for table "{}")",
-                     relation.GetName());
   return MakeTableReference(scope, relation.GetId(),
                             node.alias.empty() ? node.table.name : node.alias);
 }
@@ -90,7 +86,6 @@ Status StatementBinder::BindTargetRows(Scope& scope, const TableReference& targe
                                        const ast::FromList& from,
                                        const ast::ExpressionPointer& where, PlanNode& plan) {
   plan.operation = TableScan{target};
-  RETURN_IF_ERROR(ApplyRowSecurity(*target.table, plan));
   AddTargetRange(scope, target);
   scope.ranges[0].is_lateral_forbidden = true;
   RETURN_IF_ERROR(BindFromList(scope, from, plan));
@@ -111,11 +106,12 @@ Status StatementBinder::BindDelete(Scope& scope, const ast::Delete& node, BoundQ
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   AddParent(output.plan, Delete{target});
   RETURN_IF_ERROR(BindReturning(scope, node, output));
+  RETURN_IF_ERROR(HideRows(kDeletePrivilege, target.table->has_row_security && IsAnyUsed(target.columns), output.plan));
   return CheckTargetReads(*target.table, target.columns);
 }
 
 Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQuery& output) {
-  ASSIGN_OR_RETURN(const TableReference target, BindTarget(scope, node, kUpdatePrivilege));
+  ASSIGN_OR_RETURN(TableReference target, BindTarget(scope, node, kUpdatePrivilege));
   const TableDefinition& table = *target.table;
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   // As in PostgreSQL, RETURNING comes before SET in determining the type of a parameter.
@@ -125,6 +121,9 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   RETURN_IF_ERROR(BindReturning(scope, node, output));
   scope.ranges[0].columns = std::move(old_columns);
   ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
+  const bool reads_columns = table.has_row_security && (IsAnyUsed(target.columns) || IsAnyUsed(new_columns));
+  RETURN_IF_ERROR(HideRows(kUpdatePrivilege, reads_columns, output.plan));
+  AddPolicyChecks(reads_columns, target, /*conflict=*/nullptr);
   AddParent(output.plan, Update{target, std::move(assignments), new_columns});
   RETURN_IF_ERROR(CheckTargetReads(table, target.columns));
   return CheckTargetReads(table, new_columns);

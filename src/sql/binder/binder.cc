@@ -24,7 +24,7 @@ Clause GetClause(StoredExpressionKind kind) {
   // In the order of StoredExpressionKind.
   static constexpr std::string_view kNames[] = {
       "check constraints", "DEFAULT expressions", "column generation expressions",
-      "index expressions", "index predicates",    "transform expressions"};
+      "index expressions", "index predicates",    "transform expressions", "policy expressions"};
   return {kNames[static_cast<size_t>(kind)], 0};
 }
 
@@ -286,7 +286,7 @@ Result<ExpressionPtr> BindStoredExpression(const ast::Expression& expression,
   using enum StoredExpressionKind;
   StatementBinder binder(context);
   if (kind != kConversion) binder.KeepDomainCasts();
-  if (kind != kConversion && kind != kDefault) binder.InlineRoutines();
+  if (kind != kConversion && kind != kDefault && kind != kPolicy) binder.InlineRoutines();
   Result<ExpressionPtr> result =
       binder.BindStandalone(expression, GetClause(kind), kind == kDefault ? nullptr : &table);
   if (kind == kDefault && result.GetStatus().HasCode(sql_state::kUndefinedColumn)) {

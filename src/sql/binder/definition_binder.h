@@ -16,6 +16,7 @@ enum class StoredExpressionKind : uint8_t {
   kIndexKey,
   kIndexPredicate,
   kConversion,  // ALTER COLUMN TYPE USING.
+  kPolicy,
 };
 
 // The column references of the result hold positions in `table`. A check or a predicate is boolean;

@@ -216,6 +216,12 @@ class StatementBinder {
   bool ExpandVariable(const Scope& scope, const ast::NameList& names,
                       NamedExpressions& output) const;
 
+  // row_security.cc. With `reads_columns`, the policies for SELECT apply too.
+  bool IsSubjectToRowSecurity(const TableDefinition& table) const;
+  // Filters the leftmost leaf of `plan`, which is a TableScan.
+  Status HideRows(Privilege command, bool reads_columns, PlanNode& plan) const;
+  void AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const;
+
   // bind_composite.cc
   ExpressionResult CastToComposite(const ExpressionPtr& operand,
                                    const UserTypeDefinition& definition, Type type);
@@ -267,8 +273,6 @@ class StatementBinder {
   Result<Type> ResolveType(const ast::TypeName& name, const UserTypeDefinition* user_type) const;
   Result<std::shared_ptr<const ast::Query>> LoadQuery(const Relation& relation);
   Status ExpandView(Scope& scope, const Relation& relation, BoundQuery& output);
-  bool IsSubjectToRowSecurity(const TableDefinition& table) const;
-  Status ApplyRowSecurity(const TableDefinition& table, PlanNode& scan) const;
   TableReference MakeTableReference(const Scope& scope, ObjectId table_id, std::string alias);
   static NamedExpressions GetTableColumns(const TableDefinition& table,
                                           std::span<const ColumnId> ids);

@@ -288,6 +288,18 @@ struct TriggerDefinition {
                    firing_mode, comment, assigned_columns, parent_id)
 };
 
+struct PolicyDefinition {
+  ObjectId id = 0;
+  std::string name;
+  std::string command;  // "all", or the name of a privilege.
+  bool is_permissive = true;
+  std::vector<std::string> roles;  // Or kPublicRole.
+  ExpressionPtr condition;  // USING, or null.
+  ExpressionPtr check;  // WITH CHECK, or null.
+
+  SNAPSHARD_FIELDS(id, name, command, is_permissive, roles, condition, check)
+};
+
 struct PartitionBound {
   bool is_default = false;
   Row values;   // Of a list, which may include NULL. Empty for a range.
@@ -319,8 +331,12 @@ struct TableDefinition : OwnedObject {
   ObjectId parent_id = 0;                   // Of a partition.
   PartitionBound bound;
   ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
-  bool has_row_security = false;      // There are no policies, so it hides every row.
+  bool has_row_security = false;    
   bool forces_row_security = false;
+  std::vector<PolicyDefinition> policies;
+  // Not encoded: in the target of a statement, these fail for a new row that its policies reject.
+  ExpressionPtr insertion_check;
+  ExpressionPtr update_check;
   // Not encoded: this copy is the target of a COPY with BACKUP, which accepts larger rows.
   bool is_restore_target = false;
 
@@ -340,7 +356,7 @@ struct TableDefinition : OwnedObject {
                           indexes, checks, foreign_keys, incoming_foreign_keys)
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
                          parent_id, bound, partition_condition, has_row_security,
-                         forces_row_security)
+                         forces_row_security, policies)
 };
 
 struct NamedColumn {
@@ -392,12 +408,13 @@ struct ViewDefinition : OwnedObject {
   std::string query_text;
   std::vector<ViewReference> references;
   bool has_legacy_nullif = true;  // Format 1 or 2 stored the text.
+  bool is_security_barrier = false;
 
   // If it is true, `query` has only its dependencies.
   bool IsText() const { return query.tree.empty(); }
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
-  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query)
+  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query, is_security_barrier)
 };
 
 struct SequenceDefinition : OwnedObject {

@@ -291,6 +291,11 @@ class DdlEditor {
   Status Apply(const ast::EventTriggerCommand& statement);
   void AddEventTriggers(ObjectId new_table_id);
 
+  // policies.cc
+  Status Apply(const ast::PolicyCommand& statement);
+  Status BindPolicyExpression(const TableDefinition& table, const ast::ExpressionPointer& node, ExpressionPtr& expression) const;
+  void RemovePoliciesIf(ObjectId table_id, absl::FunctionRef<bool(const ExpressionPtr&)> predicate);
+
   // extensions.cc
   Status Apply(const ast::ExtensionCommand& statement);
 

@@ -4,7 +4,7 @@
 namespace snapshard::sql {
 
 Status DdlEditor::Apply(const ast::EventTriggerCommand& statement) {
-  RETURN_IF_ERROR(CheckSuperuser("create or drop an event trigger"));
+  RETURN_IF_ERROR(CheckSuperuser("change an event trigger"));
   for (const auto* listed : catalog_->ListDependents<RoutineDefinition>(kEventTriggerTypeId)) {
     RoutineDefinition routine = *listed;
     if (std::erase_if(routine.event_triggers, [&](const EventTrigger& trigger) {
@@ -14,6 +14,11 @@ Status DdlEditor::Apply(const ast::EventTriggerCommand& statement) {
     if (statement.function)
       return MakeError(sql_state::kDuplicateObject, R"(event trigger "{}" already exists)",
                        statement.name);
+    if (statement.new_owner) {  // Every superuser acts as the owner, so none is stored.
+      ASSIGN_OR_RETURN(const std::string owner, ResolveRole(*statement.new_owner));
+      if (const RoleDefinition* role = catalog_->FindRole(owner); role == nullptr || role->is_superuser) return {};
+      return MakeError(sql_state::kInsufficientPrivilege, "the owner of an event trigger must be a superuser");
+    }
     Store(routine.id, routine);
     return {};
   }

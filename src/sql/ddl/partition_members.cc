@@ -164,10 +164,10 @@ void DdlEditor::InheritColumns(const TableDefinition& old_parent, const TableDef
       return partition.OwnsKey(key) && std::ranges::count(key.columns, position) > 0;
     };
     if ((column.is_dropped != own.is_dropped || column.type != own.type) &&
-        (!ListDependentViews(partition.id, position).empty() ||
+        (!ListDependentViews(partition.id, position).empty() || !partition.policies.empty() ||
          std::ranges::any_of(partition.foreign_keys, uses_column)))
       inheritance_status_ = MakeUnsupportedError(
-          partition, "changing a column that its own view or foreign key uses");
+          partition, "changing a column that its own view, policy or foreign key may use");
     if (column.is_dropped) {
       std::erase_if(partition.checks,
                     [&](const auto& check) { return UsesColumn(check.condition, position); });

@@ -31,6 +31,7 @@ std::string DescribeUnsupportedNode(const Expression& node, StoredExpressionKind
 }
 
 std::string_view GetClauseName(StoredExpressionKind kind) {
+  if (kind == StoredExpressionKind::kPolicy) return "a policy";
   if (kind == StoredExpressionKind::kCheck) return "a check constraint";
   if (kind == StoredExpressionKind::kDefault) return "a DEFAULT expression";
   return kind == StoredExpressionKind::kGeneration ? "a generated column" : "an index";

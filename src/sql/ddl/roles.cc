@@ -153,6 +153,12 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
           .detail = fmt::format("{} {}", object->owner == name ? "owner of" : "privileges for",
                                 object->name)};
     }
+    for (const TableDefinition* table : catalog_->List<TableDefinition>()) {
+      for (const PolicyDefinition& policy : table->policies) {
+        if (std::ranges::count(policy.roles, name) > 0)
+          return MakeError(sql_state::kDependentObjectsStillExist, R"(role "{}" cannot be dropped because policy {} on table {} depends on it)", name, policy.name, table->name);
+      }
+    }
     DatabaseDefinition database = GetDatabase(*catalog_);
     if (database.settings.erase(role->id) > 0) Store(kDatabaseId, database);
     ApplyChange({.definitions = {{role->id, std::nullopt}}});

@@ -93,7 +93,8 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   } else {
     ASSIGN_OR_RETURN(header, PrepareRelation(statement.name, false));
   }
-  const ViewDefinition view{*header, std::move(bound.columns), std::move(bound.query)};
+  ViewDefinition view{*header, std::move(bound.columns), std::move(bound.query)};
+  view.is_security_barrier = statement.is_security_barrier;
   RETURN_IF_ERROR(CheckViewIsRestorable(view, GetBindContext()));
   Store(view.id, view);
   if (!bound.warning.empty())

@@ -36,6 +36,7 @@ class TableDumper {
     }
     for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
     for (const TriggerDefinition& trigger : table_.triggers) AddTrigger(trigger);
+    for (const PolicyDefinition& policy : table_.policies) AddPolicy(policy);
     statements_.creation.push_back(
         fmt::format("CREATE TABLE {} ({}){}{}", name_, fmt::join(elements_, ", "),
                     table_.IsPartitioned() ? " PARTITION BY " + FormatPartitionKey(table_) : "",
@@ -146,6 +147,14 @@ class TableDumper {
       if (trigger.firing_mode == static_cast<uint8_t>(mode))
         statements.push_back(fmt::format("ALTER TABLE {} {} TRIGGER {}", name_, clause, name));
     }
+  }
+
+  void AddPolicy(const PolicyDefinition& policy) {
+    std::vector<std::string> roles = policy.roles;
+    for (std::string& role : roles) role = role == kPublicRole || catalog_.FindRole(role) ? QuoteIdentifier(role) : "CURRENT_USER";
+    std::string& text = statements_.after_data.emplace_back(fmt::format("CREATE POLICY {} ON {} AS {} FOR {} TO {}", QuoteIdentifier(policy.name), name_, policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE", policy.command, fmt::join(roles, ", ")));
+    if (policy.condition) text += fmt::format(" USING ({})", Format(policy.condition));
+    if (policy.check) text += fmt::format(" WITH CHECK ({})", Format(policy.check));
   }
 
   void AddViolationQuery(const std::string& statement, const IndexDefinition& index) {

@@ -72,6 +72,7 @@ StoredTable::StoredTable(TableDefinition definition) {
   }
   definition.grants.clear();
   definition.triggers.clear();
+  definition.policies.clear();
   definition.foreign_keys.clear();
   definition.incoming_foreign_keys.clear();
 

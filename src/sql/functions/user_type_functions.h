@@ -12,6 +12,8 @@ inline constexpr std::string_view kCheckDomainFunctionName = "snapshard_check_do
 inline constexpr std::string_view kDomainCastFunctionName = "domain cast";
 // (value): UpdateEnumLabels() with the result type. The space keeps queries from calling it.
 inline constexpr std::string_view kUpdateLabelsFunctionName = "update labels";
+// Returns TRUE if its first argument is, and otherwise fails for the table of that name.
+inline constexpr std::string_view kEnforcePolicyFunctionName = "(enforce policy)";
 // Its arguments are the ID of a function, its body, and its inputs. It returns the second.
 inline constexpr std::string_view kInlinedRoutineFunctionName = "(inlined routine)";
 

@@ -152,6 +152,7 @@ struct CreateView {
   QueryPointer query;
   // WITH (legacy_syntax): an earlier release may have accepted the query. See binder/text_views.h.
   bool has_legacy_syntax = false;
+  bool is_security_barrier = false;
   bool has_legacy_nullif = false;  // WITH (legacy_nullif), which implies the former.
 };
 
@@ -350,6 +351,20 @@ struct EventTriggerCommand {
   std::string name;
   std::optional<QualifiedName> function;  // Nothing for DROP.
   bool has_if_exists = false;
+  std::optional<std::string> new_owner;  // Makes it an ALTER.
+};
+
+struct PolicyCommand {
+  enum class Kind : uint8_t { kCreate, kAlter, kDrop };
+  Kind kind = Kind::kCreate;
+  std::string name;
+  QualifiedName table;
+  bool has_if_exists = false;
+  NameList roles;
+  ExpressionPointer condition;
+  ExpressionPointer check;
+  std::string command;
+  bool is_permissive = true;
 };
 
 struct Reindex {
@@ -369,7 +384,7 @@ struct Ddl {
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
                GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType,
-               ExtensionCommand, Reindex, EventTriggerCommand, AlterSetting>
+               ExtensionCommand, Reindex, EventTriggerCommand, PolicyCommand, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

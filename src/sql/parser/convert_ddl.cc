@@ -138,6 +138,14 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       }
       return {std::move(command), "CREATE EXTENSION"};
     }
+    case T_CreatePolicyStmt: {
+      const auto& raw = CastNode<CreatePolicyStmt>(node);
+      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kCreate, raw.policy_name, ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles), ConvertExpression(raw.qual), ConvertExpression(raw.with_check), raw.cmd_name, raw.permissive}, "CREATE POLICY"};
+    }
+    case T_AlterPolicyStmt: {
+      const auto& raw = CastNode<AlterPolicyStmt>(node);
+      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kAlter, raw.policy_name, ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles), ConvertExpression(raw.qual), ConvertExpression(raw.with_check)}, "ALTER POLICY"};
+    }
     case T_ReindexStmt: {
       const auto& raw = CastNode<ReindexStmt>(node);
       RefuseIf(raw.relation == nullptr || raw.params != nullptr,
@@ -177,8 +185,17 @@ std::optional<ast::Ddl> TreeConverter::ConvertConditionalDdl(const std::string& 
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
   RefuseIf(node.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
   bool has_legacy_nullif = false;
+  bool has_legacy_syntax = false;
+  bool is_security_barrier = false;
   for (const DefElem* option : GetElements<DefElem>(node.options)) {
     const std::string_view name = option->defname;
+    if (name == "security_barrier") {
+      const std::string value = option->arg == nullptr ? "true" : ConvertScalar(option->arg);
+      is_security_barrier = value == "true" || value == "on";
+      RefuseIf(!is_security_barrier && value != "false" && value != "off", "this value of security_barrier");
+      continue;
+    }
+    has_legacy_syntax = true;
     has_legacy_nullif |= name == "legacy_nullif";
     RefuseIf((name != "legacy_nullif" && name != "legacy_syntax") ||
                  option->defnamespace != nullptr || option->arg != nullptr,
@@ -190,12 +207,16 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
                           .has_or_replace = node.replace,
                           .column_names = ConvertNames(node.aliases),
                           .query = ConvertQuery(node.query),
-                          .has_legacy_syntax = node.options != nullptr,
+                          .has_legacy_syntax = has_legacy_syntax, .is_security_barrier = is_security_barrier,
                           .has_legacy_nullif = has_legacy_nullif},
           "CREATE VIEW"};
 }
 
 ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
+  if (node.removeType == OBJECT_POLICY) {
+    const auto [table, name] = ConvertMemberName(GetElements(node.objects)[0]);
+    return {ast::PolicyCommand{ast::PolicyCommand::Kind::kDrop, name, table, node.missing_ok}, "DROP POLICY"};
+  }
   if (node.removeType == OBJECT_EXTENSION) {
     RefuseIf(node.behavior == DROP_CASCADE, "DROP EXTENSION with CASCADE");
     return {ast::ExtensionCommand{ast::ExtensionCommand::Kind::kDrop, ConvertNames(node.objects),

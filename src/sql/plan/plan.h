@@ -206,6 +206,8 @@ struct Limit {
   ExpressionPtr count;
   ExpressionPtr offset;
   std::vector<SortKey> tie_keys;  // WITH TIES.
+  // It then has no count and no offset. Only conditions that cannot reveal a row move below it.
+  bool is_security_barrier = false;
   SNAPSHARD_FIELDS(count, offset, tie_keys)
 };
 

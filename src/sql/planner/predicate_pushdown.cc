@@ -4,6 +4,7 @@
 
 #include "common/planning_work.h"
 #include "sql/planner/join_ordering.h"
+#include "sql/planner/late_evaluation.h"
 #include "sql/types/key_encoding.h"
 
 namespace snapshard::sql {
@@ -27,6 +28,16 @@ bool IsStrict(const Expression& expression, const ColumnSet& columns) {
 }
 
 // Handles one node, whose own Filter has been removed.
+// Whether `expression` can neither fail nor call a function.
+bool IsLeakproof(const Expression& expression) {
+  // Even a call without columns could fail only if an earlier condition matches a hidden row.
+  if (expression.kind == kConstant || expression.kind == kParameter) return true;
+  if (expression.kind == kColumn) return expression.type.id != TypeId::kRecord;
+  constexpr ExpressionKind kKinds[] = {kComparison, kRowComparison, kAny, kArray, kAnd, kOr, kNot, kIsNull, kIsNotNull};
+  return std::ranges::count(kKinds, expression.kind) > 0 && expression.function.definition == nullptr &&
+         std::ranges::all_of(expression.arguments, [](const ExpressionPtr& argument) { return IsLeakproof(*SkipRelabeling(argument)); });
+}
+
 class NodePusher {
  public:
   NodePusher(PlanNode& node, Conjuncts conjuncts, StatementAnalysis& analysis,
@@ -53,7 +64,13 @@ class NodePusher {
   // A condition of an outer query restricts the rows that a subquery locks.
   void operator()(const LockRows&) { PushIntoChild(0, std::exchange(conjuncts_, {})); }
 
-  void operator()(const Limit&) {
+  void operator()(const Limit& limit) {
+    if (limit.is_security_barrier) {
+      Conjuncts pushed;
+      for (ExpressionPtr& conjunct : std::exchange(conjuncts_, {}))
+        (IsLeakproof(*conjunct) && !MayNeedGuard(*conjunct, analysis_) ? pushed : conjuncts_).push_back(std::move(conjunct));
+      return PushIntoChild(0, std::move(pushed), order_columns_);
+    }
     ColumnSet order_columns;
     if (const auto* sort = std::get_if<Sort>(&node_.children[0].operation)) {
       for (const SortKey& key : sort->keys) analysis_.AddReferences(key.expression, order_columns);

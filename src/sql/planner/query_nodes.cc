@@ -350,6 +350,7 @@ Subplan BuildNode(const Distinct& operation, const BuildArguments& arguments) {
 
 Subplan BuildNode(const Limit& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
+  if (operation.is_security_barrier) return builder.Build(node.children[0], request);
   const ExpressionPtr absent = MakeBigint(std::nullopt);
   physical::Limit limit{.limit = {operation.count ? operation.count : absent,
                                   operation.offset ? operation.offset : absent}};

@@ -15,6 +15,8 @@ bool IsPlainInsertion(const RowChange& change) {
   return !change.old_row && !change.arbiter_indexes;
 }
 
+bool HasUpdateCheck(const RowChange& change) { return change.old_row && change.new_row && change.table->update_check; }
+
 // These tell whether an InsertionStep inserts the new rows, or their entries in `index`.
 bool DelaysRows(const RowChange& change) {
   return change.insertion_time != InsertionTime::kWithRow && !change.arbiter_indexes;
@@ -326,7 +328,7 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
     if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() || HasTriggerEvents(change))
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() || HasTriggerEvents(change) || HasUpdateCheck(change))
     positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
@@ -359,6 +361,10 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
   if (table.FindClusteredIndex() == nullptr && !ListMovingPositions(change).empty())
     AddMovedRowId(builder, plan, change);
+  if (HasUpdateCheck(change) && !builder.GetForeignKeyPlanner().IsBuildingSteps()) {
+    const ExpressionPtr check = BindToColumns(table.update_check, change.new_row->columns);
+    builder.AddFilter(plan, {change.is_update ? MakeConditional(change.is_update, check, MakeBoolConstant(true)) : check});
+  }
   for (const IndexDefinition& index : table.indexes) {
     if (change.old_row && NeedsEntryWrites(change, index))
       AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);

@@ -102,7 +102,7 @@ std::span<const SystemTable> GetSystemTables() {
       {3350, "pg_partitioned_table", WritePartitionedTables,
        "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
        "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
-      {3256, "pg_policy", nullptr,
+      {3256, "pg_policy", WritePolicies,
        "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
        "polqual:pg_node_tree polwithcheck:pg_node_tree"},
       {1255, "pg_proc", WriteRoutines,

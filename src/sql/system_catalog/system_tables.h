@@ -108,6 +108,7 @@ void WriteDefaults(RowWriter& writer);
 void WriteDescriptions(RowWriter& writer);
 void WriteDistribution(RowWriter& writer);
 void WriteIndexes(RowWriter& writer);
+void WritePolicies(RowWriter& writer);
 void WriteSequences(RowWriter& writer);
 
 // In dependency_tables.cc.

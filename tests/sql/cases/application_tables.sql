@@ -15,7 +15,7 @@ insert into jobs values (8, 'a', 0, '10');
 select id from jobs where tags @> '{"b": 2}' and state = 0;
 select replace(indexdef, current_schema(), '') from pg_indexes where schemaname = current_schema();
 create function read_key(key text) returns text language sql immutable as 'select max(key) from jobs';
--- let unsupported: create or replace function fold_key(key text) returns text language sql immutable as 'select key' ; create index on jobs (read_key(key)) ; create policy p on jobs using (true)
+-- let unsupported: create or replace function fold_key(key text) returns text language sql immutable as 'select key' ; create index on jobs (read_key(key))
 -- expect: 0A000
 ${unsupported};
 drop function is_open cascade;

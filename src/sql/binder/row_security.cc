@@ -1,0 +1,69 @@
+#include "sql/binder/statement_binder.h"
+#include "sql/functions/registry.h"
+#include "sql/functions/user_type_functions.h"
+
+namespace snapshard::sql {
+namespace {
+
+// Combines the policies of one table for one role. Its results reference column positions.
+struct PolicyCombiner {
+  ExpressionPtr Combine(Privilege command, bool is_new_row, bool reads_columns) const {
+    std::vector<ExpressionPtr> alternatives;
+    std::vector<ExpressionPtr> requirements;
+    const auto includes_role = [&](const std::string& role) { return role == kPublicRole || HasRole(catalog, access, role); };
+    for (const PolicyDefinition& policy : table.policies) {
+      const ExpressionPtr& condition = is_new_row && policy.check ? policy.check : policy.condition;
+      if (condition != nullptr && (policy.command == "all" || policy.command == kPrivilegeNames[std::countr_zero<unsigned>(command)]) &&
+          std::ranges::any_of(policy.roles, includes_role))
+        (policy.is_permissive ? alternatives : requirements).push_back(condition);
+    }
+    requirements.push_back(MakeOr(std::move(alternatives)));
+    if (reads_columns) requirements.push_back(Combine(kSelectPrivilege, /*is_new_row=*/false, /*reads_columns=*/false));
+    return MakeAnd(std::move(requirements));
+  }
+
+  // The same, but it fails instead of yielding FALSE or NULL.
+  ExpressionPtr Enforce(Privilege command, bool is_new_row, bool reads_columns) const {
+    return MakeCall({FindOverloads(kEnforcePolicyFunctionName).front(), {TypeId::kBool, TypeId::kText}, TypeId::kBool},
+                    {Combine(command, is_new_row, reads_columns), MakeConstant(Value::FromString(table.name), TypeId::kText)});
+  }
+
+  const Catalog& catalog;
+  const AccessContext& access;
+  const TableDefinition& table;
+};
+
+}  // namespace
+
+bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
+  return table.has_row_security && !(table.forces_row_security ? IsSuperuser(catalog_, *access_) : HasRole(catalog_, *access_, table.owner));
+}
+
+Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode& plan) const {
+  if (!plan.children.empty()) return HideRows(command, reads_columns, plan.children[0]);
+  const TableReference& source = std::get<TableScan>(plan.operation).source;
+  const TableDefinition& table = *source.table;
+  if (!IsSubjectToRowSecurity(table)) return {};
+  if (access_->is_dumping)
+    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", table.name);
+  const ExpressionPtr condition = PolicyCombiner{catalog_, *access_, table}.Combine(command, /*is_new_row=*/false, reads_columns);
+  Filter filter{SubstituteColumns(condition, statement_.MakeReferences(source.columns))};
+  AddParent(plan, std::move(filter));
+  AddParent(plan, Limit{.is_security_barrier = true});
+  return {};
+}
+
+void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const {
+  if (!IsSubjectToRowSecurity(*target.table)) return;
+  const auto table = std::make_shared<TableDefinition>(*target.table);
+  const PolicyCombiner policies{catalog_, *access_, *table};
+  table->insertion_check = policies.Enforce(kInsertPrivilege, /*is_new_row=*/true, reads_columns);
+  table->update_check = policies.Enforce(kUpdatePrivilege, /*is_new_row=*/true, reads_columns);
+  target.table = table;
+  if (conflict == nullptr || conflict->assignments.empty()) return;
+  const ExpressionPtr is_visible = SubstituteColumns(policies.Enforce(kUpdatePrivilege, /*is_new_row=*/false, reads_columns), statement_.MakeReferences(conflict->existing_columns));
+  conflict->condition = MakeExpression({.kind = ExpressionKind::kCase, .type = TypeId::kBool,
+      .arguments = {is_visible, conflict->condition ? conflict->condition : MakeBoolConstant(true), MakeBoolConstant(false)}});
+}
+
+}  // namespace snapshard::sql
