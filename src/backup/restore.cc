@@ -116,9 +116,14 @@ std::string AddViewOption(std::string statement, bool has_legacy_nullif) {
   bool is_quoted = false;
   for (size_t offset = 0; offset < statement.size(); ++offset) {
     if (statement[offset] == '"') is_quoted = !is_quoted;
-    if (!is_quoted && std::string_view(statement).substr(offset).starts_with(" AS "))
-      return statement.insert(
-          offset, has_legacy_nullif ? " WITH (legacy_nullif)" : " WITH (legacy_syntax)");
+    if (is_quoted) continue;
+    constexpr std::string_view kOptionList = " WITH (";
+    const std::string_view option = has_legacy_nullif ? "legacy_nullif" : "legacy_syntax";
+    const std::string_view suffix = std::string_view(statement).substr(offset);
+    if (suffix.starts_with(kOptionList))
+      return statement.insert(offset + kOptionList.size(), fmt::format("{}, ", option));
+    if (suffix.starts_with(" AS "))
+      return statement.insert(offset, fmt::format("{}{})", kOptionList, option));
   }
   return statement;
 }

@@ -34,6 +34,30 @@ update accounts set tenant = 0 where id = 1;
 copy accounts to stdout;
 drop policy own_rows on accounts;
 reset role;
+
+-- A cached plan is not shared between roles, and foreign keys ignore policies.
+create function count_accounts() returns bigint language plpgsql as $$ begin return (select count(*) from accounts); end $$;
+create table cards (id int primary key, account int references accounts on delete cascade);
+alter table cards enable row level security;
+create policy issued on cards for insert with check (true);
+grant all on cards to tenant_user;
+prepare read_account as select *, count_accounts() from accounts where id = $1;
+prepare credit_account as update accounts set balance = balance + 1 where id = $1;
+-- let role: none ; tenant_user ; none ; tenant_user
+-- let call: execute read_account(1) ; execute read_account(2) ; execute credit_account(2) ; select * from accounts where id = 2 ; select * from accounts where id = 5 for update ; select count(*) from accounts
+-- let call: insert into cards values (1, 2) ; select * from accounts order by id limit 2 ; select * from accounts order by id limit 2 for update skip locked
+rollback; begin; set local role ${role}; ${call};
+rollback;
+set role tenant_user;
+insert into cards values (1, 1), (2, 2);
+delete from accounts where id = 1;
+set row_security = off;
+select * from accounts;
+reset row_security;
+reset role;
+select * from cards;
+drop table cards;
+
 select polname, polcmd, polpermissive, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid) from pg_policy where polrelid = 'accounts'::regclass;
 -- let invalid: create policy gifts on accounts ; drop policy missing on accounts ; create policy p on accounts for insert using (true) ; create policy p on accounts using (1) ; alter table accounts alter is_frozen type text ; alter table accounts drop is_frozen ; drop function is_allowed
 drop view own_accounts;
