@@ -114,3 +114,33 @@ def test_lock_covers_the_tables_behind_a_name(cluster, connection, locked_name, 
         with pytest.raises(psycopg.errors.LockNotAvailable):
             other.execute(f"INSERT INTO {blocked_name} VALUES (1)")
     connection.execute("DROP TABLE log CASCADE")
+
+
+@pytest.mark.parametrize("change", ["tenant = 0", "balance = 0"])
+@pytest.mark.parametrize("condition", ["balance > 0", "balance + 1 > 1"])
+@pytest.mark.parametrize("statement", [
+    "SELECT FROM guarded WHERE id = 1 AND {} FOR UPDATE",
+    "UPDATE guarded SET balance = balance - 1 WHERE id = 1 AND {}",
+    "DELETE FROM guarded WHERE id + 0 = 1 AND {}",
+])
+def test_policy_is_rechecked_after_lock_wait(cluster, statement, condition, change):
+    url = cluster.get_urls()[0]
+    with psycopg.connect(url, autocommit=True) as owner:
+        owner.execute("""
+            DROP TABLE IF EXISTS guarded; DROP ROLE IF EXISTS guarded_role; CREATE ROLE guarded_role;
+            CREATE TABLE guarded (id int PRIMARY KEY, tenant int, balance int);
+            INSERT INTO guarded VALUES (1, 1, 1), (2, 1, 1);
+            ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own_rows ON guarded USING (tenant = 1);
+            GRANT ALL ON guarded TO PUBLIC""")
+        with psycopg.connect(url) as tenant, ThreadPoolExecutor() as pool:
+            tenant.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+            tenant.execute("SET ROLE guarded_role")
+            with owner.transaction():
+                owner.execute(f"UPDATE guarded SET {change} WHERE id = 1")
+                waiter = pool.submit(tenant.execute, statement.format(condition))
+                with pytest.raises(TimeoutError):
+                    waiter.result(timeout=0.2)
+            assert waiter.result().rowcount == 0
+            owner.execute("SELECT FROM guarded WHERE id = 2 FOR UPDATE NOWAIT")
+        owner.execute("DROP TABLE guarded; DROP ROLE guarded_role")

@@ -1,4 +1,6 @@
-"""pg_stat_statements."""
+"""pg_stat_statements, and the times of EXPLAIN ANALYZE."""
+
+import re
 
 import psycopg
 import pytest
@@ -20,3 +22,8 @@ def test_totals_cover_all_coordinators_and_respect_roles(cluster, connection):
         connection.execute("SELECT pg_stat_statements_reset()")
     connection.execute("RESET ROLE; SELECT pg_stat_statements_reset()")
     assert connection.execute(query).fetchall() == []
+
+
+def test_explain_analyze_reports_elapsed_time(connection):
+    (root_line,) = connection.execute("EXPLAIN ANALYZE SELECT pg_sleep(0.05)").fetchone()
+    assert float(re.search(r"actual time=([\d.]+) ms", root_line)[1]) >= 40

@@ -191,7 +191,7 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
           {column.is_dropped ? "" : column.name, MakeColumn(table.columns[position], column.type)});
       output.columns.back().collation = {FindCollationId(column.collation)};
     }
-    output.lock_info.tables = {{table, false, true}};
+    output.lock_info.tables = {{table, false, true, BuildPolicyCondition(table, kUpdatePrivilege, /*reads_columns=*/false)}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
     RETURN_IF_ERROR(HideRows(kSelectPrivilege, /*reads_columns=*/false, output.plan));

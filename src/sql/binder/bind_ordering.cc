@@ -43,8 +43,22 @@ Error MakeLockRestrictionError(const ast::LockingClause& clause, std::string_vie
                    GetLockName(clause), restriction);
 }
 
+bool ScansTable(const PlanNode& node, const TableReference& table) {
+  if (const auto* scan = std::get_if<TableScan>(&node.operation))
+    return scan->source.columns == table.columns;
+  return std::ranges::any_of(node.children,
+                             [&](const PlanNode& child) { return ScansTable(child, table); });
+}
+
+// Filters the scan of `table` below `node` by `table.update_policy`.
+void ApplyUpdatePolicy(const LockableTable& table, PlanNode& node) {
+  for (PlanNode& child : node.children) ApplyUpdatePolicy(table, child);
+  if (node.children.empty() && ScansTable(node, table.reference))
+    AddParent(node, Filter{table.update_policy});
+}
+
 // A table that several clauses name gets the strongest mode, and NOWAIT before SKIP LOCKED.
-Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks) {
+Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks, PlanNode& plan) {
   using enum ast::LockingClause::WaitPolicy;
   if (!info.restriction.empty()) return MakeLockRestrictionError(clause, info.restriction);
   for (const LockableTable& table : info.tables) {
@@ -62,6 +76,7 @@ Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, Lo
     });
     if (target == locks.targets.end()) {
       target = locks.targets.insert(target, {table.reference, LockMode::kKeyShare});
+      if (table.update_policy != nullptr) ApplyUpdatePolicy(table, plan);
     }
     target->mode = std::max(target->mode, static_cast<LockMode>(clause.strength));
     if (clause.wait_policy == kNoWait) target->policy = LockWaitPolicy::kFail;
@@ -72,17 +87,11 @@ Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, Lo
   return {};
 }
 
-bool ScansTable(const PlanNode& node, const TableReference& table) {
-  if (const auto* scan = std::get_if<TableScan>(&node.operation))
-    return scan->source.columns == table.columns;
-  return std::ranges::any_of(node.children,
-                             [&](const PlanNode& child) { return ScansTable(child, table); });
-}
-
 // Moves each target of `locks` that `root` scans below a Limit to just below the innermost one.
 void MoveLocksBelowLimits(PlanNode& root, LockRows& locks) {
   for (PlanNode& child : root.children) MoveLocksBelowLimits(child, locks);
-  if (!std::holds_alternative<Limit>(root.operation)) return;
+  const auto* limit = std::get_if<Limit>(&root.operation);
+  if (limit == nullptr || limit->is_security_barrier) return;
   const auto is_scanned = [&](const LockRows::Target& target) {
     return ScansTable(root, target.table);
   };
@@ -280,11 +289,11 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
                            "{} cannot be applied to \"{}\", which reads no table directly",
                            GetLockName(clause), name.name);
       }
-      RETURN_IF_ERROR(AddLockTargets(clause, range->lock_info, locks));
+      RETURN_IF_ERROR(AddLockTargets(clause, range->lock_info, locks, output.plan));
     }
     if (!clause.tables.empty()) continue;
     for (const Range& range : scope.ranges) {
-      RETURN_IF_ERROR(AddLockTargets(clause, range.lock_info, locks));
+      RETURN_IF_ERROR(AddLockTargets(clause, range.lock_info, locks, output.plan));
     }
   }
   if (!locks.targets.empty()) {

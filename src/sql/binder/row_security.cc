@@ -39,16 +39,20 @@ bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const
   return table.has_row_security && !(table.forces_row_security ? IsSuperuser(catalog_, *access_) : HasRole(catalog_, *access_, table.owner));
 }
 
+ExpressionPtr StatementBinder::BuildPolicyCondition(const TableReference& source, Privilege command, bool reads_columns) const {
+  if (!IsSubjectToRowSecurity(*source.table)) return nullptr;
+  const PolicyCombiner policies{catalog_, *access_, *source.table};
+  return SubstituteColumns(policies.Combine(command, /*is_new_row=*/false, reads_columns), statement_.MakeReferences(source.columns));
+}
+
 Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode& plan) const {
   if (!plan.children.empty()) return HideRows(command, reads_columns, plan.children[0]);
   const TableReference& source = std::get<TableScan>(plan.operation).source;
-  const TableDefinition& table = *source.table;
-  if (!IsSubjectToRowSecurity(table)) return {};
-  if (access_->is_dumping)
-    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", table.name);
-  const ExpressionPtr condition = PolicyCombiner{catalog_, *access_, table}.Combine(command, /*is_new_row=*/false, reads_columns);
-  Filter filter{SubstituteColumns(condition, statement_.MakeReferences(source.columns))};
-  AddParent(plan, std::move(filter));
+  ExpressionPtr condition = BuildPolicyCondition(source, command, reads_columns);
+  if (condition == nullptr) return {};
+  if (!access_->allows_row_security)
+    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", source.table->name);
+  AddParent(plan, Filter{std::move(condition)});
   AddParent(plan, Limit{.is_security_barrier = true});
   return {};
 }

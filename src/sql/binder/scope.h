@@ -54,6 +54,7 @@ struct LockableTable {
   TableReference reference;
   bool is_nullable = false;
   bool is_permitted = false;
+  ExpressionPtr update_policy;  // Null if row-level security does not apply.
 };
 
 struct LockInfo {

@@ -25,6 +25,7 @@ struct AccessContext {
   bool is_restoring = false;  // check_function_bodies is off, as in the output of pg_dump.
   bool is_dumping =
       false;  // row_security is off and search_path is empty, as in pg_dump's session.
+  bool allows_row_security = true;  // The setting row_security.
 
   bool operator==(const AccessContext&) const = default;
 };

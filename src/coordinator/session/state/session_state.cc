@@ -95,8 +95,8 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
     access_.database_name = identity.database;
     access_.is_restoring = *access_source_->GetText("check_function_bodies") == "off";
-    access_.is_dumping =
-        access_.search_path.empty() && *access_source_->GetText("row_security") == "off";
+    access_.allows_row_security = *access_source_->GetText("row_security") != "off";
+    access_.is_dumping = access_.search_path.empty() && !access_.allows_row_security;
   }
   return access_;
 }
