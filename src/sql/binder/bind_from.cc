@@ -191,7 +191,9 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
           {column.is_dropped ? "" : column.name, MakeColumn(table.columns[position], column.type)});
       output.columns.back().collation = {FindCollationId(column.collation)};
     }
-    output.lock_info.tables = {{table, false, true, BuildPolicyCondition(table, kUpdatePrivilege, /*reads_columns=*/false)}};
+    output.lock_info.tables = {
+        {table, false, true,
+         BuildPolicyCondition(table, kUpdatePrivilege, /*reads_columns=*/false)}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
     RETURN_IF_ERROR(HideRows(kSelectPrivilege, /*reads_columns=*/false, output.plan));
@@ -279,7 +281,8 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
     return error;
   }
   RETURN_IF_ERROR(Materialize(scope, output));
-  if (view != nullptr && view->is_security_barrier) AddParent(output.plan, Limit{.is_security_barrier = true});
+  if (view != nullptr && view->is_security_barrier)
+    AddParent(output.plan, Limit{.is_security_barrier = true});
   if (relation.sequence != nullptr) return {};
   const auto& columns = view != nullptr ? view->columns : relation.virtual_table->columns;
   for (size_t index = 0; index < std::min(columns.size(), output.columns.size()); ++index) {

@@ -155,8 +155,11 @@ Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQ
   AddTargetRange(scope, insert->target);
   RETURN_IF_ERROR(BindReturning(scope, node, output));
   RETURN_IF_ERROR(CheckTargetReads(table, insert->target.columns));
-  const bool has_conflict_target = node.on_conflict && (!node.on_conflict->target.empty() || !node.on_conflict->constraint_name.empty());
-  AddPolicyChecks(table.has_row_security && (has_conflict_target || IsAnyUsed(insert->target.columns)), insert->target, insert->on_conflict ? &*insert->on_conflict : nullptr);
+  const bool has_conflict_target = node.on_conflict && (!node.on_conflict->target.empty() ||
+                                                        !node.on_conflict->constraint_name.empty());
+  AddPolicyChecks(
+      table.has_row_security && (has_conflict_target || IsAnyUsed(insert->target.columns)),
+      insert->target, insert->on_conflict ? &*insert->on_conflict : nullptr);
   AddParent(output.plan, std::move(*insert));
   return {};
 }
@@ -403,7 +406,8 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   ASSIGN_OR_RETURN(insert.target, BindTarget(scope, {.table = copy.table}, kInsertPrivilege));
   ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*insert.target.table, copy));
   if (IsSubjectToRowSecurity(*insert.target.table))
-    return MakeError(sql_state::kFeatureNotSupported, "COPY FROM not supported with row-level security");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "COPY FROM not supported with row-level security");
   if (copy.is_backup) {
     auto target = std::make_shared<TableDefinition>(*insert.target.table);
     target->is_restore_target = true;

@@ -106,7 +106,8 @@ Status StatementBinder::BindDelete(Scope& scope, const ast::Delete& node, BoundQ
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   AddParent(output.plan, Delete{target});
   RETURN_IF_ERROR(BindReturning(scope, node, output));
-  RETURN_IF_ERROR(HideRows(kDeletePrivilege, target.table->has_row_security && IsAnyUsed(target.columns), output.plan));
+  RETURN_IF_ERROR(HideRows(
+      kDeletePrivilege, target.table->has_row_security && IsAnyUsed(target.columns), output.plan));
   return CheckTargetReads(*target.table, target.columns);
 }
 
@@ -121,7 +122,8 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   RETURN_IF_ERROR(BindReturning(scope, node, output));
   scope.ranges[0].columns = std::move(old_columns);
   ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
-  const bool reads_columns = table.has_row_security && (IsAnyUsed(target.columns) || IsAnyUsed(new_columns));
+  const bool reads_columns =
+      table.has_row_security && (IsAnyUsed(target.columns) || IsAnyUsed(new_columns));
   RETURN_IF_ERROR(HideRows(kUpdatePrivilege, reads_columns, output.plan));
   AddPolicyChecks(reads_columns, target, /*conflict=*/nullptr);
   AddParent(output.plan, Update{target, std::move(assignments), new_columns});

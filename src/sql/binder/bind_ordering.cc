@@ -58,7 +58,8 @@ void ApplyUpdatePolicy(const LockableTable& table, PlanNode& node) {
 }
 
 // A table that several clauses name gets the strongest mode, and NOWAIT before SKIP LOCKED.
-Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks, PlanNode& plan) {
+Status AddLockTargets(const ast::LockingClause& clause, const LockInfo& info, LockRows& locks,
+                      PlanNode& plan) {
   using enum ast::LockingClause::WaitPolicy;
   if (!info.restriction.empty()) return MakeLockRestrictionError(clause, info.restriction);
   for (const LockableTable& table : info.tables) {

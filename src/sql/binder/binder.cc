@@ -24,7 +24,8 @@ Clause GetClause(StoredExpressionKind kind) {
   // In the order of StoredExpressionKind.
   static constexpr std::string_view kNames[] = {
       "check constraints", "DEFAULT expressions", "column generation expressions",
-      "index expressions", "index predicates",    "transform expressions", "policy expressions"};
+      "index expressions", "index predicates",    "transform expressions",
+      "policy expressions"};
   return {kNames[static_cast<size_t>(kind)], 0};
 }
 

@@ -10,22 +10,31 @@ struct PolicyCombiner {
   ExpressionPtr Combine(Privilege command, bool is_new_row, bool reads_columns) const {
     std::vector<ExpressionPtr> alternatives;
     std::vector<ExpressionPtr> requirements;
-    const auto includes_role = [&](const std::string& role) { return role == kPublicRole || HasRole(catalog, access, role); };
+    const auto includes_role = [&](const std::string& role) {
+      return role == kPublicRole || HasRole(catalog, access, role);
+    };
     for (const PolicyDefinition& policy : table.policies) {
       const ExpressionPtr& condition = is_new_row && policy.check ? policy.check : policy.condition;
-      if (condition != nullptr && (policy.command == "all" || policy.command == kPrivilegeNames[std::countr_zero<unsigned>(command)]) &&
+      if (condition != nullptr &&
+          (policy.command == "all" ||
+           policy.command == kPrivilegeNames[std::countr_zero<unsigned>(command)]) &&
           std::ranges::any_of(policy.roles, includes_role))
         (policy.is_permissive ? alternatives : requirements).push_back(condition);
     }
     requirements.push_back(MakeOr(std::move(alternatives)));
-    if (reads_columns) requirements.push_back(Combine(kSelectPrivilege, /*is_new_row=*/false, /*reads_columns=*/false));
+    if (reads_columns)
+      requirements.push_back(
+          Combine(kSelectPrivilege, /*is_new_row=*/false, /*reads_columns=*/false));
     return MakeAnd(std::move(requirements));
   }
 
   // The same, but it fails instead of yielding FALSE or NULL.
   ExpressionPtr Enforce(Privilege command, bool is_new_row, bool reads_columns) const {
-    return MakeCall({FindOverloads(kEnforcePolicyFunctionName).front(), {TypeId::kBool, TypeId::kText}, TypeId::kBool},
-                    {Combine(command, is_new_row, reads_columns), MakeConstant(Value::FromString(table.name), TypeId::kText)});
+    return MakeCall({FindOverloads(kEnforcePolicyFunctionName).front(),
+                     {TypeId::kBool, TypeId::kText},
+                     TypeId::kBool},
+                    {Combine(command, is_new_row, reads_columns),
+                     MakeConstant(Value::FromString(table.name), TypeId::kText)});
   }
 
   const Catalog& catalog;
@@ -36,13 +45,17 @@ struct PolicyCombiner {
 }  // namespace
 
 bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
-  return table.has_row_security && !(table.forces_row_security ? IsSuperuser(catalog_, *access_) : HasRole(catalog_, *access_, table.owner));
+  return table.has_row_security &&
+         !(table.forces_row_security ? IsSuperuser(catalog_, *access_)
+                                     : HasRole(catalog_, *access_, table.owner));
 }
 
-ExpressionPtr StatementBinder::BuildPolicyCondition(const TableReference& source, Privilege command, bool reads_columns) const {
+ExpressionPtr StatementBinder::BuildPolicyCondition(const TableReference& source, Privilege command,
+                                                    bool reads_columns) const {
   if (!IsSubjectToRowSecurity(*source.table)) return nullptr;
   const PolicyCombiner policies{catalog_, *access_, *source.table};
-  return SubstituteColumns(policies.Combine(command, /*is_new_row=*/false, reads_columns), statement_.MakeReferences(source.columns));
+  return SubstituteColumns(policies.Combine(command, /*is_new_row=*/false, reads_columns),
+                           statement_.MakeReferences(source.columns));
 }
 
 Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode& plan) const {
@@ -51,13 +64,16 @@ Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode
   ExpressionPtr condition = BuildPolicyCondition(source, command, reads_columns);
   if (condition == nullptr) return {};
   if (!access_->allows_row_security)
-    return MakeError(sql_state::kInsufficientPrivilege, R"(query would be affected by row-level security policy for table "{}")", source.table->name);
+    return MakeError(sql_state::kInsufficientPrivilege,
+                     R"(query would be affected by row-level security policy for table "{}")",
+                     source.table->name);
   AddParent(plan, Filter{std::move(condition)});
   AddParent(plan, Limit{.is_security_barrier = true});
   return {};
 }
 
-void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const {
+void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target,
+                                      OnConflict* conflict) const {
   if (!IsSubjectToRowSecurity(*target.table)) return;
   const auto table = std::make_shared<TableDefinition>(*target.table);
   const PolicyCombiner policies{catalog_, *access_, *table};
@@ -65,9 +81,14 @@ void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target
   table->update_check = policies.Enforce(kUpdatePrivilege, /*is_new_row=*/true, reads_columns);
   target.table = table;
   if (conflict == nullptr || conflict->assignments.empty()) return;
-  const ExpressionPtr is_visible = SubstituteColumns(policies.Enforce(kUpdatePrivilege, /*is_new_row=*/false, reads_columns), statement_.MakeReferences(conflict->existing_columns));
-  conflict->condition = MakeExpression({.kind = ExpressionKind::kCase, .type = TypeId::kBool,
-      .arguments = {is_visible, conflict->condition ? conflict->condition : MakeBoolConstant(true), MakeBoolConstant(false)}});
+  const ExpressionPtr is_visible =
+      SubstituteColumns(policies.Enforce(kUpdatePrivilege, /*is_new_row=*/false, reads_columns),
+                        statement_.MakeReferences(conflict->existing_columns));
+  conflict->condition = MakeExpression(
+      {.kind = ExpressionKind::kCase,
+       .type = TypeId::kBool,
+       .arguments = {is_visible, conflict->condition ? conflict->condition : MakeBoolConstant(true),
+                     MakeBoolConstant(false)}});
 }
 
 }  // namespace snapshard::sql

@@ -219,7 +219,8 @@ class StatementBinder {
   // row_security.cc. With `reads_columns`, the policies for SELECT apply too.
   bool IsSubjectToRowSecurity(const TableDefinition& table) const;
   // Returns null if row-level security does not apply.
-  ExpressionPtr BuildPolicyCondition(const TableReference& source, Privilege command, bool reads_columns) const;
+  ExpressionPtr BuildPolicyCondition(const TableReference& source, Privilege command,
+                                     bool reads_columns) const;
   // Filters the leftmost leaf of `plan`, which is a TableScan.
   Status HideRows(Privilege command, bool reads_columns, PlanNode& plan) const;
   void AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const;

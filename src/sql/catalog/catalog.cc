@@ -43,7 +43,8 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
     for (const PolicyDefinition& policy : table->policies) {
-      for (const ExpressionPtr& expression : {policy.condition, policy.check}) std::ranges::copy(ListCalledRoutines(expression), std::back_inserter(ids));
+      for (const ExpressionPtr& expression : {policy.condition, policy.check})
+        std::ranges::copy(ListCalledRoutines(expression), std::back_inserter(ids));
     }
     for (const TriggerDefinition& trigger : table->triggers) {
       ids.push_back(trigger.id);  // So that the trigger's ID finds its table.

@@ -294,8 +294,8 @@ struct PolicyDefinition {
   std::string command;  // "all", or the name of a privilege.
   bool is_permissive = true;
   std::vector<std::string> roles;  // Or kPublicRole.
-  ExpressionPtr condition;  // USING, or null.
-  ExpressionPtr check;  // WITH CHECK, or null.
+  ExpressionPtr condition;         // USING, or null.
+  ExpressionPtr check;             // WITH CHECK, or null.
 
   SNAPSHARD_FIELDS(id, name, command, is_permissive, roles, condition, check)
 };
@@ -331,7 +331,7 @@ struct TableDefinition : OwnedObject {
   ObjectId parent_id = 0;                   // Of a partition.
   PartitionBound bound;
   ExpressionPtr partition_condition;  // Derived from the bounds. It is never NULL.
-  bool has_row_security = false;    
+  bool has_row_security = false;
   bool forces_row_security = false;
   std::vector<PolicyDefinition> policies;
   // Not encoded: in the target of a statement, these fail for a new row that its policies reject.

@@ -63,9 +63,9 @@ void VisitStoredExpressions(Table& table, Visitor visit) {
   for (auto& column : table.columns) visit(column.default_value);
   for (auto& check : table.checks) visit(check.condition);
   for (auto& policy : table.policies) {
- visit(policy.condition);
- visit(policy.check);
-}
+    visit(policy.condition);
+    visit(policy.check);
+  }
   for (auto& trigger : table.triggers) visit(trigger.condition);
   for (auto& index : table.indexes) {
     visit(index.predicate);

@@ -293,7 +293,8 @@ class DdlEditor {
 
   // policies.cc
   Status Apply(const ast::PolicyCommand& statement);
-  Status BindPolicyExpression(const TableDefinition& table, const ast::ExpressionPointer& node, ExpressionPtr& expression) const;
+  Status BindPolicyExpression(const TableDefinition& table, const ast::ExpressionPointer& node,
+                              ExpressionPtr& expression) const;
   void RemovePoliciesIf(ObjectId table_id, absl::FunctionRef<bool(const ExpressionPtr&)> predicate);
 
   // extensions.cc

@@ -16,8 +16,11 @@ Status DdlEditor::Apply(const ast::EventTriggerCommand& statement) {
                        statement.name);
     if (statement.new_owner) {  // Every superuser acts as the owner, so none is stored.
       ASSIGN_OR_RETURN(const std::string owner, ResolveRole(*statement.new_owner));
-      if (const RoleDefinition* role = catalog_->FindRole(owner); role == nullptr || role->is_superuser) return {};
-      return MakeError(sql_state::kInsufficientPrivilege, "the owner of an event trigger must be a superuser");
+      if (const RoleDefinition* role = catalog_->FindRole(owner);
+          role == nullptr || role->is_superuser)
+        return {};
+      return MakeError(sql_state::kInsufficientPrivilege,
+                       "the owner of an event trigger must be a superuser");
     }
     Store(routine.id, routine);
     return {};

@@ -5,16 +5,22 @@ namespace snapshard::sql {
 
 Status DdlEditor::Apply(const ast::PolicyCommand& statement) {
   using enum ast::PolicyCommand::Kind;
-  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, ast::ObjectKind::kTable, statement.has_if_exists));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   OpenRelation(statement.table, ast::ObjectKind::kTable, statement.has_if_exists));
   if (!relation.Exists()) return {};
   TableDefinition table = *relation.table;
   auto policy = std::ranges::find(table.policies, statement.name, &PolicyDefinition::name);
   if (statement.kind == kCreate) {
     if (policy != table.policies.end())
-      return MakeError(sql_state::kDuplicateObject, R"(policy "{}" for table "{}" already exists)", statement.name, table.name);
-    policy = table.policies.insert(policy, {AllocateId(), statement.name, statement.command, statement.is_permissive});
+      return MakeError(sql_state::kDuplicateObject, R"(policy "{}" for table "{}" already exists)",
+                       statement.name, table.name);
+    policy = table.policies.insert(
+        policy, {AllocateId(), statement.name, statement.command, statement.is_permissive});
   } else if (policy == table.policies.end()) {
-    return SkipOrFail(statement.has_if_exists, MakeError(sql_state::kUndefinedObject, R"(policy "{}" for table "{}" does not exist)", statement.name, table.name));
+    return SkipOrFail(
+        statement.has_if_exists,
+        MakeError(sql_state::kUndefinedObject, R"(policy "{}" for table "{}" does not exist)",
+                  statement.name, table.name));
   }
   if (statement.check && (policy->command == "select" || policy->command == "delete"))
     return MakeError(sql_state::kSyntaxError, "WITH CHECK cannot be applied to SELECT or DELETE");
@@ -24,7 +30,8 @@ Status DdlEditor::Apply(const ast::PolicyCommand& statement) {
   for (const std::string& name : statement.roles) {
     ASSIGN_OR_RETURN(policy->roles.emplace_back(), name == kPublicRole ? name : ResolveRole(name));
   }
-  if (std::ranges::count(policy->roles, kPublicRole) > 0) policy->roles = {std::string(kPublicRole)};
+  if (std::ranges::count(policy->roles, kPublicRole) > 0)
+    policy->roles = {std::string(kPublicRole)};
   RETURN_IF_ERROR(BindPolicyExpression(table, statement.condition, policy->condition));
   RETURN_IF_ERROR(BindPolicyExpression(table, statement.check, policy->check));
   if (statement.kind == kDrop) table.policies.erase(policy);
@@ -33,14 +40,19 @@ Status DdlEditor::Apply(const ast::PolicyCommand& statement) {
 }
 
 // Leaves `expression` unchanged if `node` is null.
-Status DdlEditor::BindPolicyExpression(const TableDefinition& table, const ast::ExpressionPointer& node, ExpressionPtr& expression) const {
+Status DdlEditor::BindPolicyExpression(const TableDefinition& table,
+                                       const ast::ExpressionPointer& node,
+                                       ExpressionPtr& expression) const {
   if (node == nullptr) return {};
-  ASSIGN_OR_RETURN(expression, BindStoredExpression(*node, StoredExpressionKind::kPolicy, table, GetBindContext()));
+  ASSIGN_OR_RETURN(expression, BindStoredExpression(*node, StoredExpressionKind::kPolicy, table,
+                                                    GetBindContext()));
   ASSIGN_OR_RETURN(expression, ExpressionResolver().CoerceToBoolean(expression, "POLICY"));
-  return CheckExpressionIsRestorable(expression, StoredExpressionKind::kPolicy, table, GetBindContext());
+  return CheckExpressionIsRestorable(expression, StoredExpressionKind::kPolicy, table,
+                                     GetBindContext());
 }
 
-void DdlEditor::RemovePoliciesIf(ObjectId table_id, absl::FunctionRef<bool(const ExpressionPtr&)> predicate) {
+void DdlEditor::RemovePoliciesIf(ObjectId table_id,
+                                 absl::FunctionRef<bool(const ExpressionPtr&)> predicate) {
   TableDefinition table = CopyTable(table_id);
   const auto is_removed = [&](const PolicyDefinition& policy) {
     if (!predicate(policy.condition) && !predicate(policy.check)) return false;

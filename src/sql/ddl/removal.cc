@@ -266,7 +266,8 @@ Status DdlEditor::DropColumn(ObjectId table_id, ColumnPosition position, bool is
 }
 
 void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
-  RemovePoliciesIf(table_id, [&](const auto& expression) { return UsesColumn(expression, position); });
+  RemovePoliciesIf(table_id,
+                   [&](const auto& expression) { return UsesColumn(expression, position); });
   RemoveTriggersIf(table_id, [&](const auto& trigger) { return UsesColumn(trigger, position); });
   for (const ObjectId view_id : ListDependentViews(table_id, position)) RemoveDependent(view_id);
   const auto original = catalog_->GetTable(table_id);

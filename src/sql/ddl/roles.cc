@@ -156,7 +156,10 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
     for (const TableDefinition* table : catalog_->List<TableDefinition>()) {
       for (const PolicyDefinition& policy : table->policies) {
         if (std::ranges::count(policy.roles, name) > 0)
-          return MakeError(sql_state::kDependentObjectsStillExist, R"(role "{}" cannot be dropped because policy {} on table {} depends on it)", name, policy.name, table->name);
+          return MakeError(
+              sql_state::kDependentObjectsStillExist,
+              R"(role "{}" cannot be dropped because policy {} on table {} depends on it)", name,
+              policy.name, table->name);
       }
     }
     DatabaseDefinition database = GetDatabase(*catalog_);

@@ -380,8 +380,11 @@ Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
                           [&](const auto& trigger) { return UsesColumn(trigger, position); }))
     return MakeError(sql_state::kFeatureNotSupported,
                      "cannot alter type of a column used in a trigger definition");
-  if (std::ranges::any_of(table.policies, [&](const auto& policy) { return UsesColumn(policy.condition, position) || UsesColumn(policy.check, position); }))
-    return MakeError(sql_state::kFeatureNotSupported, "cannot alter type of a column used in a policy definition");
+  if (std::ranges::any_of(table.policies, [&](const auto& policy) {
+        return UsesColumn(policy.condition, position) || UsesColumn(policy.check, position);
+      }))
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "cannot alter type of a column used in a policy definition");
   const bool is_generation_input = std::ranges::any_of(
       table.columns, [&](const auto& other) { return UsesColumn(other.default_value, position); });
   if (is_generation_input || !ListDependentViews(table.id, position).empty()) {

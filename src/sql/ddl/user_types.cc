@@ -1,11 +1,11 @@
 // Enums, and what they have in common with domains.
 
-#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 
 #include <algorithm>
 #include <numeric>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/functions/registry.h"
@@ -220,7 +220,9 @@ void DdlEditor::RemoveTypeUses(ObjectId table_id, ObjectId type_id) {
   const auto uses_type = [&](const ExpressionPtr& expression) {
     return UsesType(expression, type_id);
   };
-  RemovePoliciesIf(table_id, [&](const ExpressionPtr& expression) { return uses_type(expression) || std::ranges::count(ListCalledRoutines(expression), type_id) > 0; });
+  RemovePoliciesIf(table_id, [&](const ExpressionPtr& expression) {
+    return uses_type(expression) || std::ranges::count(ListCalledRoutines(expression), type_id) > 0;
+  });
   RemoveTriggersIf(table_id, [&](const auto& trigger) { return uses_type(trigger.condition); });
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition position = 0; position < original->columns.size(); ++position) {

@@ -185,7 +185,8 @@ class SchemaDumper {
     names.reserve(view.columns.size());
     for (const NamedColumn& column : view.columns) names.push_back(QuoteIdentifier(column.name));
     before_.push_back(fmt::format("CREATE VIEW {}{}{} AS {}", FormatName(view),
-                                  FormatColumnList(names), view.is_security_barrier ? " WITH (security_barrier)" : "",
+                                  FormatColumnList(names),
+                                  view.is_security_barrier ? " WITH (security_barrier)" : "",
                                   FormatViewQuery(catalog_, {.search_path = {}}, view)));
     AddAttributes("VIEW", FormatName(view), view);
   }

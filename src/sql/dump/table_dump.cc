@@ -151,8 +151,13 @@ class TableDumper {
 
   void AddPolicy(const PolicyDefinition& policy) {
     std::vector<std::string> roles = policy.roles;
-    for (std::string& role : roles) role = role == kPublicRole || catalog_.FindRole(role) ? QuoteIdentifier(role) : "CURRENT_USER";
-    std::string& text = statements_.after_data.emplace_back(fmt::format("CREATE POLICY {} ON {} AS {} FOR {} TO {}", QuoteIdentifier(policy.name), name_, policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE", policy.command, fmt::join(roles, ", ")));
+    for (std::string& role : roles)
+      role =
+          role == kPublicRole || catalog_.FindRole(role) ? QuoteIdentifier(role) : "CURRENT_USER";
+    std::string& text = statements_.after_data.emplace_back(
+        fmt::format("CREATE POLICY {} ON {} AS {} FOR {} TO {}", QuoteIdentifier(policy.name),
+                    name_, policy.is_permissive ? "PERMISSIVE" : "RESTRICTIVE", policy.command,
+                    fmt::join(roles, ", ")));
     if (policy.condition) text += fmt::format(" USING ({})", Format(policy.condition));
     if (policy.check) text += fmt::format(" WITH CHECK ({})", Format(policy.check));
   }

@@ -390,7 +390,8 @@ class PlanPrinter {
           " requests={} to {}", statistics.request_count,
           DescribeGroups(statistics.groups, state_.coordinator->transaction.GetGroupCount()));
     }
-    return fmt::format(" (actual time={:.3f} ms rows={} loops={}{})", statistics.elapsed_time.count(), statistics.row_count, statistics.run_count,
+    return fmt::format(" (actual time={:.3f} ms rows={} loops={}{})",
+                       statistics.elapsed_time.count(), statistics.row_count, statistics.run_count,
                        requests);
   }
 

@@ -55,10 +55,15 @@ void AddUserTypeFunctions(FunctionSet& set) {
           [](const Value& /*routine*/, const Value& body) { return body; })
       .AcceptNulls()
       .MarkVariadic();
-  set.Add(kEnforcePolicyFunctionName, {kBool, kText}, kBool, [](const Value& is_accepted, std::string_view table_name) -> Result<bool> {
-    if (is_accepted.IsTrue()) return true;
-    return MakeError(sql_state::kInsufficientPrivilege, R"(new row violates row-level security policy for table "{}")", table_name);
-  }).AcceptNulls().MarkVolatile();
+  set.Add(kEnforcePolicyFunctionName, {kBool, kText}, kBool,
+          [](const Value& is_accepted, std::string_view table_name) -> Result<bool> {
+            if (is_accepted.IsTrue()) return true;
+            return MakeError(sql_state::kInsufficientPrivilege,
+                             R"(new row violates row-level security policy for table "{}")",
+                             table_name);
+          })
+      .AcceptNulls()
+      .MarkVolatile();
   set.AddDefinition("enum_first", {kAnyEnum}, kAnyEnum, GetBoundaryLabel<true>)
       .AcceptNulls()
       .MarkStable();

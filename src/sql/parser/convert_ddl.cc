@@ -140,11 +140,18 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
     }
     case T_CreatePolicyStmt: {
       const auto& raw = CastNode<CreatePolicyStmt>(node);
-      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kCreate, raw.policy_name, ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles), ConvertExpression(raw.qual), ConvertExpression(raw.with_check), raw.cmd_name, raw.permissive}, "CREATE POLICY"};
+      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kCreate, raw.policy_name,
+                                 ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles),
+                                 ConvertExpression(raw.qual), ConvertExpression(raw.with_check),
+                                 raw.cmd_name, raw.permissive},
+              "CREATE POLICY"};
     }
     case T_AlterPolicyStmt: {
       const auto& raw = CastNode<AlterPolicyStmt>(node);
-      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kAlter, raw.policy_name, ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles), ConvertExpression(raw.qual), ConvertExpression(raw.with_check)}, "ALTER POLICY"};
+      return {ast::PolicyCommand{ast::PolicyCommand::Kind::kAlter, raw.policy_name,
+                                 ConvertRelationName(*raw.table), false, ConvertRoles(raw.roles),
+                                 ConvertExpression(raw.qual), ConvertExpression(raw.with_check)},
+              "ALTER POLICY"};
     }
     case T_ReindexStmt: {
       const auto& raw = CastNode<ReindexStmt>(node);
@@ -192,7 +199,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
     if (name == "security_barrier") {
       const std::string value = option->arg == nullptr ? "true" : ConvertScalar(option->arg);
       is_security_barrier = value == "true" || value == "on";
-      RefuseIf(!is_security_barrier && value != "false" && value != "off", "this value of security_barrier");
+      RefuseIf(!is_security_barrier && value != "false" && value != "off",
+               "this value of security_barrier");
       continue;
     }
     has_legacy_syntax = true;
@@ -207,7 +215,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
                           .has_or_replace = node.replace,
                           .column_names = ConvertNames(node.aliases),
                           .query = ConvertQuery(node.query),
-                          .has_legacy_syntax = has_legacy_syntax, .is_security_barrier = is_security_barrier,
+                          .has_legacy_syntax = has_legacy_syntax,
+                          .is_security_barrier = is_security_barrier,
                           .has_legacy_nullif = has_legacy_nullif},
           "CREATE VIEW"};
 }
@@ -215,7 +224,8 @@ ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
 ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
   if (node.removeType == OBJECT_POLICY) {
     const auto [table, name] = ConvertMemberName(GetElements(node.objects)[0]);
-    return {ast::PolicyCommand{ast::PolicyCommand::Kind::kDrop, name, table, node.missing_ok}, "DROP POLICY"};
+    return {ast::PolicyCommand{ast::PolicyCommand::Kind::kDrop, name, table, node.missing_ok},
+            "DROP POLICY"};
   }
   if (node.removeType == OBJECT_EXTENSION) {
     RefuseIf(node.behavior == DROP_CASCADE, "DROP EXTENSION with CASCADE");

@@ -42,9 +42,12 @@ std::pair<ast::QualifiedName, std::string> TreeConverter::ConvertMemberName(cons
 
 std::optional<ast::Ddl> TreeConverter::ConvertTriggerDdl(const Node* node) {
   if (node->type == T_CreateTrigStmt) return ConvertCreateTrigger(CastNode<CreateTrigStmt>(node));
-  if (node->type == T_AlterOwnerStmt && CastNode<AlterOwnerStmt>(node).objectType == OBJECT_EVENT_TRIGGER) {
+  if (node->type == T_AlterOwnerStmt &&
+      CastNode<AlterOwnerStmt>(node).objectType == OBJECT_EVENT_TRIGGER) {
     const auto& raw = CastNode<AlterOwnerStmt>(node);
-    return ast::Ddl{ast::EventTriggerCommand{.name = ConvertScalar(raw.object), .new_owner = ConvertRole(*raw.newowner)}, "ALTER EVENT TRIGGER"};
+    return ast::Ddl{ast::EventTriggerCommand{.name = ConvertScalar(raw.object),
+                                             .new_owner = ConvertRole(*raw.newowner)},
+                    "ALTER EVENT TRIGGER"};
   }
   if (node->type == T_CreateEventTrigStmt) {
     const auto& raw = CastNode<CreateEventTrigStmt>(node);

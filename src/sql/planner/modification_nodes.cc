@@ -450,7 +450,8 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
   if (plan.is_order_required) builder.Gather(plan);
   const ColumnSet no_columns;
   builder.AddProjection(plan, values, &no_columns);
-  if (table.insertion_check) builder.AddFilter(plan, {BindToColumns(table.insertion_check, row.columns)});
+  if (table.insertion_check)
+    builder.AddFilter(plan, {BindToColumns(table.insertion_check, row.columns)});
   if (table.FindClusteredIndex() == nullptr) AddRowKey(builder, plan, table, row);
 
   const RowChange change{.table = operation.target.table,

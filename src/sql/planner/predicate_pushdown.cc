@@ -33,9 +33,13 @@ bool IsLeakproof(const Expression& expression) {
   // Even a call without columns could fail only if an earlier condition matches a hidden row.
   if (expression.kind == kConstant || expression.kind == kParameter) return true;
   if (expression.kind == kColumn) return expression.type.id != TypeId::kRecord;
-  constexpr ExpressionKind kKinds[] = {kComparison, kRowComparison, kAny, kArray, kAnd, kOr, kNot, kIsNull, kIsNotNull};
-  return std::ranges::count(kKinds, expression.kind) > 0 && expression.function.definition == nullptr &&
-         std::ranges::all_of(expression.arguments, [](const ExpressionPtr& argument) { return IsLeakproof(*SkipRelabeling(argument)); });
+  constexpr ExpressionKind kKinds[] = {kComparison, kRowComparison, kAny,    kArray,    kAnd,
+                                       kOr,         kNot,           kIsNull, kIsNotNull};
+  return std::ranges::count(kKinds, expression.kind) > 0 &&
+         expression.function.definition == nullptr &&
+         std::ranges::all_of(expression.arguments, [](const ExpressionPtr& argument) {
+           return IsLeakproof(*SkipRelabeling(argument));
+         });
 }
 
 class NodePusher {
@@ -68,7 +72,8 @@ class NodePusher {
     if (limit.is_security_barrier) {
       Conjuncts pushed;
       for (ExpressionPtr& conjunct : std::exchange(conjuncts_, {}))
-        (IsLeakproof(*conjunct) && !MayNeedGuard(*conjunct, analysis_) ? pushed : conjuncts_).push_back(std::move(conjunct));
+        (IsLeakproof(*conjunct) && !MayNeedGuard(*conjunct, analysis_) ? pushed : conjuncts_)
+            .push_back(std::move(conjunct));
       return PushIntoChild(0, std::move(pushed), order_columns_);
     }
     ColumnSet order_columns;

@@ -15,7 +15,9 @@ bool IsPlainInsertion(const RowChange& change) {
   return !change.old_row && !change.arbiter_indexes;
 }
 
-bool HasUpdateCheck(const RowChange& change) { return change.old_row && change.new_row && change.table->update_check; }
+bool HasUpdateCheck(const RowChange& change) {
+  return change.old_row && change.new_row && change.table->update_check;
+}
 
 // These tell whether an InsertionStep inserts the new rows, or their entries in `index`.
 bool DelaysRows(const RowChange& change) {
@@ -328,7 +330,8 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
   const auto add_if_affected = [&](const std::vector<ColumnPosition>& used) {
     if (AffectsColumns(change, used)) positions.insert(positions.end(), used.begin(), used.end());
   };
-  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() || HasTriggerEvents(change) || HasUpdateCheck(change))
+  if (IsPlainInsertion(change) || !ListMovingPositions(change).empty() ||
+      HasTriggerEvents(change) || HasUpdateCheck(change))
     positions = ListAllPositions(table);
   for (const IndexDefinition& index : table.indexes) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
@@ -363,7 +366,9 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
     AddMovedRowId(builder, plan, change);
   if (HasUpdateCheck(change) && !builder.GetForeignKeyPlanner().IsBuildingSteps()) {
     const ExpressionPtr check = BindToColumns(table.update_check, change.new_row->columns);
-    builder.AddFilter(plan, {change.is_update ? MakeConditional(change.is_update, check, MakeBoolConstant(true)) : check});
+    builder.AddFilter(
+        plan, {change.is_update ? MakeConditional(change.is_update, check, MakeBoolConstant(true))
+                                : check});
   }
   for (const IndexDefinition& index : table.indexes) {
     if (change.old_row && NeedsEntryWrites(change, index))

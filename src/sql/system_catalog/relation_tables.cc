@@ -235,7 +235,9 @@ void WriteClasses(RowWriter& writer) {
                                              : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
-{"reloptions", relation.view != nullptr && relation.view->is_security_barrier ? Value::FromArray({Value::FromString("security_barrier=true")}) : Value()},
+         {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
+                            ? Value::FromArray({Value::FromString("security_barrier=true")})
+                            : Value()},
          {"relrowsecurity", table != nullptr && table->has_row_security},
          {"relforcerowsecurity", table != nullptr && table->forces_row_security},
          {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
@@ -356,13 +358,22 @@ void WriteConstraints(RowWriter& writer) {
 }
 
 void WritePolicies(RowWriter& writer) {
-  static const std::map<std::string, std::string> kLetters = {{"all", "*"}, {"select", "r"}, {"insert", "a"}, {"update", "w"}, {"delete", "d"}};
+  static const std::map<std::string, std::string> kLetters = {
+      {"all", "*"}, {"select", "r"}, {"insert", "a"}, {"update", "w"}, {"delete", "d"}};
   for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
     for (const PolicyDefinition& policy : table->policies) {
       Row role_ids;
-      for (const std::string& role : policy.roles) role_ids.push_back(Value::FromInteger(role == kPublicRole ? 0 : GetRoleId(writer.GetCatalog(), role)));
-      writer.AddRow({{"oid", policy.id}, {"polname", policy.name}, {"polrelid", table->id}, {"polcmd", kLetters.at(policy.command)}, {"polpermissive", policy.is_permissive},
-                     {"polroles", Value::FromArray(role_ids)}, {"polqual", FormatTree(writer, *table, policy.condition)}, {"polwithcheck", FormatTree(writer, *table, policy.check)}});
+      for (const std::string& role : policy.roles)
+        role_ids.push_back(
+            Value::FromInteger(role == kPublicRole ? 0 : GetRoleId(writer.GetCatalog(), role)));
+      writer.AddRow({{"oid", policy.id},
+                     {"polname", policy.name},
+                     {"polrelid", table->id},
+                     {"polcmd", kLetters.at(policy.command)},
+                     {"polpermissive", policy.is_permissive},
+                     {"polroles", Value::FromArray(role_ids)},
+                     {"polqual", FormatTree(writer, *table, policy.condition)},
+                     {"polwithcheck", FormatTree(writer, *table, policy.check)}});
     }
   }
 }
