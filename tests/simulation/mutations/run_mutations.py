@@ -42,6 +42,7 @@ SUITES = [
     Suite("random cluster", "simulation_test", "RandomFaultTest.KeepsThePromises"),
     Suite("random archive", "simulation_test", "RandomArchiveTest.*"),
     Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
+    Suite("random SQL", "sql_simulation_test", "RandomParallelReportTest.*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})
 
