@@ -127,8 +127,9 @@ def test_policy_is_rechecked_after_lock_wait(cluster, statement, condition, chan
     url = cluster.get_urls()[0]
     with psycopg.connect(url, autocommit=True) as owner:
         owner.execute("""
-            DROP TABLE IF EXISTS guarded; DROP ROLE IF EXISTS guarded_role; CREATE ROLE guarded_role;
-            CREATE TABLE guarded (id int PRIMARY KEY, tenant int, balance int);
+            DROP TABLE IF EXISTS guarded; DROP ROLE IF EXISTS guarded_role;
+            CREATE ROLE guarded_role;
+            CREATE TABLE guarded (id int PRIMARY KEY, tenant int, balance int NOT NULL);
             INSERT INTO guarded VALUES (1, 1, 1), (2, 1, 1);
             ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
             CREATE POLICY own_rows ON guarded USING (tenant = 1);
@@ -143,4 +144,7 @@ def test_policy_is_rechecked_after_lock_wait(cluster, statement, condition, chan
                     waiter.result(timeout=0.2)
             assert waiter.result().rowcount == 0
             owner.execute("SELECT FROM guarded WHERE id = 2 FOR UPDATE NOWAIT")
+            with pytest.raises(psycopg.errors.NotNullViolation) as violation:
+                tenant.execute("UPDATE guarded SET balance = NULL")
+            assert violation.value.diag.message_detail is None
         owner.execute("DROP TABLE guarded; DROP ROLE guarded_role")

@@ -32,6 +32,9 @@ def run_scenario(listener_url, sender_url):
                           EXCEPTION WHEN OTHERS THEN PERFORM pg_notify('jobs', 'caught'); END $$""")
         with pytest.raises(psycopg.errors.InvalidParameterValue):
             sender.execute("SELECT pg_notify('jobs', repeat('x', 8000))")
+        sender.execute("SELECT pg_notify('jobs', NULL)")
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            sender.execute("SELECT pg_notify(NULL, 'x')")
         listener.pgconn.exec_(b"SELECT pg_sleep(0.1)")
         assert listener.pgconn.notifies() is None
         listener.pgconn.exec_(b"COMMIT")
@@ -56,3 +59,15 @@ def test_listener_that_stays_in_a_transaction_is_disconnected(cluster, connectio
     assert select.select([listener.fileno()], [], [], 30)[0]
     with pytest.raises(psycopg.OperationalError, match="undelivered notifications"):
         listener.execute("COMMIT")
+
+
+def test_failure_of_publishing_coordinator_disconnects_only_listeners(start_cluster):
+    cluster = start_cluster()
+    listener, bystander, sender = cluster.connect(0), cluster.connect(0), cluster.connect(1)
+    listener.execute("LISTEN jobs")
+    sender.execute("NOTIFY jobs, 'first'")
+    receive_until(listener, "first")
+    cluster.kill("coordinator-1")
+    with pytest.raises(psycopg.OperationalError):
+        receive_until(listener, "second")
+    bystander.execute("SELECT 1")

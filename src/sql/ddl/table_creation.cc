@@ -292,7 +292,9 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
   for (size_t index = 0; index < ids.size(); ++index) {
     TableDefinition table = CopyTable(ids[index]);
     RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access, table, kTruncatePrivilege, "table"));
-    AddTruncateTriggers(table);
+    if (std::ranges::count(ids, table.parent_id) == 0) AddTruncateTriggers(table);
+    for (const TableDefinition& partition : table.partitions)
+      AddTruncateTriggers(*catalog_->GetTable(partition.id));
     for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
       if (std::ranges::count(ids, key.table_id) > 0) continue;
       const std::string child = catalog_->GetTable(key.table_id)->name;

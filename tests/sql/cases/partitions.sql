@@ -96,6 +96,12 @@ ${receipt};
 -- let unsupported: insert into jobs values (1) on conflict do nothing ; create trigger t before insert on mail for each row execute function record_origin() ; create table t (a int references reports)
 -- expect: 0A000
 ${unsupported};
+create table months (month int) partition by list (month);
+create table closed_month partition of months default;
+create function reject_change() returns trigger language plpgsql as $$ begin raise 'closed: %', tg_table_name; end $$;
+create trigger guard before truncate on closed_month execute function reject_change();
+truncate months;
+drop table months;
 drop function record_origin cascade;
 drop table accounts, entries, jobs cascade;
 select relname from pg_class where relnamespace = current_schema()::regnamespace;

@@ -95,20 +95,24 @@ void SessionDirectory::PublishNotifications(const SessionRequest& request) {
   for (const uint16_t index : options_.get_coordinator_indexes()) {
     if (index == environment_.node_id.index) continue;
     NotificationLink& peer = notification_links_[index];
-    if (peer.exchange == nullptr) {
-      peer.exchange =
-          std::make_unique<Exchange>([this, index, &peer](std::optional<std::string_view> reply) {
-            if (reply && !peer.unanswered_sizes.empty()) {
-              peer.unanswered_size -= peer.unanswered_sizes.front();
-              peer.unanswered_sizes.pop_front();
-            } else {
-              notification_links_.erase(index);
-            }
-          });
+    if (peer.exchange == nullptr || peer.unanswered_size > kMaxUnansweredSize) {
+      const bool has_lost_requests = !peer.unanswered_sizes.empty();
+      peer = {};
+      peer.exchange = std::make_unique<Exchange>([&peer](std::optional<std::string_view> reply) {
+        if (reply && !peer.unanswered_sizes.empty()) {
+          peer.unanswered_size -= peer.unanswered_sizes.front();
+          peer.unanswered_sizes.pop_front();
+        } else {
+          peer.exchange = nullptr;
+        }
+      });
       peer.exchange->link = environment_.network.Connect(
           {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
+      if (has_lost_requests) {
+        peer.unanswered_sizes.push_back(0);
+        peer.exchange->link->Send(SessionRequest{.kind = SessionRequest::Kind::kNotify});
+      }
     }
-    if (peer.unanswered_size > kMaxUnansweredSize) continue;
     peer.unanswered_size += peer.unanswered_sizes.emplace_back(size);
     peer.exchange->link->Send(request);
   }
@@ -175,12 +179,15 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
 
 void SessionDirectory::AcceptLink(std::unique_ptr<Link> link) {
   const uint64_t exchange_id = next_id_++;
+  const auto is_publisher = std::make_shared<bool>(false);
   auto exchange = std::make_unique<Exchange>([=, this](std::optional<std::string_view> message) {
     const Result<SessionRequest> request = Decode<SessionRequest>(message.value_or(""));
     if (request.IsOk()) {
+      *is_publisher = request->kind == SessionRequest::Kind::kNotify;
       ServeRequest(exchange_id, *request);
     } else {
       exchanges_.erase(exchange_id);
+      if (*is_publisher) ServeRequest(exchange_id, {.kind = SessionRequest::Kind::kNotify});
     }
   });
   link->SetHandler(*exchange);

@@ -144,8 +144,8 @@ class SessionDirectory {
   // Returns the merged replies of the loops that `request` concerns. Destroying the task does not
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
-  // Every loop receives the requests of this one in order, and at most once. A coordinator misses
-  // those that are sent while it is unreachable or far behind.
+  // Every loop receives the requests of this one in order, and at most once. A coordinator that may
+  // have missed some gets a kNotify request without notifications.
   void PublishNotifications(const SessionRequest& request);
 
  private:

@@ -21,6 +21,13 @@ void Session::ApplyChannelCommands() {
 
 void Session::ReceiveNotifications(const SessionRequest& request) {
   if (channels_.empty() || !state_.connection.IsOpen()) return;
+  if (request.notifications.empty()) {
+    channels_.clear();
+    state_.Terminate(MakeError(sql_state::kAdminShutdown,
+                               "terminating connection because notifications from another "
+                               "coordinator may have been lost"));
+    return;
+  }
   for (const auto& [channel, payload] : request.notifications) {
     if (channels_.contains(channel))
       pgwire::WriteNotification(queued_notifications_, request.process_id, channel, payload);

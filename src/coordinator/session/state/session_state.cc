@@ -189,6 +189,9 @@ Error SessionState::RevealRowDetail(Error error) {
   if (!error.row_detail.empty() && block.HasSnapshot()) {
     const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
     if (table != nullptr &&
+        (!table->has_row_security || sql::IsSuperuser(GetCatalog(), GetAccessContext()) ||
+         (!table->forces_row_security &&
+          sql::HasRole(GetCatalog(), GetAccessContext(), table->owner))) &&
         sql::HasPrivilege(GetCatalog(), GetAccessContext(), *table, sql::kSelectPrivilege)) {
       error.detail = std::move(error.row_detail);
     }

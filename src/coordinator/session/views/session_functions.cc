@@ -264,7 +264,7 @@ void RegisterSessionFunctions() {
   };
   for (sql::FunctionDefinition& definition : definitions) {
     definition.is_coordinator_only = true;
-    definition.is_strict = definition.name != "set_config";
+    definition.is_strict &= definition.name != "set_config";
   }
   sql::RegisterFunctions(std::move(definitions));
 }
