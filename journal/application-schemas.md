@@ -33,3 +33,9 @@ The reuse had one bug: `FOR UPDATE` moves its locks below limits, and so below t
 | Read by key | 0.25 | 0.24 | 0.12 | 0.11 |
 | Update by key | 0.58 | 1.15 | 0.17 | 0.11 |
 | Sum | 5.4 | 7.5 | 43.3 | 44.6 |
+
+## Bugs found in a model-run test
+
+- A constraint's error showed the values of a row that a policy hid.
+- `TRUNCATE` of a parent skipped the triggers of its partitions.
+- At READ COMMITTED, a transaction's second statement failed with `XX000` if its AFTER trigger ran a query. `LocksAllReads` searched only the plan's nodes, which do not contain those calls, so the statement started without a snapshot.

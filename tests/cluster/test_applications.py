@@ -23,9 +23,10 @@ def load_script(url, script):
                    text=True)
 
 
-def run_checks(url):
+def run_checks(url, isolation_level=None):
     outcomes = []
     with psycopg.connect(url, autocommit=True) as client:
+        client.isolation_level = isolation_level
         for _, checks in SCRIPTS:
             with client.transaction(force_rollback=True):
                 for statement in checks.splitlines():
@@ -49,6 +50,44 @@ def expected_outcomes(cluster, postgresql_url):
 
 def test_original_behaves_as_in_postgresql(cluster, expected_outcomes):
     assert run_checks(cluster.get_urls()[1]) == expected_outcomes
+
+
+def test_outcomes_at_read_committed(cluster, expected_outcomes):
+    level = psycopg.IsolationLevel.READ_COMMITTED
+    assert run_checks(cluster.get_urls()[0], level) == expected_outcomes
+
+
+@pytest.mark.parametrize("trigger", [
+    "TRIGGER counting BEFORE INSERT ON counted FOR EACH ROW",
+    "TRIGGER counting AFTER INSERT ON counted FOR EACH ROW",
+    "TRIGGER counting BEFORE INSERT ON counted",
+    "TRIGGER counting AFTER INSERT ON counted",
+    "CONSTRAINT TRIGGER counting AFTER INSERT ON counted INITIALLY DEFERRED FOR EACH ROW",
+])
+def test_concurrent_triggers_at_read_committed(cluster, connection, trigger):
+    connection.execute(f"""
+        SET search_path = public;
+        CREATE TABLE counted (id serial PRIMARY KEY);
+        CREATE TABLE counters (id int PRIMARY KEY, row_count int);
+        INSERT INTO counters VALUES (1, 0);
+        CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE counters SET row_count = row_count + 1 WHERE id = 1; RETURN new; END $$;
+        CREATE {trigger} EXECUTE FUNCTION count_row()""")
+
+    def insert_rows(client_index):
+        with cluster.connect(client_index % 2) as client:
+            client.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+            for _ in range(10):
+                with client.transaction():
+                    client.execute("INSERT INTO counted DEFAULT VALUES")
+                    client.execute("INSERT INTO counted DEFAULT VALUES")
+
+    try:
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(insert_rows, range(4)))
+        assert connection.execute("SELECT row_count FROM counters").fetchone() == (80,)
+    finally:
+        connection.execute("DROP TABLE counted, counters; DROP FUNCTION count_row")
 
 
 def test_restored_backup_survives_failovers(cluster, expected_outcomes, start_cluster, tmp_path):

@@ -135,6 +135,7 @@ bool TestAllRoots(const ExecutablePlan& plan, const auto& predicate) {
 }  // namespace
 
 bool LocksAllReads(const ExecutablePlan& plan) {
+  if (!plan.triggers.calls.empty()) return false;  // A trigger may run any query.
   return plan.acquires_locks && plan.fallback == nullptr && TestAllRoots(plan, LocksAllScans);
 }
 
