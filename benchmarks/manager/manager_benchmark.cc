@@ -88,7 +88,7 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   StreamNetwork network_;
   NodeEnvironment environment_;
-  coordinator::SnapshotCache snapshots_;
+  coordinator::SnapshotCache snapshots_{/*initial_group_count=*/1};
   coordinator::ManagerProxy proxy_;
   std::vector<TransactionStart> held_;
   Measurement measurement_;

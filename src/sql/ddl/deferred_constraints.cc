@@ -113,9 +113,11 @@ Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
   for (const TriggerEvent& event : checks.GetEvents()) {
     const ObjectId id = event.trigger.check->table_id;
     if (event.firing_number != 0 || before.GetTable(id) == after.GetTable(id)) continue;
-    return Error{.code = sql_state::kObjectInUse,
-                 .message = fmt::format(R"(cannot change "{}" because it has pending trigger events)", before.GetTable(id)->name),
-                 .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
+    return Error{
+        .code = sql_state::kObjectInUse,
+        .message = fmt::format(R"(cannot change "{}" because it has pending trigger events)",
+                               before.GetTable(id)->name),
+        .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
   }
   for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
     const auto key = FindKey(after, check);
