@@ -162,10 +162,42 @@ TEST_P(LockHandoverTest, ScanOfTheOwnWriteWaits) {
                     "201;SELECT 1;Z;");
 }
 
-TEST_P(LockHandoverTest, CheckAfterALockSeesTheHead) {
+TEST_P(LockHandoverTest, OtherSessionSeesTheHeadAfterALockingRead) {
   StartHead(kLock);
   const auto client = BeginTransaction();
-  EXPECT_EQ(TryQuery(*client, kLock), "100;SELECT 1;Z;");
+  ExpectWaitForHead(*client, kLock, "100;SELECT 1;Z;", "100;SELECT 1;Z;");
+  EXPECT_EQ(client_->RunQuery("SELECT count(*) FROM entries"),
+            GetParam() ? "1;SELECT 1;Z;" : "0;SELECT 1;Z;");
+}
+
+TEST_P(LockHandoverTest, LockingReadInTheModeOfAnUpdateWaits) {
+  StartHead(kLock);
+  ExpectWaitForHead(*BeginTransaction(), "SELECT 1 FROM accounts WHERE id = 1 FOR NO KEY UPDATE",
+                    "1;SELECT 1;Z;", "1;SELECT 1;Z;");
+}
+
+TEST_P(LockHandoverTest, LockingReadAfterAnUpdateWaitsForAHeadWithoutAWrite) {
+  StartHead(kLock);
+  ExpectWaitForHead(*StartSuccessor(1), "SELECT 1 FROM accounts WHERE id = 1 FOR SHARE",
+                    "1;SELECT 1;Z;", "1;SELECT 1;Z;");
+}
+
+TEST_P(LockHandoverTest, DeleteWaitsForAHeadWithoutAWrite) {
+  StartHead(kLock);
+  ExpectWaitForHead(*BeginTransaction(), "DELETE FROM accounts WHERE id = 1 RETURNING id",
+                    "1;DELETE 1;Z;", "1;DELETE 1;Z;");
+}
+
+TEST_P(LockHandoverTest, LockingSubqueryOfAnUpdateWaits) {
+  StartHead(kLock);
+  ExpectWaitForHead(*BeginTransaction(),
+                    fmt::format("UPDATE accounts SET balance = ({}) WHERE id = 1", kLock), kUpdated,
+                    kUpdated);
+}
+
+TEST_P(LockHandoverTest, CheckAfterAnUpdateSeesTheHead) {
+  StartHead(kLock);
+  const auto client = StartSuccessor(1);
   EXPECT_EQ(TryQuery(*client, "INSERT INTO entries VALUES (1)"), "INSERT 0 1;Z;");
   ExpectWaitForHead(*client, "SELECT count(*) FROM entries", "2;SELECT 1;Z;", "1;SELECT 1;Z;");
 }

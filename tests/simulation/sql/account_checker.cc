@@ -74,7 +74,7 @@ class AccountChecker {
  private:
   struct Locker {
     const TransactionRecord* transaction = nullptr;
-    StatementType lock_type = kLockAccountExclusive;
+    const StatementRecord* lock = nullptr;
     const StatementRecord* next_statement = nullptr;
   };
 
@@ -118,7 +118,7 @@ class AccountChecker {
     if (IsCommittedLock(transaction, record)) {
       const size_t next_index = std::min(statement_index + 1, transaction.statements.size() - 1);
       lockers_[statement.filter.low].push_back(
-          {&transaction, statement.type, &transaction.statements[next_index]});
+          {&transaction, &record, &transaction.statements[next_index]});
     }
     if (statement.type < kReadAccounts || statement.type >= kUpdateAccounts ||
         !record.result.IsCompleted())
@@ -188,23 +188,32 @@ class AccountChecker {
     return order_.RequireCommitOrder(reader, next_writer, next_token);
   }
 
-  // Of two writers with conflicting locks on an account, one sees the other.
-  Status CheckExclusiveLocks() const {
+  Status CheckExclusiveLocks() {
     for (const auto& [account_id, lockers] : lockers_) {
-      for (const auto& [first, first_type, first_read] : lockers) {
-        for (const auto& [second, second_type, second_read] : lockers) {
-          if (first == second || first_type == kLockAccountShared ||
-              order_.GetVisibility(*first_read, *second) != false ||
-              order_.GetVisibility(*second_read, *first) != false) {
-            continue;
-          }
-          return MakeViolation(
-              "lock: T{} and T{} both locked account {} and committed, but neither saw the other",
-              first->number, second->number, account_id);
+      for (const Locker& first : lockers) {
+        for (const Locker& second : lockers) {
+          if (first.transaction != second.transaction &&
+              (first.lock->statement.type == kLockAccountExclusive ||
+               second.lock->statement.type == kLockAccountExclusive))
+            RETURN_IF_ERROR(CheckConflictingLocks(account_id, first, second));
         }
       }
     }
     return {};
+  }
+
+  // One of the two transactions sees the other, which has committed before its lock is reported.
+  Status CheckConflictingLocks(int64_t account_id, const Locker& first, const Locker& second) {
+    if (order_.GetVisibility(*first.next_statement, *second.transaction) == false &&
+        order_.GetVisibility(*second.next_statement, *first.transaction) == false) {
+      return MakeViolation(
+          "lock: T{} and T{} both locked account {} and committed, but neither saw the other",
+          first.transaction->number, second.transaction->number, account_id);
+    }
+    if (!first.lock->result.IsCompleted() || !second.lock->result.IsCompleted() ||
+        first.lock->response_event > second.transaction->commit_request_event)
+      return {};
+    return order_.RequireCommitBefore(*first.transaction, second.lock->response_event);
   }
 
   const History& history_;

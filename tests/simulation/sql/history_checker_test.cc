@@ -151,6 +151,30 @@ TEST_P(SqlHistoryTest, ReadCommittedLockReturnsAnUndecidedUpdate) {
   ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
 }
 
+TEST_P(SqlHistoryTest, ReadCommittedLockPrecedesTheCommitOfTheEarlierHolder) {
+  const Step lock = LockAccount(kLockAccountExclusive);
+  TransactionRecord& holder = RequestCommit(Begin({lock, InsertRow(kEntries, kRow1)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  AddRequest(successor, {Select(UpdateAccount(1, 3), lock), InsertRow(kEntries, kRow2)});
+  AddTransaction({ReadRows(kEntries, {})});
+  End(holder);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, Select("3 ", "")), ReadRows(kEntries, {kRow1, kRow2})},
+                "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedDeleteAfterAnUpdateReturnsAnUndecidedRow) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 2), InsertRow(kHolds, kRow1)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  AddRequest(successor, {UpdateAccount(1, 3)});
+  AddRequest(successor, Select<Steps>({}, {DeleteRow(kHolds, kRow1)}));
+  AddTransaction({ReadAccount(1, "")});
+  AddRequest(successor, Select<Steps>({DeleteRow(kHolds, kRow1)}, {}));
+  End(writer);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, "3 2 ")}, "real time");
+}
+
 TEST_P(SqlHistoryTest, ReadCommittedReadMissesTheEarlierWriterOfAnOwnRow) {
   TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1), UpdateAccount(2, 3)}));
   TransactionRecord& successor = BeginReadCommitted();

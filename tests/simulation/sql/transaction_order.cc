@@ -23,27 +23,27 @@ bool IsWholeAndUnanswered(const TransactionRecord& transaction) {
          });
 }
 
+bool IsCompletedReadWithoutLocks(const StatementRecord& record) {
+  const StatementType type = record.statement.type;
+  return record.result.IsCompleted() &&
+         (type == StatementType::kRead || type == StatementType::kReadAccounts);
+}
+
 // The result of a statement that locks what it reads is also right under a later snapshot.
 EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const WriteIndex& writes) {
   // It can still commit, and its snapshot then follows the commits of its rows' earlier writers.
   if (IsWholeAndUnanswered(transaction)) return writes.GetCommitDeadline(transaction);
   for (const StatementRecord& record : transaction.statements) {
-    const StatementType type = record.statement.type;
-    if (record.result.IsCompleted() &&
-        (type == StatementType::kRead || type == StatementType::kReadAccounts)) {
-      return record.response_event;
-    }
+    if (IsCompletedReadWithoutLocks(record)) return record.response_event;
   }
   return transaction.end_event;
 }
 
-// A READ COMMITTED statement can return while the earlier holders of its transaction's locks
-// commit, if its result is the same under a later snapshot. AccountChecker requires each update
-// that a statement returns to have committed before the response.
+// At READ COMMITTED, an UPDATE of one row can return while the row's earlier holders commit.
+// AccountChecker requires each update that it returns to have committed before the response.
 bool MayPrecedeItsSnapshot(const StatementRecord& record) {
-  const StatementType type = record.statement.type;
-  return !record.result.IsCompleted() ||
-         (type != StatementType::kRead && type != StatementType::kReadAccounts);
+  return record.statement.type == StatementType::kUpdateAccounts &&
+         record.statement.written_rows.size() == 1 && record.result.status.IsOk();
 }
 
 }  // namespace
@@ -56,11 +56,16 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
       instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
       continue;
     }
+    // The snapshots are ordered, so a late one delays those of the next statements.
+    bool is_snapshot_late = false;
     for (const StatementRecord& record : transaction.statements) {
-      instants_.push_back(
-          {record.request_event, record.result.is_lost || MayPrecedeItsSnapshot(record)
-                                     ? GetEndDeadline(transaction, writes)
-                                     : record.response_event});
+      is_snapshot_late = MayPrecedeItsSnapshot(record) ||
+                         (is_snapshot_late && !IsCompletedReadWithoutLocks(record));
+      instants_.push_back({record.request_event, record.result.is_lost || is_snapshot_late
+                                                     ? GetEndDeadline(transaction, writes)
+                                                     : record.response_event});
+      if (!record.result.is_lost && !MayPrecedeItsSnapshot(record))
+        instants_.back().visible_commit_deadline = record.response_event;
       if (&record != &transaction.statements.front())
         CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
     }
@@ -79,6 +84,8 @@ Status TransactionOrder::RequireVisibility(const StatementRecord& reader,
                                            Token token) {
   if (reader.transaction_number == writer.number || GetVisibility(reader, writer) == is_visible)
     return {};
+  const auto deadline = instants_[GetSnapshotIndex(reader)].visible_commit_deadline;
+  if (is_visible && deadline) RETURN_IF_ERROR(RequireCommitBefore(writer, *deadline));
   visibilities_[{GetSnapshotIndex(reader), writer.number}] = is_visible;
   return AddEdge(is_visible ? Edge{GetCommitIndex(writer), GetSnapshotIndex(reader), token}
                             : Edge{GetSnapshotIndex(reader), GetCommitIndex(writer), token});

@@ -50,6 +50,8 @@ class TransactionOrder {
     std::pair<EventNumber, uint32_t> earliest_time{request_event, 0};
     std::optional<Edge> critical_edge;  // The one that has determined earliest_time.
     std::vector<Edge> outgoing_edges;
+    // Each commit that the result of its statement reveals precedes this event.
+    std::optional<EventNumber> visible_commit_deadline;
   };
 
   size_t GetSnapshotIndex(const StatementRecord& reader) const {
