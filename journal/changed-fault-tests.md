@@ -53,3 +53,17 @@ A model-labelled review, by a reviewer who wrote neither the four replacements n
 | The fixture of `OrderedLockTest` (30746eb7); `PrefetchIds`; `mutations.toml` | As strict. Existing tests keep their round trip and their 60 clients. One mutation went with `LockRelease::kWithoutPrepare`. The rest follows moved code | Read only |
 
 A third model-labelled review read the two added assertions (e2526017), and found the test stricter with them. Unlike its first version, it still accepts up to 9 of 20 trials that commit instead of timing out.
+
+## The snapshot of DDL before the first query
+
+SQL seed 618300 of c679a68f failed with an isolation cycle. T41 dropped a constraint and rolled that back to a savepoint. T178 then dropped it, updated an account and committed, while
+T41's first query, an update of that account, waited for the table and then succeeded. [The manual](../docs/locks.md#locks-and-the-snapshot) has allowed that since before 67159d07: DDL is no query, and a first
+query that waits for a table takes a new snapshot. All of T41's rows came from one snapshot. The checker was wrong to give the DDL the same one.
+
+| Option | Verdict |
+|---|---|
+| Fix the snapshot at the DDL, as PostgreSQL does | A migration would get `40001` whenever it waits for its second table |
+| Give all DDL its own snapshot in the checker | Would no longer check that the first query otherwise keeps it |
+| Its own snapshot only before the first query, and only if further DDL or a lock follows, or another transaction with a table lock overlaps that query | Chosen. It also precedes the DDL's response, which was not checked before, and the queries' snapshot |
+
+Four pairs of an accepted and a rejected history cover these conditions.

@@ -46,7 +46,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 - No suite of the mutation run detects five of its 156 entries: "A member that lost committed entries elects no log without them", "A counter operation depends on its owner's definition",
   "An online build that loses a deadlock releases its builder's locks", "Index entries are passed on with their row" and "The lost primaries of a waiting request do not end its retries".
-- DDL or a lock before a transaction's first query renews its snapshot, while the SQL simulation's checker assumes one snapshot. That appears to fail seed 618300 of c679a68f.
 
 ## Slower than 45c4b11, each measured at most once on a loaded machine
 

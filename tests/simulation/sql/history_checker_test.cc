@@ -52,6 +52,13 @@ Step ReadRows(Table table, const std::vector<Row>& rows, Filter filter = {}) {
   return step;
 }
 
+Steps DropAndRollBack(const SchemaObject& object) {
+  return {{{.text = "SAVEPOINT s", .type = kSavepoint}},
+          {object.MakeDrop()},
+          {{.text = "ROLLBACK TO s", .type = kRollBackToSavepoint}}};
+}
+
+constexpr SchemaObject kConstraint{SchemaObject::Type::kCheck, kAccounts, 3};
 constexpr Row kRow1{1, 0, 1};
 constexpr Row kRow2{2, 1, 2};  // Can be a child of kRow1.
 
@@ -146,6 +153,48 @@ TEST_P(SqlHistoryTest, ReadCommittedStatementFailsOnAConcurrentUpdate) {
   AddRequest(writer, {update});
   End(writer);
   ExpectVerdict({ReadAccount(1, "")}, "unexpected error");
+}
+
+TEST_P(SqlHistoryTest, SnapshotIsRenewedAfterAQuery) {
+  AddTransaction({{kConstraint.MakeCreate()}});
+  TransactionRecord& updater = Begin(DropAndRollBack(kConstraint));
+  AddRequest(updater, Select<Steps>({}, {ReadAccount(2, "")}));
+  updater.last_request_event = history_.AddEvent();
+  AddTransaction({{kConstraint.MakeDrop()}, UpdateAccount(1, 1)});
+  AddSteps(updater, {UpdateAccount(1, 2)});
+  End(RequestCommit(updater));
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, SnapshotOfDdlIsRenewedWithoutAWaitForATable) {
+  AddTransaction({{kConstraint.MakeCreate()}});
+  TransactionRecord& updater = Begin(DropAndRollBack(kConstraint));
+  const EventNumber early_event = history_.AddEvent();
+  AddTransaction({{kConstraint.MakeDrop()}, UpdateAccount(1, 1)});
+  updater.last_request_event = Select(early_event, history_.AddEvent());
+  AddSteps(updater, {UpdateAccount(1, 2)});
+  End(RequestCommit(updater));
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, SnapshotOfDdlIsRenewedWithoutFurtherDdl) {
+  AddTransaction({{kConstraint.MakeCreate()}});
+  TransactionRecord& updater = Begin(DropAndRollBack(kConstraint));
+  AddTransaction({{kConstraint.MakeDrop()}, UpdateAccount(1, 1)});
+  AddRequest(updater, Select<Steps>({{MakeRewrite(kHolds)}}, {}));
+  AddRequest(updater, {UpdateAccount(1, 2)});
+  End(RequestCommit(updater));
+  ExpectVerdict({ReadAccount(1, "2 1 ")}, "isolation");
+}
+
+TEST_P(SqlHistoryTest, SnapshotOfTheFirstQueryPrecedesThatOfDdl) {
+  TransactionRecord& creator =
+      RequestCommit(Begin({{kConstraint.MakeCreate()}, UpdateAccount(1, 1)}));
+  TransactionRecord& reader = Begin(DropAndRollBack(kConstraint));
+  AddRequest(reader, {ReadAccount(1, Select("1 ", ""))});
+  End(RequestCommit(reader));
+  End(creator);
+  ExpectVerdict({ReadAccount(1, "1 ")}, "isolation");
 }
 
 TEST_P(SqlHistoryTest, LostUpdate) {

@@ -1,6 +1,7 @@
 #include "simulation/sql/transaction_order.h"
 
 #include <algorithm>
+#include <array>
 
 #include "simulation/base_cluster/base_cluster.h"
 
@@ -37,6 +38,31 @@ EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const Writ
   return transaction.end_event;
 }
 
+bool TakesTableLock(const StatementRecord& record) {
+  constexpr std::array kKeywords = {"ALTER ", "CREATE ", "DROP ", "LOCK ", "TRUNCATE "};
+  return std::ranges::any_of(
+      kKeywords, [&](const char* keyword) { return record.statement.text.starts_with(keyword); });
+}
+
+bool IsQuery(const StatementRecord& record) {
+  const StatementType type = record.statement.type;
+  return (type < StatementType::kBegin || type > StatementType::kReleaseSavepoint) &&
+         !TakesTableLock(record);
+}
+
+// Whether another transaction can have held a table lock while `query` ran.
+bool MayWaitForTable(const StatementRecord& query, const History& history,
+                     const WriteIndex& writes) {
+  const EventNumber end_event =
+      query.result.is_lost ? GetEndDeadline(history.transactions[query.transaction_number], writes)
+                           : query.response_event;
+  return std::ranges::any_of(history.transactions, [&](const TransactionRecord& other) {
+    return other.number != query.transaction_number && other.start_event < end_event &&
+           GetEndDeadline(other, writes) > query.request_event &&
+           std::ranges::any_of(other.statements, TakesTableLock);
+  });
+}
+
 }  // namespace
 
 TransactionOrder::TransactionOrder(const History& history, const WriteIndex& writes) {
@@ -45,6 +71,7 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
     instants_.push_back({transaction.commit_request_event, writes.GetCommitDeadline(transaction)});
     if (!transaction.is_read_committed) {
       instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
+      AddDdlSnapshots(transaction, history, writes);
       continue;
     }
     for (const StatementRecord& record : transaction.statements) {
@@ -55,6 +82,27 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
         CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
     }
   }
+}
+
+// Requires: the last instant is the snapshot of the queries of `transaction`.
+void TransactionOrder::AddDdlSnapshots(const TransactionRecord& transaction, const History& history,
+                                       const WriteIndex& writes) {
+  const auto first_query = std::ranges::find_if(transaction.statements, IsQuery);
+  const size_t query_snapshot_index = instants_.size() - 1;
+  for (auto record = transaction.statements.begin(); record != first_query; ++record) {
+    // The result of other DDL does not reveal its snapshot.
+    if (record->statement.type != StatementType::kDrop) continue;
+    const bool is_renewable = std::any_of(std::next(record), first_query, TakesTableLock) ||
+                              (first_query != transaction.statements.end() &&
+                               MayWaitForTable(*first_query, history, writes));
+    if (!is_renewable) continue;
+    ddl_snapshot_indexes_[&*record] = instants_.size();
+    instants_.push_back({transaction.start_event, record->result.is_lost
+                                                      ? GetEndDeadline(transaction, writes)
+                                                      : record->response_event});
+  }
+  for (size_t index = query_snapshot_index + 1; index < instants_.size(); ++index)
+    CHECK_OK(AddEdge({index, index + 1 < instants_.size() ? index + 1 : query_snapshot_index}));
 }
 
 std::string TransactionOrder::DescribeInstant(size_t index) const {

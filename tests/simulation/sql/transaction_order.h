@@ -13,7 +13,9 @@ namespace snapshard::simulation {
 
 // A history keeps promises P1 to P4 if each snapshot and each commit can be given an instant
 // between its request and its response, such that a snapshot contains exactly the commits before
-// it. A READ COMMITTED transaction has one snapshot for each statement, in their order.
+// it. A READ COMMITTED transaction has one snapshot for each statement, in their order. Under
+// snapshot isolation, DDL before the first query has its own if that can have been renewed
+// (docs/locks.md).
 //
 // This class collects the orders of those instants that the reads imply, and keeps the earliest
 // possible time of each. A Require method fails if its order contradicts the earlier ones or real
@@ -53,8 +55,13 @@ class TransactionOrder {
   };
 
   size_t GetSnapshotIndex(const StatementRecord& reader) const {
-    return commit_indexes_[reader.transaction_number] + 1 + reader.snapshot_index;
+    const auto entry = ddl_snapshot_indexes_.find(&reader);
+    return entry != ddl_snapshot_indexes_.end()
+               ? entry->second
+               : commit_indexes_[reader.transaction_number] + 1 + reader.snapshot_index;
   }
+  void AddDdlSnapshots(const TransactionRecord& transaction, const History& history,
+                       const WriteIndex& writes);
   size_t GetCommitIndex(const TransactionRecord& transaction) const {
     return commit_indexes_[transaction.number];
   }
@@ -66,6 +73,7 @@ class TransactionOrder {
 
   std::vector<Instant> instants_;  // The commit of each transaction, followed by its snapshots.
   std::vector<size_t> commit_indexes_;
+  HashMap<const StatementRecord*, size_t> ddl_snapshot_indexes_;
   HashMap<std::pair<size_t, size_t>, bool> visibilities_;
 };
 
