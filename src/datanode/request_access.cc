@@ -195,7 +195,7 @@ bool RequestAccess::RecordHandovers(std::string_view key) {
   if (!handovers.AddPredecessors(*request_.GetTransaction(), key)) return false;
   const SnapshotVersion next_version = request_.GetSnapshot().GetVersion() + 1;
   request_.RequireVersion(key, next_version);
-  return !handovers.ListWriters(key).empty();
+  return true;
 }
 
 Task<Result<RowVersion>> RequestAccess::ReadNewestCommitted(std::string_view key,
@@ -275,7 +275,8 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
       awaited_key.clear();
       continue;
     }
-    if (transaction.FindUncertainWrite(key) != nullptr)
+    if (transaction.HasUndecidedHandover() && transaction.writes.Find(key) != nullptr &&
+        context_.transactions.GetHandovers().AddPredecessors(transaction, key))
       CO_RETURN_IF_ERROR(co_await request_.WaitForHandovers());
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
@@ -283,7 +284,7 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
     }
     if (is_first_lock && request_.CanRunAgain() && RecordHandovers(key)) {
       uncertain_key_ = key;
-      co_return MakeError(sql_state::kInternalError, "the row has undecided writers");
+      co_return MakeError(sql_state::kInternalError, "the row has undecided holders");
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (!newest.undecided_command_id && RespectsNewRowReservations(mode, policy)) {

@@ -61,7 +61,7 @@ class RequestAccess final : public ShardAccess {
   // Ignores the buffered writes and those of undecided holders.
   Task<Result<RowVersion>> ReadNewestCommitted(std::string_view key, std::string& buffer);
   // Returns a key if the run has been stopped at its first lock, because that row has undecided
-  // writers.
+  // holders.
   std::optional<std::string> TakeUncertainKey() { return std::exchange(uncertain_key_, {}); }
 
   // The rest is for cursors, on the loop's thread.
@@ -107,7 +107,7 @@ class RequestAccess final : public ShardAccess {
   // because its result is discarded.
   bool MustResolveWriters(const std::optional<RowVersion>& newest);
   // Records the undecided holders from which the transaction has taken `key` over. Returns whether
-  // one has written it.
+  // there are any.
   bool RecordHandovers(std::string_view key);
   bool IsLockedAgainstWriters(std::string_view key) const;
   // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.

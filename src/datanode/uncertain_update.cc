@@ -106,7 +106,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   };
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const RowVersion committed, co_await access.ReadNewestCommitted(key, buffer));
-  if (writers.empty() || has_writer_ended()) co_return std::nullopt;
+  if (has_writer_ended()) co_return std::nullopt;
 
   const LockMode mode = transactions.GetLocks().FindHolder(key, transaction.owner)->mode;
   UncertainWrite write{.write_index = transaction.writes.GetWriteCount()};
@@ -131,7 +131,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   holder.key_writer_offset = static_cast<int64_t>(transaction.GetId() - committed.key_writer_id);
   holder.predecessor = RowWrite::kUnknownPredecessor;
   CO_RETURN_IF_ERROR(access.Write(key, write.values.back(), bucket));
-  transaction.handover.uncertain_writes.push_back(std::move(write));
+  if (!writers.empty()) transaction.handover.uncertain_writes.push_back(std::move(write));
   co_return std::move(result);
 }
 
