@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/functions/registry.h"
+#include "sql/types/string_codecs.h"
 
 namespace snapshard::sql {
 namespace {
@@ -13,9 +14,9 @@ using enum TypeId;
 
 constexpr std::string_view kFunctionNames =
     "aclcontains aclexplode aclinsert aclremove acosd acosh amvalidate array_fill "
-    "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd current_query currtid2 "
+    "asind asinh atan2d atand atanh bit_count convert corr cosd cot cotd currtid2 "
     "dexp dlog1 dlog10 dround dtrunc factorial get_bit get_current_ts_config getdatabaseencoding "
-    "gin_clean_pending_list hashtext hashtextextended int4inc int8dec int8inc is_normalized "
+    "gin_clean_pending_list int4inc int8dec int8inc is_normalized "
     "isempty json_object json_strip_nulls jsonb_object jsonb_set_lax like loread lower_inc "
     "lower_inf lowrite makeaclitem mxid_age nameconcatoid normalize notlike oidvectortypes "
     "parse_ident point regexp_instr row_security_active satisfies_hash_partition set_bit setseed "
@@ -42,6 +43,9 @@ constexpr std::string_view kImplementationFamilies =
     "jsonb?_(array_element|object_field)(_text)?|jsonb_(concat|delete|delete_path)|"
     "bool_a(ll|ny)true|btequalimage|d(cbrt|pow|sqrt)|(datetime|timedate)_pl|getpgusername|"
     "int2int4_sum|int8(dec|inc)_.*|integer_pl_date|mul_d_interval|multirange_.*|.*_trigger";
+
+// Nearly all functions and operators of such a type are missing.
+bool IsPartlySupported(const Type& type) { return FindStringCodec(type.id) != nullptr; }
 
 // A missing overload of a function that has others.
 struct Overload {
@@ -149,6 +153,7 @@ bool ContainsWord(std::string_view words, std::string_view word) {
 }  // namespace
 
 bool IsMissingFunction(std::string_view name, std::span<const Type> argument_types) {
+  if (name == "get_bit" || std::ranges::any_of(argument_types, IsPartlySupported)) return true;
   if (FindOverloads(name).empty()) {
     static const auto* const families =
         new RE2(fmt::format("{}|{}", kFunctionFamilies, kImplementationFamilies));
@@ -161,6 +166,7 @@ bool IsMissingFunction(std::string_view name, std::span<const Type> argument_typ
 }
 
 bool IsMissingOperator(std::string_view name, std::span<const Type> operand_types) {
+  if (std::ranges::any_of(operand_types, IsPartlySupported)) return true;
   if (operand_types.back().Is(kAclItem)) return ContainsWord("+ - = @> ", name);
   if (operand_types.front().Is(kXid) && operand_types.back().Is(kInt4))
     return ContainsWord("= <> ", name);

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "archive/archive_check.h"
+#include "archive/base_backup_writer.h"
 #include "archive/member_restore.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -35,6 +36,7 @@ class MemoryObjectStore final : public archive::ObjectStore {
     RETURN_IF_ERROR(InjectFailure());
     if (mode == archive::WriteMode::kCreate && objects.contains(key))
       return MakeError(sql_state::kDuplicateObject, "{} exists", key);
+    if (is_full) return MakeError(sql_state::kDiskFull, "the store is full");
     objects[key] = bytes;
     return InjectFailure();
   }
@@ -57,6 +59,7 @@ class MemoryObjectStore final : public archive::ObjectStore {
   }
 
   std::map<std::string, std::string> objects;
+  bool is_full = false;
   uint64_t failure_period = 0;  // One call in this many fails, or none.
 
  private:
@@ -332,6 +335,66 @@ TEST(ArchiveTest, RemovesOnlyWhatTheRetentionDoesNotNeed) {
   EXPECT_TRUE(run.RestoreCluster({.time = PlanRestore(run.archive, {})->time - 19'000'000}).IsOk());
   EXPECT_GT(run.archive.GetDataArchive(0).ListLogRanges()->front().first_index, 100);
   EXPECT_GT(run.archive.GetDataArchive(0).ListManifests()->front().number, 1);
+  EXPECT_EQ(run.ListDefects(), "");
+}
+
+TEST(ArchiveTest, DamagedObjectsStopNeitherBackupsNorRestoresFromAnEarlierOne) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  {
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    cluster.StartWorkload();
+    ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+    cluster.simulation.RunFor(3s);
+    for (const std::string& key : {run.archive.GetRequestKey(), run.archive.GetHeadKey()})
+      run.store.objects.at(key) = "damaged";
+    ASSERT_EQ(*RequestBaseBackup(run.archive), 3);
+    cluster.simulation.RunFor(3s);
+    run.store.objects.at(run.archive.GetManifestKey(3)) = "damaged";
+    FinishSource(cluster, run);
+  }
+  std::vector<Status> defects;
+  const archive::Manifest last_backup = run.archive.ListManifests(&defects)->back();
+  EXPECT_EQ(last_backup.number, 4);
+  EXPECT_EQ(defects.size(), 1);
+  run.CheckLatestPointHasAllTransfers();
+  run.store.objects.at(run.archive.GetChunkKey(last_backup, 0)) = "damaged";
+  EXPECT_THAT(run.RestoreCluster({}).GetStatus().ToString(), HasSubstr("is damaged"));
+  EXPECT_TRUE(run.RestoreCluster({.backup_number = 1}).IsOk());
+}
+
+TEST(ArchiveTest, AStandbyUploadsWhileThePrimaryCannot) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  {
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    cluster.deployment.FindPrimary(GetDataNodeId(0, 0))->GetLoop().HangWorker("archive-log", 1h);
+    cluster.StartWorkload();
+    cluster.simulation.RunFor(3s);
+    FinishSource(cluster, run);
+  }
+  run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(ArchiveTest, AReseededPrimaryCausesNoGapWhileTheArchiveIsFull) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.StartWorkload();
+  cluster.simulation.RunFor(10s);
+  run.store.is_full = true;
+  cluster.simulation.RunFor(10s);
+  const NodeId member = GetDataNodeId(0, 1);
+  cluster.GetNode(member).Kill();
+  cluster.deployment.ReplaceMember(member);
+  cluster.simulation.RunFor(3s);
+  cluster.deployment.FindPrimary(member)->Get<Application>()->GetLog()->AssignPrimary(member.index);
+  cluster.simulation.RunFor(5s);
+  ASSERT_EQ(cluster.deployment.GetState(member), MemberState::kPrimary);
+  for (const uint16_t index : {0, 2})
+    cluster.GetNode(GetDataNodeId(0, index)).GetLoop().HangWorker("archive-log", 1s);
+  run.store.is_full = false;
+  FinishSource(cluster, run);
   EXPECT_EQ(run.ListDefects(), "");
 }
 
