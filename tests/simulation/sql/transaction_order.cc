@@ -1,6 +1,7 @@
 #include "simulation/sql/transaction_order.h"
 
 #include <algorithm>
+#include <array>
 
 #include "simulation/base_cluster/base_cluster.h"
 
@@ -23,27 +24,52 @@ bool IsWholeAndUnanswered(const TransactionRecord& transaction) {
          });
 }
 
+bool IsCompletedReadWithoutLocks(const StatementRecord& record) {
+  const StatementType type = record.statement.type;
+  return record.result.IsCompleted() &&
+         (type == StatementType::kRead || type == StatementType::kReadAccounts);
+}
+
 // The result of a statement that locks what it reads is also right under a later snapshot.
 EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const WriteIndex& writes) {
   // It can still commit, and its snapshot then follows the commits of its rows' earlier writers.
   if (IsWholeAndUnanswered(transaction)) return writes.GetCommitDeadline(transaction);
   for (const StatementRecord& record : transaction.statements) {
-    const StatementType type = record.statement.type;
-    if (record.result.IsCompleted() &&
-        (type == StatementType::kRead || type == StatementType::kReadAccounts)) {
-      return record.response_event;
-    }
+    if (IsCompletedReadWithoutLocks(record)) return record.response_event;
   }
   return transaction.end_event;
 }
 
-// A READ COMMITTED statement can return while the earlier holders of its transaction's locks
-// commit, if its result is the same under a later snapshot. AccountChecker requires each update
-// that a statement returns to have committed before the response.
+// At READ COMMITTED, an UPDATE of one row can return while the row's earlier holders commit.
+// AccountChecker requires each update that it returns to have committed before the response.
 bool MayPrecedeItsSnapshot(const StatementRecord& record) {
+  return record.statement.type == StatementType::kUpdateAccounts &&
+         record.statement.written_rows.size() == 1 && record.result.status.IsOk();
+}
+
+bool TakesTableLock(const StatementRecord& record) {
+  constexpr std::array kKeywords = {"ALTER ", "CREATE ", "DROP ", "LOCK ", "TRUNCATE "};
+  return std::ranges::any_of(
+      kKeywords, [&](const char* keyword) { return record.statement.text.starts_with(keyword); });
+}
+
+bool IsQuery(const StatementRecord& record) {
   const StatementType type = record.statement.type;
-  return !record.result.IsCompleted() ||
-         (type != StatementType::kRead && type != StatementType::kReadAccounts);
+  return (type < StatementType::kBegin || type > StatementType::kReleaseSavepoint) &&
+         !TakesTableLock(record);
+}
+
+// Whether another transaction can have held a table lock while `query` ran.
+bool MayWaitForTable(const StatementRecord& query, const History& history,
+                     const WriteIndex& writes) {
+  const EventNumber end_event =
+      query.result.is_lost ? GetEndDeadline(history.transactions[query.transaction_number], writes)
+                           : query.response_event;
+  return std::ranges::any_of(history.transactions, [&](const TransactionRecord& other) {
+    return other.number != query.transaction_number && other.start_event < end_event &&
+           GetEndDeadline(other, writes) > query.request_event &&
+           std::ranges::any_of(other.statements, TakesTableLock);
+  });
 }
 
 }  // namespace
@@ -54,17 +80,44 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
     instants_.push_back({transaction.commit_request_event, writes.GetCommitDeadline(transaction)});
     if (!transaction.is_read_committed) {
       instants_.push_back({transaction.start_event, GetSnapshotDeadline(transaction, writes)});
+      AddDdlSnapshots(transaction, history, writes);
       continue;
     }
+    // The snapshots are ordered, so a late one delays those of the next statements.
+    bool is_snapshot_late = false;
     for (const StatementRecord& record : transaction.statements) {
-      instants_.push_back(
-          {record.request_event, record.result.is_lost || MayPrecedeItsSnapshot(record)
-                                     ? GetEndDeadline(transaction, writes)
-                                     : record.response_event});
+      is_snapshot_late = MayPrecedeItsSnapshot(record) ||
+                         (is_snapshot_late && !IsCompletedReadWithoutLocks(record));
+      instants_.push_back({record.request_event, record.result.is_lost || is_snapshot_late
+                                                     ? GetEndDeadline(transaction, writes)
+                                                     : record.response_event});
+      if (!record.result.is_lost && !MayPrecedeItsSnapshot(record))
+        instants_.back().visible_commit_deadline = record.response_event;
       if (&record != &transaction.statements.front())
         CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
     }
   }
+}
+
+// Requires: the last instant is the snapshot of the queries of `transaction`.
+void TransactionOrder::AddDdlSnapshots(const TransactionRecord& transaction, const History& history,
+                                       const WriteIndex& writes) {
+  const auto first_query = std::ranges::find_if(transaction.statements, IsQuery);
+  const size_t query_snapshot_index = instants_.size() - 1;
+  for (auto record = transaction.statements.begin(); record != first_query; ++record) {
+    // The result of other DDL does not reveal its snapshot.
+    if (record->statement.type != StatementType::kDrop) continue;
+    const bool is_renewable = std::any_of(std::next(record), first_query, TakesTableLock) ||
+                              (first_query != transaction.statements.end() &&
+                               MayWaitForTable(*first_query, history, writes));
+    if (!is_renewable) continue;
+    ddl_snapshot_indexes_[&*record] = instants_.size();
+    instants_.push_back({transaction.start_event, record->result.is_lost
+                                                      ? GetEndDeadline(transaction, writes)
+                                                      : record->response_event});
+  }
+  for (size_t index = query_snapshot_index + 1; index < instants_.size(); ++index)
+    CHECK_OK(AddEdge({index, index + 1 < instants_.size() ? index + 1 : query_snapshot_index}));
 }
 
 std::string TransactionOrder::DescribeInstant(size_t index) const {
@@ -79,6 +132,8 @@ Status TransactionOrder::RequireVisibility(const StatementRecord& reader,
                                            Token token) {
   if (reader.transaction_number == writer.number || GetVisibility(reader, writer) == is_visible)
     return {};
+  const auto deadline = instants_[GetSnapshotIndex(reader)].visible_commit_deadline;
+  if (is_visible && deadline) RETURN_IF_ERROR(RequireCommitBefore(writer, *deadline));
   visibilities_[{GetSnapshotIndex(reader), writer.number}] = is_visible;
   return AddEdge(is_visible ? Edge{GetCommitIndex(writer), GetSnapshotIndex(reader), token}
                             : Edge{GetSnapshotIndex(reader), GetCommitIndex(writer), token});
