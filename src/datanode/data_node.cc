@@ -39,6 +39,9 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(environment_, options, *this));
     environment_.network.Listen(
         Service::kData, [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
+    environment_.network.Listen(Service::kImport, [this](std::unique_ptr<Link> link) {
+      if (primary_) primary_->AcceptImportLink(std::move(link));
+    });
     return {};
   }
 

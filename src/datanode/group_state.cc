@@ -50,6 +50,7 @@ std::span<const LoggedTransaction::Part> LoggedTransaction::GetPartsAfter(LogInd
 struct GroupState::WriteBackJob {
   std::vector<const WriteSet*> write_sets;  // Consecutive elements of committed_.
   std::vector<Spill> spills;
+  std::vector<StoreEdit> edits;
   std::vector<std::pair<std::string, std::string>> prepares;  // Keys and records.
   std::vector<std::string> obsolete_prepare_keys;
   std::vector<StorageId> dropped_storage_ids;
@@ -93,6 +94,9 @@ Result<GroupState::Progress> GroupState::LoadProgress(bool includes_prepares) co
 
 void GroupState::ResetTo(Progress progress) {
   progress_ = std::move(progress);
+  CacheLayout();
+  stored_index_ = progress_.spill_index;
+  last_edit_index_ = last_tag_index_ = required_edit_index_ = 0;
   shared_horizon_ = progress_.retention.horizon;
   bulk_loads_.ImportLoads(progress_.bulk_loads);
   prepared_.clear();
@@ -121,6 +125,7 @@ void GroupState::Apply(LogIndex index, std::string_view payload) {
     progress_.reported_aborts.clear();
   if (unwritable_size_ > 0 && CountWritableCommits() > 0) unwritable_size_ = 0;
   StartWriteBack();
+  NotifyResizeListener();
 }
 
 void GroupState::ApplyRecord(const PrepareRecord& record) {
@@ -156,6 +161,10 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
     first_spill_indexes_.erase(spill);
   }
   if (applied_index_ > progress_.spill_index && bulk_loads_.IsUndecided(record.transaction_id)) {
+    if (record.is_committed && progress_.resize.hold_index) {
+      progress_.resize.committed_loads.push_back(
+          {applied_index_, bulk_loads_.ExportLoads().at(record.transaction_id).key_range});
+    }
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
     progress_.bulk_load_positions.erase(record.transaction_id);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
@@ -245,6 +254,75 @@ void GroupState::ApplyRecord(const ReportedAbortRecord& record) {
     aborts.erase(aborts.begin(), aborts.begin() + kMaxReportedAbortCount / 2);
   aborts.push_back(record.transaction);
   progress_.reported_abort_index = applied_index_;
+}
+
+void GroupState::ApplyRecord(const LayoutRecord& record) {
+  if (IsReplaying() || record.layout.revision <= layout_->revision) return;
+  if (record.layout.map.version > layout_->map.version)
+    required_edit_index_ = std::max(required_edit_index_, last_tag_index_);
+  QueueEdit({.removes_all_rows = progress_.resize.ApplyLayout(
+                 record.layout, environment_.node_id.group, applied_index_)});
+  CacheLayout();
+}
+
+void GroupState::ApplyRecord(const ImportRecord& record) {
+  if (IsReplaying() || !progress_.resize.AcceptsImport(record)) return;
+  progress_.resize.import_cursors[record.source] = record.cursor;
+  if (record.cursor.state == ImportCursor::State::kComplete) required_edit_index_ = applied_index_;
+  QueueEdit({.rows = std::string(record.rows)});
+}
+
+void GroupState::ApplyRecord(const StoreEditRecord& record) {
+  if (IsReplaying()) return;
+  if (!record.tags.empty()) last_tag_index_ = applied_index_;
+  QueueEdit({std::string(record.rows), std::string(record.tags)});
+}
+
+void GroupState::ApplyRecord(const ExportHoldRecord& record) {
+  if (!IsReplaying()) progress_.resize.AdvanceHold(record.index);
+}
+
+void GroupState::ApplyRecord(const SealRecord& /*record*/) {
+  if (!IsReplaying() && progress_.resize.seal_index == 0)
+    progress_.resize.seal_index = applied_index_;
+}
+
+void GroupState::QueueEdit(StoreEdit edit) {
+  progress_.last_write_index = last_edit_index_ = applied_index_;
+  edits_.push_back(std::move(edit));
+}
+
+void GroupState::CacheLayout() {
+  const GroupId group = environment_.node_id.group;
+  layout_ = progress_.resize.layout != nullptr ? progress_.resize.layout
+                                               : CreateInitialLayout(environment_.group_count);
+  buckets_ = std::make_shared<BucketSet>(layout_->map.ListBuckets(group));
+  old_buckets_ = std::make_shared<BucketSet>(
+      layout_->resize ? layout_->resize->old_map.ListBuckets(group) : BucketSet());
+}
+
+void GroupState::NotifyResizeListener() {
+  if (resize_listener_ && (layout_->resize || last_edit_index_ > stored_index_)) resize_listener_();
+}
+
+bool GroupState::CanServeMap(SnapshotVersion map_version) const {
+  if (map_version > layout_->map.version || stored_index_ < required_edit_index_) return false;
+  return !layout_->IsInPhase(ResizePhase::kSwitched) || map_version < layout_->map.version ||
+         progress_.resize.AreImportsComplete();
+}
+
+LogIndex GroupState::GetLastCommitIndex() const {
+  const auto& loads = progress_.resize.committed_loads;
+  return std::max(committed_.empty() ? 0 : committed_.back()->decision_index,
+                  loads.empty() ? 0 : loads.back().decision_index);
+}
+
+size_t GroupState::ComputeCommitSizeAfter(LogIndex index) const {
+  size_t size = 0;
+  for (auto commit = committed_.rbegin();
+       commit != committed_.rend() && (*commit)->decision_index > index; ++commit)
+    size += (*commit)->size;
+  return size;
 }
 
 void GroupState::RecordWrite() {
@@ -339,7 +417,11 @@ bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {
 bool GroupState::WouldFreeVersions(const CleanupRecord& record) const {
   const SnapshotVersion horizon = progress_.retention.horizon;
   if (record.retention.horizon < horizon) return false;
-  return (record.retention.horizon > horizon && !committed_.empty()) ||
+  const SnapshotVersion map_version = layout_->map.version;
+  const bool permits_purge = layout_->resize &&
+                             progress_.retention.GetOldestVersion() < map_version &&
+                             record.retention.GetOldestVersion() >= map_version;
+  return (record.retention.horizon > horizon && !committed_.empty()) || permits_purge ||
          ReleasesPinnedSnapshot(progress_.retention, record.retention) ||
          !record.dropped_storage_ids.empty();
 }
@@ -352,7 +434,8 @@ void GroupState::RequestFlush() {
 size_t GroupState::CountWritableCommits() const {
   const auto begin = committed_.begin() + static_cast<ptrdiff_t>(submitted_commit_count_);
   const auto first_unwritable = std::find_if(begin, committed_.end(), [&](const auto& transaction) {
-    return transaction->write_set.commit_version > progress_.retention.horizon;
+    return transaction->write_set.commit_version > progress_.retention.horizon ||
+           transaction->decision_index > progress_.resize.hold_index.value_or(applied_index_);
   });
   // Progress::written_index cannot describe a part of an entry's commits.
   auto end = first_unwritable;
@@ -367,7 +450,7 @@ bool GroupState::HasWork() const {
   if (is_installing_) return false;
   // A spill must follow the commits that the primary had stored when it found the keys absent, and
   // precede those that change its rows. A job per entry keeps that order on every member.
-  if (!spills_.empty()) return true;
+  if (!spills_.empty() || !edits_.empty()) return true;
   return job_sizes_.empty() &&
          (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
           !IsEmpty(history_sweep_range_) || needs_history_sweep_ || bulk_loads_.FindSweep());
@@ -384,6 +467,8 @@ void GroupState::StartWriteBack() {
   progress_.bulk_loads = bulk_loads_.ExportLoads();
   job->progress = progress_;
   job->spills = std::exchange(spills_, {});
+  job->edits = std::exchange(edits_, {});
+  for (const StoreEdit& edit : job->edits) job->size += edit.rows.size() + edit.tags.size();
   job->dropped_storage_ids = std::exchange(dropped_storage_ids_, {});
   for (const Spill& spill : job->spills) job->size += spill.rows->size();
   for (const auto& [id, load] : job->progress.bulk_loads)
@@ -487,14 +572,18 @@ void GroupState::AdvanceReplayIndex(WriteBackJob& job) {
 
 Status GroupState::RunWriteBack(WriteBackJob& job) const {
   const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
+  for (const StoreEdit& edit : job.edits) RETURN_IF_ERROR(row_store_.AddTags(edit.tags, *batch));
   RETURN_IF_ERROR(
       row_store_.AddCommits(job.write_sets, job.progress.retention.pinned_snapshots, *batch));
   for (const Spill& spill : job.spills) {
     RowStore::AddSpilledRows(spill.transaction_id, spill.command_id, *spill.rows, *batch);
   }
+  for (const StoreEdit& edit : job.edits) RowStore::AddEdits(edit.rows, *batch);
   for (const StorageId storage_id : job.dropped_storage_ids) {
-    RowStore::AddStorageRemoval(storage_id, *batch);
+    RowStore::AddRangeRemoval(GetStorageRange(storage_id), *batch);
   }
+  if (std::ranges::any_of(job.edits, &StoreEdit::removes_all_rows))
+    RowStore::AddRangeRemoval(GetFullRange(), *batch);
   for (const std::string& key : job.obsolete_prepare_keys) batch->Delete(Keyspace::kMetadata, key);
   for (const auto& [key, record] : job.prepares) batch->Put(Keyspace::kMetadata, key, record);
   batch->Put(Keyspace::kMetadata, kProgressKey, Encode(job.progress));
@@ -514,6 +603,8 @@ Status GroupState::RunSweeps(WriteBackJob& job) const {
 void GroupState::FinishWriteBack(WriteBackJob& job) {
   if (!job.status.IsOk()) return environment_.stop_node(job.status);
   job_sizes_.pop_front();
+  NotifyResizeListener();
+  stored_index_ = job.progress.spill_index;
   if (job.flushes) durable_index_ = job.progress.replay_index;
   if (IsEmpty(history_sweep_range_)) history_sweep_range_ = std::move(job.history_sweep_range);
   if (job.spill_sweep) bulk_loads_.RecordSweep(job.spill_sweep->first, job.spill_sweep->second);

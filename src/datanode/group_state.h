@@ -13,6 +13,7 @@
 
 #include "common/hash_map.h"
 #include "datanode/log_record.h"
+#include "datanode/resize_state.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
@@ -88,7 +89,7 @@ class GroupState {
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
   const RowStore& GetRowStore() const { return row_store_; }
-  const std::shared_ptr<const BucketSet>& GetBuckets() const { return buckets_; }
+
   // The bytes of commits and spills that queue behind the running job, or 0 if the worker is idle.
   // Commits that precede the job and wait for the horizon do not count: they need a new entry.
   size_t GetBacklogSize() const;
@@ -119,6 +120,23 @@ class GroupState {
   const std::vector<QualifiedTransactionId>& GetReportedAborts() const {
     return progress_.reported_aborts;
   }
+
+  const BucketLayout& GetLayout() const { return *layout_; }
+  const ResizeState& GetResizeState() const { return progress_.resize; }
+  // `listener` may be null. It is called after each entry and each write-back during a resize.
+  void SetResizeListener(Function<void()> listener) { resize_listener_ = std::move(listener); }
+  // Whether the group has logged that map or a later one, and has stored all its rows.
+  bool CanServeMap(SnapshotVersion map_version) const;
+  // Returns the tags of the rows that the group serves under the current or the old map.
+  const std::shared_ptr<const BucketSet>& GetBuckets(SnapshotVersion map_version) const {
+    return map_version == layout_->map.version ? buckets_ : old_buckets_;
+  }
+  // The store has the spills, imports and edits up to this index.
+  LogIndex GetStoredIndex() const { return stored_index_; }
+  LogIndex GetLastEditIndex() const { return last_edit_index_; }
+  // Of the last decision among GetCommittedTransactions() and ResizeState::committed_loads, or 0.
+  LogIndex GetLastCommitIndex() const;
+  size_t ComputeCommitSizeAfter(LogIndex index) const;
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;
@@ -167,14 +185,20 @@ class GroupState {
     std::map<TransactionId, HistoryPosition> bulk_load_positions;  // Of the undecided ones.
     std::vector<QualifiedTransactionId> reported_aborts;
     LogIndex reported_abort_index = 0;  // Of the last ReportedAbortRecord.
+    ResizeState resize;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
                            max_committed_id, logged_term, history_position, write_history_position,
-                           bulk_load_positions, reported_aborts, reported_abort_index)
+                           bulk_load_positions, reported_aborts, reported_abort_index, resize)
   };
 
+  struct StoreEdit {
+    std::string rows;
+    std::string tags;
+    bool removes_all_rows = false;
+  };
   struct WriteBackJob;
 
   GroupState(NodeEnvironment& environment, std::unique_ptr<KeyValueStore> store);
@@ -191,6 +215,16 @@ class GroupState {
   void ApplyRecord(const RegistrationRecord& record);
   void ApplyRecord(const HistoryRecord& record);
   void ApplyRecord(const ReportedAbortRecord& record);
+  void ApplyRecord(const LayoutRecord& record);
+  void ApplyRecord(const ImportRecord& record);
+  void ApplyRecord(const StoreEditRecord& record);
+  void ApplyRecord(const ExportHoldRecord& record);
+  void ApplyRecord(const SealRecord& record);
+  // Whether progress_ and the store already reflect the resize records of the applied entry.
+  bool IsReplaying() const { return applied_index_ <= progress_.spill_index; }
+  void QueueEdit(StoreEdit edit);
+  void CacheLayout();
+  void NotifyResizeListener();
   void RecordWrite();
   void QueueSpill(TransactionId transaction_id, CommandId command_id, std::string_view rows);
   void RemoveTransaction(std::unique_ptr<LoggedTransaction> transaction);
@@ -214,8 +248,14 @@ class GroupState {
   std::unique_ptr<KeyValueStore> store_;
   BulkLoadTable bulk_loads_;
   RowStore row_store_;
-  std::shared_ptr<const BucketSet> buckets_ = std::make_shared<BucketSet>(
-      BucketMap::CreateInitial(environment_.group_count).ListBuckets(environment_.node_id.group));
+  std::shared_ptr<const BucketSet> buckets_;
+  std::shared_ptr<const BucketSet> old_buckets_;  // Empty except during a resize.
+  std::shared_ptr<const BucketLayout> layout_;    // Never null.
+  Function<void()> resize_listener_;
+  LogIndex stored_index_ = 0;
+  LogIndex last_edit_index_ = 0;
+  LogIndex last_tag_index_ = 0;
+  LogIndex required_edit_index_ = 0;  // No request runs until the store has this one.
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;
@@ -237,6 +277,7 @@ class GroupState {
   // Work for the next job.
   std::vector<StorageId> dropped_storage_ids_;
   std::vector<Spill> spills_;
+  std::vector<StoreEdit> edits_;
   KeyRange history_sweep_range_;
   bool needs_history_sweep_ = false;  // Of all keys, once the current sweep has ended.
   bool is_flush_requested_ = false;

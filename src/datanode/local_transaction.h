@@ -97,6 +97,7 @@ struct LocalTransaction {
   LockOwner claims;
   HistoryPosition history_position;  // Of its first request. Empty if it is inherited.
   LockRequest lock_request;          // Locking requests run one at a time, so they share this.
+  SnapshotVersion map_version = 0;   // Of its first request.
   WriteBuffer writes;
   MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.

@@ -8,6 +8,8 @@
 
 #include "common/fields.h"
 #include "common/node_id.h"
+#include "datanode/import_cursor.h"
+#include "txn/bucket_layout.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/retention.h"
@@ -92,8 +94,31 @@ struct ReportedAbortRecord {
   SNAPSHARD_FIELDS(transaction)
 };
 
+// Ignored unless it has a higher revision than the last one.
+struct LayoutRecord {
+  BucketLayout layout;
+  SNAPSHARD_FIELDS(layout)
+};
+
+// Purges or tags stored rows.
+struct StoreEditRecord {
+  std::string_view rows;  // As for RowStore::AddEdits().
+  std::string_view tags;  // As for RowStore::AddTags().
+  SNAPSHARD_FIELDS(rows, tags)
+};
+
+// Advances ResizeState::hold_index.
+struct ExportHoldRecord {
+  LogIndex index = 0;
+  SNAPSHARD_FIELDS(index)
+};
+
+// Follows the decision of every transaction that has committed under the old map.
+struct SealRecord {};
+
 using LogRecord =
     std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord,
-                 CommitVersionRecord, RegistrationRecord, HistoryRecord, ReportedAbortRecord>;
+                 CommitVersionRecord, RegistrationRecord, HistoryRecord, ReportedAbortRecord,
+                 LayoutRecord, ImportRecord, StoreEditRecord, ExportHoldRecord, SealRecord>;
 
 }  // namespace snapshard::datanode

@@ -25,7 +25,8 @@ void LogWriter::AppendLazily(const LogRecord& record) {
 
 void LogWriter::EndEntry() {
   if (entry_.empty()) return;
-  log_.Propose(entry_);  // A copy has the exact size, and entry_ keeps its capacity.
+  // A copy has the exact size, and entry_ keeps its capacity.
+  last_index_ = log_.Propose(entry_);
   entry_.clear();
 }
 

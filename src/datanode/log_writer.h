@@ -20,10 +20,12 @@ class LogWriter {
   void Flush() { propose_call_.Schedule(); }
   // Proposes the queued records now, so that the next one starts another entry.
   void EndEntry();
+  LogIndex GetLastIndex() const { return last_index_; }
 
  private:
   ReplicatedLog& log_;
   std::string entry_;
+  LogIndex last_index_ = 0;  // Of the last entry that was proposed.
   DeferredCall propose_call_;
 };
 

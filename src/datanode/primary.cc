@@ -47,9 +47,11 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                            SendDeadlockProbe(link_id, probe);
                          }),
       workers_(workers),
+      resizer_(environment, state, log_writer_, transactions_, workers.move_worker,
+               [this] { heartbeat_sender_.RequestHeartbeat(); }),
       context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
                                   mirror_, fragment_decoder, workers.read_worker,
-                                  workers.scan_worker}),
+                                  workers.scan_worker, resizer_}),
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
           [this](group_protocol::HeartbeatReply reply) { HandleHeartbeatReply(std::move(reply)); }),
@@ -78,20 +80,23 @@ void Primary::HandleSynchronousIndex(LogIndex index) {
 }
 
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {
-  return {.term = context_->term,
-          .unresolved_ids = transactions_.ListUnresolvedIds(),
-          .dropped_through_version = state_.GetDroppedThroughVersion(),
-          .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
-          .applied_index = state_.GetAppliedIndex(),
-          .last_write_index = state_.GetLastWriteIndex(),
-          .logged_term = state_.GetLoggedTerm(),
-          .known_version = state_.GetKnownVersion(),
-          .committed_write_index = state_.GetCommittedWriteIndex(),
-          .max_logged_id = state_.FindMaxLoggedId(),
-          .history_position = context_->history_guard.GetPosition(),
-          .write_history_positions = state_.ListWriteHistoryPositions(),
-          .reported_aborts =
-              is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
+  group_protocol::Heartbeat heartbeat{
+      .term = context_->term,
+      .unresolved_ids = transactions_.ListUnresolvedIds(),
+      .dropped_through_version = state_.GetDroppedThroughVersion(),
+      .decided_before_id = std::min(manager_xmin_, FindMinUndecidedId(state_)),
+      .applied_index = state_.GetAppliedIndex(),
+      .last_write_index = state_.GetLastWriteIndex(),
+      .logged_term = state_.GetLoggedTerm(),
+      .known_version = state_.GetKnownVersion(),
+      .committed_write_index = state_.GetCommittedWriteIndex(),
+      .max_logged_id = state_.FindMaxLoggedId(),
+      .history_position = context_->history_guard.GetPosition(),
+      .write_history_positions = state_.ListWriteHistoryPositions(),
+      .reported_aborts =
+          is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
+  resizer_.CompleteHeartbeat(heartbeat);
+  return heartbeat;
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -122,6 +127,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
+  resizer_.HandleHeartbeatReply(reply);
   ProposeCleanup(std::move(reply));
 }
 
@@ -184,7 +190,7 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
                        std::move(reply.dropped_storage_ids)};
   // A version that is written back after the removal of its storage would stay there forever.
   const auto is_removal_blocked = [&] {
-    return transactions_.IsRestoring() ||
+    return transactions_.IsRestoring() || resizer_.IsImporting() ||
            record.dropped_through_version > record.retention.GetOldestVersion() ||
            std::ranges::any_of(record.dropped_storage_ids, [&](StorageId storage_id) {
              return transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id));

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "datanode/coordinator_link.h"
+#include "datanode/group_resizer.h"
 #include "datanode/heartbeat_sender.h"
 #include "datanode/manager_probe.h"
 #include "datanode/read_workers.h"
@@ -22,6 +23,9 @@ class Primary {
   ~Primary();
 
   void AcceptLink(std::unique_ptr<Link> link);
+  void AcceptImportLink(std::unique_ptr<Link> link) {
+    if (is_registered_) resizer_.AcceptImportLink(std::move(link));
+  }
   void HandleSynchronousIndex(LogIndex index);
   // Whether a read or a slice of a scan has spent kStoreStallTimeout in slow file reads.
   bool HasSlowReads() const;
@@ -49,6 +53,7 @@ class Primary {
   DeadlockDetector deadlock_detector_;
   SnapshotMirror mirror_;
   ReadWorkers& workers_;
+  GroupResizer resizer_;
   std::unique_ptr<PrimaryContext> context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;

@@ -11,6 +11,8 @@
 
 namespace snapshard::datanode {
 
+class GroupResizer;
+
 // The parts of a primary that its links and requests share. Off the loop's thread, a request may
 // use only the row store. A demotion destroys the other parts while the request may still be there.
 struct PrimaryContext {
@@ -24,6 +26,7 @@ struct PrimaryContext {
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
+  GroupResizer& resizer;
   OpenCursors open_cursors;
   HistoryGuard history_guard;
   TransactionId max_xmin = kInvalidTransactionId;  // Of the requests so far.

@@ -15,7 +15,8 @@ struct ReadWorkers {
 
   explicit ReadWorkers(EventLoop& loop)
       : read_worker(loop, {"read", kReadThreadCount}),
-        scan_worker(loop, {"scan", kScanThreadCount, /*is_low_priority=*/true}) {}
+        scan_worker(loop, {"scan", kScanThreadCount, /*is_low_priority=*/true}),
+        move_worker(loop, {"move"}) {}
 
   // These are as in MonitoredWorker, for both workers.
   Duration GetSlowReadTime() const {
@@ -23,12 +24,16 @@ struct ReadWorkers {
   }
   void CallAfterSubmittedJobs(Function<void()> callback) {
     read_worker.CallAfterSubmittedJobs([this, callback = std::move(callback)]() mutable {
-      scan_worker.CallAfterSubmittedJobs(std::move(callback));
+      scan_worker.CallAfterSubmittedJobs([this, callback = std::move(callback)]() mutable {
+        move_worker.CallAfterSubmittedJobs(std::move(callback));
+      });
     });
   }
 
   MonitoredWorker read_worker;
   MonitoredWorker scan_worker;
+  MonitoredWorker
+      move_worker;  // For the scans of a resize, which have a rate limit instead of a low priority.
 };
 
 }  // namespace snapshard::datanode

@@ -19,7 +19,13 @@ Error MakeNotStoredError() {
 
 void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRange range,
                               RowVisitor visitor, Completion done) {
-  if (state_.GetAppliedIndex() < prepared_index || !state_.HasStoredCommitsOf(snapshot)) {
+  const BucketLayout& layout = state_.GetLayout();
+  if (layout.resize || layout.FindMap(snapshot.GetVersion()) == nullptr) {
+    return done(MakeError(sql_state::kObjectInUse,
+                          "groups are being added or removed, or have been since the snapshot"));
+  }
+  if (state_.GetAppliedIndex() < prepared_index || !state_.CanServeMap(layout.map.version) ||
+      !state_.HasStoredCommitsOf(snapshot)) {
     return done(MakeNotStoredError());
   }
   if (worker_ == nullptr) {
@@ -29,8 +35,9 @@ void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRan
   const SnapshotVersion version = snapshot.GetVersion();
   RunBlockingCall(
       *worker_,
-      [this, snapshot = std::move(snapshot), buckets = state_.GetBuckets(),
-       range = std::move(range), visitor = std::move(visitor)]() mutable {
+      [this, snapshot = std::move(snapshot),
+       buckets = state_.GetBuckets(state_.GetLayout().map.version), range = std::move(range),
+       visitor = std::move(visitor)]() mutable {
         return VisitRows({snapshot, *buckets}, range, visitor);
       },
       [this, version](Result<KeyRange> result) { FinishSlice(version, std::move(result)); });

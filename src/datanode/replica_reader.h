@@ -24,6 +24,8 @@ class ReplicaReader {
   // commits, and with 72000 if the snapshot is not retained.
   void ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRange range, RowVisitor visitor,
                  Completion done);
+  const BucketMap& GetBucketMap() const { return state_.GetLayout().map; }
+
   // Waits for the running slice, and fails all outstanding ones with 55000.
   void CancelReads();
 

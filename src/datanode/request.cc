@@ -3,6 +3,7 @@
 #include "common/metrics.h"
 #include "common/query_memory.h"
 #include "datanode/dry_run_access.h"
+#include "datanode/group_resizer.h"
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
 #include "datanode/trial.h"
@@ -33,7 +34,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  buckets_ = context_.state.GetBuckets();
+  if (context_.state.CanServeMap(message.map_version))
+    buckets_ = context_.state.GetBuckets(message.map_version);
   RecentWriters& writers = context_.transactions.GetWriters();
   writers.RecordManagerVersion(std::max(message.snapshot.version, message.latest_version));
   context_.max_xmin =
@@ -46,7 +48,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
     snapshot_miss_counter.Increment();
     owner_.SendReply(data_protocol::SnapshotMiss{request_id_});
   }
-  if (!snapshot_ || !HasTurn() || MustDrainSpills() || (message.locks_first && is_locking_)) {
+  if (!snapshot_ || !buckets_ || !HasTurn() || MustDrainSpills() ||
+      (message.locks_first && is_locking_)) {
     message_.arguments = argument_copy_.assign(message.arguments);
   }
   task_ = Run();
@@ -78,6 +81,7 @@ Status Request::JoinTransaction(uint64_t link_id) {
     transaction = &context_.transactions.Create(transaction_id,
                                                 transaction_id - message_.age_offset, link_id);
     transaction->history_position = message_.history_position;
+    transaction->map_version = message_.map_version;
   }
   if (transaction == nullptr || transaction->must_abort ||
       transaction->request_count != expected_count ||
@@ -143,6 +147,10 @@ void Request::EndTrialRun(const Result<ResultChunk>& result) {
 
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
+  if (fragment_ != nullptr && !buckets_) {
+    co_await context_.resizer.WaitForMap(message_.map_version);
+    buckets_ = context_.state.GetBuckets(message_.map_version);
+  }
   Result<ResultChunk> result = ResultChunk();
   while (true) {
     if (transaction_ != nullptr) {
@@ -363,6 +371,10 @@ void Request::HandleTransactionEnd(const Status& reason) {
 }
 
 Status Request::CheckSnapshotRetention() const {
+  const BucketLayout& layout = context_.state.GetLayout();
+  const BucketMap* map = layout.FindMap(message_.snapshot.version);
+  if (map == nullptr || (message_.acquires_locks && map != &layout.map))
+    return MakeOutdatedMapError();
   if (context_.state.IsRetained(message_.snapshot.version)) return {};
   Error error = MakeError(sql_state::kSnapshotTooOld, "snapshot too old");
   error.detail =

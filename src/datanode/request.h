@@ -102,7 +102,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   }
   void StartTrial();
   void ReportWaitInTrial() { owner_.SendReply(data_protocol::RowContended{request_id_}); }
-  // Returns 72000 if versions that the snapshot sees may have been removed.
+  // Returns 72000 if versions that the snapshot sees may have been removed, and 40001 if its
+  // map is gone, or has been replaced and the request acquires locks.
   Status CheckSnapshotRetention() const;
   // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.
   Status ReportConflict(std::string_view key);

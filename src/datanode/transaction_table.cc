@@ -502,6 +502,22 @@ void TransactionTable::AbortUnprepared(uint64_t link_id) {
   }
 }
 
+void TransactionTable::AbortActiveBefore(SnapshotVersion map_version) {
+  for (const TransactionId transaction_id : ListAllIds()) {
+    const LocalTransaction* transaction = Find(transaction_id);
+    if (transaction != nullptr && transaction->phase == TransactionPhase::kActive &&
+        transaction->map_version < map_version)
+      Abort(transaction_id, MakeOutdatedMapError());
+  }
+}
+
+std::vector<TransactionId> TransactionTable::ListAllIds() const {
+  std::vector<TransactionId> transaction_ids;
+  for (const auto& [transaction_id, transaction] : transactions_)
+    transaction_ids.push_back(transaction_id);
+  return transaction_ids;
+}
+
 void TransactionTable::EndTransaction(const DecisionRecord& decision, const Status& reason) {
   LocalTransaction* transaction = Find(decision.transaction_id);
   if (transaction == nullptr) return;

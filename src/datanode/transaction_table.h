@@ -108,6 +108,8 @@ class TransactionTable final : private GroupStateListener {
   void Abort(TransactionId transaction_id, const Status& reason);
   // Aborts the transactions of a closed link that have not voted and are not provisional.
   void AbortUnprepared(uint64_t link_id);
+  // Aborts those that have not started a prepare, and were routed by an older map.
+  void AbortActiveBefore(SnapshotVersion map_version);
   // Releases the locks of an ended transaction or a reservation, in slices if they are many.
   void ReleaseLocks(std::unique_ptr<LocalTransaction> transaction);
 
@@ -117,6 +119,7 @@ class TransactionTable final : private GroupStateListener {
   void MarkAwaited(LocalTransaction& transaction);
   // Returns the transactions whose outcome the manager should be asked for.
   std::vector<TransactionId> ListUnresolvedIds() const;
+  std::vector<TransactionId> ListAllIds() const;
 
   // Whether the work of earlier primaries is still being indexed, which needs no disk and no peer.
   // No request may run meanwhile.

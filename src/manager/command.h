@@ -73,10 +73,26 @@ struct RecordRestoreBounds {
   SNAPSHARD_FIELDS(time_us, applied_indexes)
 };
 
+// Ignored unless the layout has `base_revision`, for which the primary has validated it.
+struct ChangeLayout {
+  enum class Action : uint8_t { kStart, kCancel, kAdvance };
+
+  Action action = Action::kStart;
+  SnapshotVersion base_revision = 0;
+  // For kStart, as in ResizeRequest.
+  GroupId group_count = 0;
+  ResizeOptions options;
+  GroupId initial_group_count = 0;
+  // For kAdvance: what the groups have logged in the phase. It counts like the writes of a commit.
+  std::vector<session_protocol::WritePosition> write_positions;
+  SNAPSHARD_FIELDS(action, base_revision, group_count, options, initial_group_count,
+                   write_positions)
+};
+
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
-                             RecordRestoreBounds>;
+                             RecordRestoreBounds, ChangeLayout>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

@@ -40,6 +40,12 @@ void Manager::AcceptLink(Service service, std::unique_ptr<Link> link) {
   redirect_reporter_.RecordRedirect(link->GetPeer());
 }
 
+Result<ResizeStatus> Manager::HandleResizeRequest(const ResizeRequest& request) {
+  if (primary_ != nullptr) return primary_->HandleResizeRequest(request);
+  return MakeError(sql_state::kCannotConnectNow, "{} is not the primary",
+                   environment_.node_id.GetName());
+}
+
 void Manager::Tick() {
   tick_timer_->Start(manager::kTickInterval);
   metrics_.Update(GetState(), environment_.loop.GetTime());

@@ -23,6 +23,8 @@ class Manager final : private ReplicatedStateMachine {
 
   ReplicatedLog& GetLog() { return *log_; }
   const manager::ManagerState& GetState() const { return store_->GetState(); }
+  // Fails with 57P03 unless this member is the primary.
+  Result<ResizeStatus> HandleResizeRequest(const ResizeRequest& request);
   // From the next promotion on, each step starts with a RecordRestoreBounds.
   void EnableRestoreBounds() { logs_restore_bounds_ = true; }
 

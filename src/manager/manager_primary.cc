@@ -34,6 +34,8 @@ void SendInParts(Link& link, const session_protocol::Reply& reply) {
 bool HasSeenLaterState(GroupId group, const Heartbeat& heartbeat, const ManagerState& state) {
   const WriteIndexes& indexes = state.GetWriteIndexes(group);
   return heartbeat.known_version > state.GetVersion() ||
+         heartbeat.resize.revision >
+             (state.GetLayout() != nullptr ? state.GetLayout()->revision : 0) ||
          heartbeat.max_logged_id >= state.GetXmax() ||
          (indexes.untracked_index > 0 &&
           heartbeat.committed_write_index >
@@ -103,6 +105,7 @@ ManagerPrimary::ManagerPrimary(NodeEnvironment& environment, ReplicatedLog& log,
       propose_step_(environment.loop, TurnPhase::kBatch, [this] { ProposeStep(); }),
       announced_routes_version_(store.GetState().GetRoutesVersion()),
       dropped_through_versions_(environment.group_count) {
+  TrackActiveGroups();
   AddCommand(RecordHistoryId{history_id_}, {});
 }
 
@@ -155,7 +158,7 @@ void ManagerPrimary::RecordGroupConfirmation(GroupId group) {
   if (is_state_confirmed_) return;
   if (!confirmation_deadline_) confirmation_deadline_ = last_tick_time_ + kConfirmationTimeout;
   confirming_groups_.insert(group);
-  if (confirming_groups_.size() == environment_.group_count) ConfirmState();
+  if (confirming_groups_.size() >= GetLayout().GetActiveGroupCount()) ConfirmState();
 }
 
 void ManagerPrimary::ConfirmState() {
@@ -249,10 +252,8 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
 Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view message) {
   ASSIGN_OR_RETURN(auto heartbeat, Decode<Heartbeat>(message));
   const NodeId peer = connection.link->GetPeer();
-  if (peer.role != NodeRole::kData || peer.group >= environment_.group_count) {
-    return MakeError(sql_state::kProtocolViolation, "heartbeat from outside the {} data groups",
-                     environment_.group_count);
-  }
+  if (peer.role != NodeRole::kData)
+    return MakeError(sql_state::kProtocolViolation, "heartbeat from outside the data groups");
   RecordContact(peer);
   if (HasSeenLaterState(peer.group, heartbeat, store_.GetState())) {
     AddCommand(RecordStateLoss{peer}, {});
@@ -264,16 +265,7 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
     ReportHistoryMismatch(connection, {connection.id, std::move(heartbeat)});
     return {};
   }
-  // A standby, which sends term 0, may not have applied its group's log.
-  if (heartbeat.term != 0) RecordGroupConfirmation(peer.group);
-  if (logs_restore_bounds_ &&
-      heartbeat.applied_index > store_.GetState().GetRestoreIndex(peer.group)) {
-    LogIndex& index = unlogged_applied_indexes_[peer.group];
-    index = std::max(index, heartbeat.applied_index);
-  }
-  SnapshotVersion& dropped_through_version = dropped_through_versions_[peer.group];
-  dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
-  outcome_retention_.RecordHeartbeat(peer.group, heartbeat, store_.GetState());
+  if (peer.group < GetLayout().GetActiveGroupCount()) RecordGroupProgress(peer.group, heartbeat);
 
   if (connection.pending_request_count == 0 && IsHistoryIdApplied() &&
       heartbeat.term <= store_.GetState().GetRegisteredTerm(peer.group)) {
@@ -293,6 +285,50 @@ void ManagerPrimary::AppendToStep(Command command, PendingRequest request) {
   Encoder(next_step_bytes_).Write(command);
   next_step_.commands.push_back(std::move(command));
   next_step_.requests.push_back(std::move(request));
+}
+
+void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbeat) {
+  // A standby, which sends term 0, may not have applied its group's log.
+  if (heartbeat.term != 0) RecordGroupConfirmation(group);
+  if (logs_restore_bounds_ && heartbeat.applied_index > store_.GetState().GetRestoreIndex(group)) {
+    LogIndex& index = unlogged_applied_indexes_[group];
+    index = std::max(index, heartbeat.applied_index);
+  }
+  SnapshotVersion& dropped_through_version = dropped_through_versions_[group];
+  dropped_through_version = std::max(dropped_through_version, heartbeat.dropped_through_version);
+  outcome_retention_.RecordHeartbeat(group, heartbeat, store_.GetState());
+
+  if (heartbeat.term == 0 || heartbeat.term != store_.GetState().GetRegisteredTerm(group)) return;
+  const auto [command, pause] =
+      resize_driver_.HandleHeartbeat(group, heartbeat, GetLayout(), environment_.loop.GetTime());
+  if (command) AddCommand(*command, {});
+  if (!pause) return;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->session_id != 0) connection->link->Send(session_protocol::Reply(*pause));
+  }
+}
+
+const BucketLayout& ManagerPrimary::GetLayout() const {
+  const auto& layout = store_.GetState().GetLayout();
+  return layout != nullptr ? *layout : *initial_layout_;
+}
+
+void ManagerPrimary::TrackActiveGroups() {
+  outcome_retention_.SetGroupCount(GetLayout().GetActiveGroupCount());
+  dropped_through_versions_.resize(GetLayout().GetActiveGroupCount());
+}
+
+Result<ResizeStatus> ManagerPrimary::HandleResizeRequest(const ResizeRequest& request) {
+  if (!IsHistoryIdApplied() || !is_state_confirmed_)
+    return MakeError(sql_state::kCannotConnectNow, "the manager primary does not serve yet");
+  const BucketLayout& layout = GetLayout();
+  if (request.action != ResizeRequest::Action::kGetStatus &&
+      request.base_revision == layout.revision) {
+    ASSIGN_OR_RETURN(ChangeLayout command, BuildLayoutChange(request, layout));
+    command.initial_group_count = environment_.group_count;
+    AddCommand(std::move(command), {});
+  }
+  return resize_driver_.BuildStatus(layout, environment_.loop.GetTime());
 }
 
 void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
@@ -325,6 +361,7 @@ std::optional<std::vector<Command>> ManagerPrimary::TakeProposedCommands(LogInde
 
 void ManagerPrimary::HandleStepApplied(LogIndex index,
                                        std::span<const SessionId> opened_session_ids) {
+  TrackActiveGroups();
   if (proposed_steps_.empty() || proposed_steps_.front().index != index) return;
   const std::vector<PendingRequest> requests = std::move(proposed_steps_.front().requests);
   proposed_steps_.pop_front();

@@ -14,6 +14,7 @@
 #include "manager/failure_detector.h"
 #include "manager/manager_store.h"
 #include "manager/outcome_retention.h"
+#include "manager/resize_driver.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "txn/group_protocol.h"
@@ -33,6 +34,9 @@ class ManagerPrimary {
   // Returns the commands that this primary proposed at `index`, which need no decoding then.
   std::optional<std::vector<Command>> TakeProposedCommands(LogIndex index);
   void HandleStepApplied(LogIndex index, std::span<const SessionId> opened_session_ids);
+  // Proposes the change, and returns the status before it.
+  Result<ResizeStatus> HandleResizeRequest(const ResizeRequest& request);
+
   // Called every kTickInterval.
   void Tick();
 
@@ -62,6 +66,10 @@ class ManagerPrimary {
   Status Handle(Connection& connection, session_protocol::CheckHistory request);
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
+  // For the heartbeat of an active group.
+  void RecordGroupProgress(GroupId group, const group_protocol::Heartbeat& heartbeat);
+  const BucketLayout& GetLayout() const;
+  void TrackActiveGroups();
   // Returns whether the applied state includes `position`. Proposes RecordStateLoss if the log has
   // only the first steps of the primary that reported it. An unknown primary proves no loss: it may
   // have run on old copies of the directories.
@@ -104,6 +112,9 @@ class ManagerPrimary {
   FailureDetector failure_detector_;
   TimePoint last_tick_time_ = environment_.loop.GetTime();
   OutcomeRetention outcome_retention_;
+  const std::shared_ptr<const BucketLayout> initial_layout_ =
+      CreateInitialLayout(environment_.group_count);
+  ResizeDriver resize_driver_;
   TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "manager/resize_driver.h"
+
 namespace snapshard::manager {
 
 using session_protocol::Commit;
@@ -150,6 +152,25 @@ void ManagerState::Apply(const RecordRestoreBounds& command, Step& /*step*/) {
     reported_indexes_[group] = std::max(reported_indexes_[group], index);
 }
 
+void ManagerState::Apply(const ChangeLayout& command, Step& step) {
+  const auto& dropped = catalog_.GetDroppedStorage();
+  const auto next_drop = dropped.upper_bound(ComputeRetention().GetOldestVersion());
+  const auto previous =
+      layout_ != nullptr ? layout_ : CreateInitialLayout(command.initial_group_count);
+  std::optional<BucketLayout> layout =
+      ApplyLayoutChange(*previous, command, step.version,
+                        next_drop == dropped.begin() ? 0 : std::prev(next_drop)->first);
+  if (!layout) return;
+  layout_ = std::make_shared<BucketLayout>(*std::move(layout));
+  routes_version_ = step.version;
+  for (const auto& position : command.write_positions) RecordWriteIndex(position);
+  // A group that has left can return with empty disks.
+  write_indexes_.erase(write_indexes_.lower_bound(layout_->GetActiveGroupCount()),
+                       write_indexes_.end());
+  reported_indexes_.erase(reported_indexes_.lower_bound(layout_->GetActiveGroupCount()),
+                          reported_indexes_.end());
+}
+
 void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {
   state_loss_reporter_ = command.reporter;
 }
@@ -178,6 +199,9 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
     }
   }
   if (!Finish(id, session_id, step)) return RejectionReason::kNotInFlight;
+  if (!reason && layout_ != nullptr && commit.map_version &&
+      *commit.map_version != layout_->map.version)
+    reason = RejectionReason::kBucketsMoved;
   if (!reason && MayHaveLostWrites(commit)) reason = RejectionReason::kWritesLost;
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
@@ -201,11 +225,13 @@ bool ManagerState::MayHaveLostWrites(const Commit& commit) const {
 }
 
 void ManagerState::RecordWriteIndexes(const Commit& commit) {
-  for (const auto& [group, term, index] : commit.write_positions) {
-    WriteIndexes& indexes = write_indexes_[group];
-    indexes.committed_index = std::max(indexes.committed_index, index);
-    indexes.committed_term = std::max(indexes.committed_term, term);
-  }
+  for (const auto& position : commit.write_positions) RecordWriteIndex(position);
+}
+
+void ManagerState::RecordWriteIndex(const session_protocol::WritePosition& position) {
+  WriteIndexes& indexes = write_indexes_[position.group];
+  indexes.committed_index = std::max(indexes.committed_index, position.index);
+  indexes.committed_term = std::max(indexes.committed_term, position.term);
 }
 
 void ManagerState::DecideDeferredCommits(Step& step) {

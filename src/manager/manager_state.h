@@ -111,13 +111,15 @@ class ManagerState {
   // Set by RecordStateLoss, and never cleared.
   std::optional<NodeId> GetStateLossReporter() const { return state_loss_reporter_; }
 
+  // Null until the first resize.
+  const std::shared_ptr<const BucketLayout>& GetLayout() const { return layout_; }
   const CatalogState& GetCatalog() const { return catalog_; }
   const GlobalLockTable& GetLocks() const { return locks_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
   SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_,
-                         skipped_ranges_, reported_indexes_)
+                         skipped_ranges_, reported_indexes_, layout_)
 
  private:
   struct Step;
@@ -137,6 +139,7 @@ class ManagerState {
   void Apply(const ForgetOutcomes& command, Step& step);
   void Apply(const RecordStateLoss& command, Step& step);
   void Apply(const RecordHistoryId& command, Step& step);
+  void Apply(const ChangeLayout& command, Step& step);
   void Apply(const RecordRestoreBounds& command, Step& step);
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
@@ -145,6 +148,7 @@ class ManagerState {
   void DecideDeferredCommits(Step& step);
   bool MayHaveLostWrites(const session_protocol::Commit& commit) const;
   void RecordWriteIndexes(const session_protocol::Commit& commit);
+  void RecordWriteIndex(const session_protocol::WritePosition& position);
   void RecordAbort(TransactionId transaction_id, Step& step);
   // Removes the ID from the list. Returns false unless it was in flight and owned by the session.
   bool Finish(TransactionId transaction_id, SessionId session_id, Step& step);
@@ -167,6 +171,7 @@ class ManagerState {
   std::optional<NodeId> state_loss_reporter_;
   HistoryIndex history_;
   std::map<TransactionId, TransactionId> skipped_ranges_;  // The first ID of each, by its end.
+  std::shared_ptr<const BucketLayout> layout_;
   std::map<GroupId, uint64_t> reported_indexes_;  // The highest in any RecordRestoreBounds.
 };
 

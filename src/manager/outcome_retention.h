@@ -20,6 +20,8 @@ class OutcomeRetention {
   OutcomeRetention(GroupId group_count, uint64_t retained_outcome_count)
       : retained_outcome_count_(retained_outcome_count), decided_before_ids_(group_count) {}
 
+  // A further group counts as having decided nothing.
+  void SetGroupCount(GroupId group_count) { decided_before_ids_.resize(group_count); }
   void RecordHeartbeat(GroupId group, const group_protocol::Heartbeat& heartbeat,
                        const ManagerState& state);
   // Returns nothing until a sixty-fourth of the retained outcomes can be forgotten.

@@ -16,6 +16,8 @@ session_protocol::StateUpdate BuildStateUpdate(const ManagerStore& store,
     update.snapshot = state.BuildSnapshot();
   }
   update.catalog = state.GetCatalog().BuildDelta(known_version);
+  if (const auto& layout = state.GetLayout(); layout != nullptr && layout->revision > known_version)
+    update.layout = layout;
   update.table_uses = state.GetCatalog().ListUsesAfter(known_version);
   return update;
 }
@@ -50,6 +52,12 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .committed_write_index = state.GetWriteIndexes(group).committed_index,
       .last_commit_version = state.GetCatalog().GetLastCommitVersion()};
 
+  if (const auto& layout = state.GetLayout();
+      layout != nullptr && layout->revision > heartbeat.resize.revision)
+    reply.layout = layout;
+  if (heartbeat.needs_catalog) reply.catalog = state.GetCatalog().BuildDelta(0);
+  reply.has_all_outcomes =
+      heartbeat.lists_all_transactions && reply.version >= heartbeat.resize.revision;
   for (const TransactionId id : heartbeat.unresolved_ids) {
     ASSIGN_OR_RETURN(const auto outcome, store.FindOutcome(id));
     const bool is_committed = outcome == TransactionOutcome::kCommitted;
@@ -59,6 +67,8 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
         outcome == TransactionOutcome::kForgotten && heartbeat.term == reply.registered_term;
     if (is_committed || is_orphan || outcome == TransactionOutcome::kAborted) {
       reply.finished_transactions.push_back({id, is_committed});
+    } else if (!state.IsInFlight(id)) {
+      reply.has_all_outcomes = false;
     }
   }
 

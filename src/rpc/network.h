@@ -27,6 +27,7 @@ enum class Service : uint8_t {
   kRelay,           // A trunk from a node to a relay.
   kPeerRelay,       // A trunk between two relays.
   kIdentity,        // Asks which process listens at a node's address. Closes with OK on an answer.
+  kImport,          // From a data primary to that of the group to which it moves buckets.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;

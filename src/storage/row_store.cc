@@ -360,8 +360,49 @@ void RowStore::AddSpilledRows(TransactionId transaction_id, CommandId command_id
   });
 }
 
-void RowStore::AddStorageRemoval(StorageId storage_id, WriteBatch& batch) {
-  const KeyRange range = GetStorageRange(storage_id);
+void RowStore::AddEdits(std::string_view rows, WriteBatch& batch) {
+  std::string stored_row;
+  VisitRecords<RowEdit>(rows, [&](const RowEdit& edit) {
+    const RowWrite& write = edit.write;
+    if (!write.value) return batch.Delete(Keyspace::kRows, write.key);
+    EncodeStoredRow(write.bucket, edit.writer_id, 2 * write.key_writer_offset, *write.value,
+                    stored_row);
+    batch.Put(Keyspace::kRows, write.key, stored_row);
+  });
+}
+
+Status RowStore::AddTags(std::string_view tags, WriteBatch& batch) const {
+  std::string bytes;
+  std::string tagged_row;
+  for (Decoder decoder(tags); !decoder.IsAtEnd();) {
+    const auto write = decoder.Read<RowWrite>();
+    ASSIGN_OR_RETURN(const bool is_found,
+                     store_.Read(Keyspace::kRows, write.key, ReadMode::kSequential, bytes));
+    if (!is_found) continue;
+    const StoredRow row(bytes);
+    EncodeStoredRow(write.bucket, row.writer_id, row.tag, row.value, tagged_row);
+    batch.Put(Keyspace::kRows, write.key, tagged_row);
+  }
+  return {};
+}
+
+Status RowStore::ScanCommitted(KeyRange& range, VersionVisitor visitor) const {
+  size_t key_count = 0;
+  size_t size = 0;
+  return store_.Scan(Keyspace::kRows, KeyRange(range), ReadMode::kSequential,
+                     [&](std::string_view key, std::string_view bytes) {
+                       const RowVersion version = StoredRow(bytes).Resolve(bulk_loads_);
+                       const bool is_committed = version.value && !version.undecided_command_id;
+                       size += key.size() + bytes.size();
+                       if ((!is_committed || visitor(key, version)) &&
+                           ++key_count < kSweepKeyCount && size < kSweepSize)
+                         return true;
+                       TruncateAfter(range, key);
+                       return false;
+                     });
+}
+
+void RowStore::AddRangeRemoval(const KeyRange& range, WriteBatch& batch) {
   batch.DeleteRange(Keyspace::kRows, range.begin, range.end);
   batch.DeleteRange(Keyspace::kHistory, range.begin, range.end);
 }

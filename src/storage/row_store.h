@@ -82,6 +82,10 @@ class RowStore {
   // Returns the tag of each key that ScanNewest() has examined for `slice`.
   static HashMap<std::string_view, BucketId> ListTags(const StoredSlice& slice);
 
+  // As in VersionOverlay. It blocks.
+  Status ScanCommitted(KeyRange& range, VersionVisitor visitor) const;
+
+  uint64_t EstimateTotalRowCount() const { return store_.EstimateKeyCount(Keyspace::kRows); }
   uint64_t EstimateSupersededRowCount() const {
     return store_.EstimateKeyCount(Keyspace::kHistory);
   }
@@ -94,7 +98,12 @@ class RowStore {
   // `rows` is a sequence of encoded RowWrites that insert keys without a version.
   static void AddSpilledRows(TransactionId transaction_id, CommandId command_id,
                              std::string_view rows, WriteBatch& batch);
-  static void AddStorageRemoval(StorageId storage_id, WriteBatch& batch);
+  static void AddRangeRemoval(const KeyRange& range, WriteBatch& batch);
+  // `rows` is a sequence of encoded RowEdits.
+  static void AddEdits(std::string_view rows, WriteBatch& batch);
+  // Gives the stored rows the buckets of `tags`, a sequence of encoded RowWrites without values.
+  // Requires: `batch` has no other change of these rows yet.
+  Status AddTags(std::string_view tags, WriteBatch& batch) const;
 
   // Adds to `batch` the removal of the superseded versions that no pinned snapshot sees, for a
   // prefix of `range`, and removes that prefix from `range`.

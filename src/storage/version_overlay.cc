@@ -219,6 +219,22 @@ TransactionId VersionOverlay::ScanVisible(KeyRange& range, const Snapshot& snaps
   return kInvalidTransactionId;
 }
 
+void VersionOverlay::ScanCommitted(KeyRange& range, VersionVisitor visitor) const {
+  constexpr size_t kMaxVersionCount = 4096;  // It runs on the event loop.
+  IndexRangePrefix(range);
+  size_t version_count = 0;
+  for (auto entry = entries_.lower_bound(Key(range.begin));
+       entry != entries_.end() && Contains(range, entry->key.GetBytes());) {
+    const Key key = entry->key;
+    const Lookup lookup = FindVersion(entry, key, Snapshot(), /*requires_visibility=*/false);
+    for (; entry != entries_.end() && CompareWithPrefix(entry->key, key) == 0; ++entry)
+      ++version_count;
+    if ((lookup.version && !visitor(key.GetBytes(), *lookup.version)) ||
+        version_count >= kMaxVersionCount)
+      return TruncateAfter(range, key.GetBytes());
+  }
+}
+
 ChangeSample VersionOverlay::SampleVersions(const KeyRange& range) const {
   constexpr size_t kMaxVersionCount = 500'000;  // It runs on the event loop.
   const auto is_live = [](const Entry& entry) {

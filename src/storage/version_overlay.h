@@ -61,6 +61,10 @@ class VersionOverlay {
   TransactionId ScanVisible(KeyRange& range, const Snapshot& snapshot, const BucketSet& buckets,
                             SliceLimit limit, RowRun& run) const;
 
+  // Visits the newest committed version of each key, for a bounded prefix of `range`, and truncates
+  // `range` to that prefix.
+  void ScanCommitted(KeyRange& range, VersionVisitor visitor) const;
+
   // Samples the prepared or committed versions among the first indexed ones of `range`.
   ChangeSample SampleVersions(const KeyRange& range) const;
 

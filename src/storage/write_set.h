@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <forward_list>
 #include <optional>
@@ -86,6 +88,24 @@ struct RowWrite {
     decoder.Read(predecessor);
   }
 };
+
+// A committed row or a deletion that goes directly to the row store, because its bucket has moved.
+struct RowEdit {
+  static RowEdit FromVersion(std::string_view key, const RowVersion& version) {
+    return {version.writer_id,
+            {.key = key,
+             .value = version.value,
+             .key_writer_offset = static_cast<int64_t>(version.writer_id - version.key_writer_id),
+             .bucket = version.bucket}};
+  }
+
+  TransactionId writer_id = kInvalidTransactionId;
+  RowWrite write;
+  SNAPSHARD_FIELDS(writer_id, write)
+};
+
+// Returns whether the scan continues. The views are valid only during the call.
+using VersionVisitor = absl::FunctionRef<bool(std::string_view key, const RowVersion& version)>;
 
 // The writes of one transaction to one group, from their prepare until they are in the row store.
 struct WriteSet {

@@ -7,6 +7,8 @@
 
 #include "common/fields.h"
 #include "common/node_id.h"
+#include "txn/bucket_layout.h"
+#include "txn/catalog_image.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/retention.h"
@@ -39,10 +41,14 @@ struct Heartbeat {
   // Until the sender serves: the writes that the group has discarded on the reply of a manager,
   // unless it has committed a later write.
   std::vector<QualifiedTransactionId> reported_aborts;
+  ResizeReport resize;
+  bool lists_all_transactions = false;  // In unresolved_ids, for the seal.
+  bool needs_catalog = false;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
-                   max_logged_id, history_position, write_history_positions, reported_aborts)
+                   max_logged_id, history_position, write_history_positions, reported_aborts,
+                   resize, lists_all_transactions, needs_catalog)
 };
 
 struct FinishedTransaction {
@@ -85,12 +91,19 @@ struct HeartbeatReply {
   // One of the reported_aborts that has committed in the manager's history, if any.
   TransactionId wrongly_aborted_id = kInvalidTransactionId;
   bool has_unchecked_abort = false;  // The manager is still reading such an outcome from its disk.
+  std::shared_ptr<const BucketLayout> layout;  // Null unless the heartbeat has an earlier revision.
+  bool is_switch_imminent = false;
+  // For lists_all_transactions: the IDs that finished_transactions omits are in flight at
+  // `version`, which is not below the heartbeat's revision.
+  bool has_all_outcomes = false;
+  std::shared_ptr<const CatalogDelta> catalog;  // For needs_catalog, from the empty image.
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
                    is_other_member_registered, committed_write_term, committed_write_index,
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
-                   wrongly_aborted_id, has_unchecked_abort)
+                   wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
+                   has_all_outcomes, catalog)
 };
 
 }  // namespace snapshard::group_protocol

@@ -18,6 +18,7 @@
 #include "common/fields.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
+#include "txn/bucket_layout.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/history_position.h"
@@ -219,8 +220,9 @@ struct StateUpdate {
   std::shared_ptr<const CatalogDelta> catalog;
   std::vector<TableUse> table_uses;
   std::optional<HistoryTransition> history;  // As in SessionOpened, in the first update of a link.
+  std::shared_ptr<const BucketLayout> layout;
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history, layout)
 };
 
 struct BatchApplied {
@@ -257,7 +259,14 @@ struct ReplyPart {
   SNAPSHARD_FIELDS(bytes, is_last)
 };
 
+// Unsolicited: the BucketMap is about to change, which aborts the running writers. No transaction
+// should begin until it has, or for this long.
+struct PauseBegins {
+  uint32_t timeout_ms = 0;
+  SNAPSHARD_FIELDS(timeout_ms)
+};
+
 using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead,
-                           HistoryMismatch, ReplyPart>;
+                           HistoryMismatch, ReplyPart, PauseBegins>;
 
 }  // namespace snapshard::session_protocol

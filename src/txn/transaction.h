@@ -281,6 +281,7 @@ class TransactionService {
   virtual Task<Result<std::unique_ptr<Transaction>>> BeginClientRetry(ConflictHistory history) = 0;
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
+  virtual GroupId GetCachedGroupCount() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
   // Makes the manager issue no further ID below `end_id`. Those that it has issued remain usable.
   virtual Task<Status> SkipIds(TransactionId end_id) = 0;

@@ -20,9 +20,10 @@ std::string DescribeKey(std::string_view key) {
 // Derives the records of one ScanRequest from the rows or index entries that it reads.
 class DigestBuilder {
  public:
-  DigestBuilder(const NodeEnvironment& environment, const ScanRequest& request)
+  DigestBuilder(const NodeEnvironment& environment, BucketMap bucket_map,
+                const ScanRequest& request)
       : group_(environment.node_id.group),
-        bucket_map_(BucketMap::CreateInitial(environment.group_count)),
+        bucket_map_(std::move(bucket_map)),
         table_(request.table),
         storage_id_(request.storage_id),
         filter_(request.filter),
@@ -146,7 +147,8 @@ void HandleRequest(const NodeEnvironment& environment, DataNode& node, std::stri
   }
   if (scan->filter.modulus == 0)
     return done(MakeError(sql_state::kProtocolViolation, "filter.modulus is 0"));
-  const auto builder = std::make_shared<DigestBuilder>(environment, *scan);
+  const auto builder =
+      std::make_shared<DigestBuilder>(environment, node.GetReplicaReader().GetBucketMap(), *scan);
   node.GetReplicaReader().ReadSlice(
       scan->snapshot, scan->prepared_index, scan->range,
       [builder](const KeyValue& record, BucketId tag) { builder->AddStoredRecord(record, tag); },

@@ -166,7 +166,8 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
 
 void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   ExposeId();
-  attempt_.snapshot.ImportSnapshot(std::move(snapshot));
+  auto bucket_map = cluster_.snapshots.ShareBucketMap(snapshot.GetVersion());
+  attempt_.snapshot.ImportSnapshot(std::move(snapshot), std::move(bucket_map));
 }
 
 Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& snapshot) {

@@ -8,7 +8,8 @@ namespace snapshard {
 
 DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
                                                              ProcessIdentity identity)
-    : snapshots_(environment.group_count),
+    : environment_(environment),
+      snapshots_(environment.group_count),
       locks_(environment.loop, *this,
              [this](auto operation) { proxy_.SendLockOperation(std::move(operation)); }),
       proxy_(environment,
@@ -16,27 +17,53 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
              snapshots_, *this),
       cluster_{environment.loop, proxy_,     locks_,           snapshots_,
                groups_,          predictor_, probe_forwarders_} {
+  HandleLayout();
+}
+
+void DistributedTransactionService::AddGroupClients(size_t group_count) {
   const auto handle_probe = [this](const data_protocol::Probe& probe) {
     const auto forwarder = probe_forwarders_.find(probe.target_age);
     if (forwarder != probe_forwarders_.end())
       forwarder->second->ForwardProbe(probe, cluster_.loop.GetTime());
   };
-  for (GroupId group = 0; group < environment.group_count; ++group) {
+  for (size_t group = groups_.size(); group < group_count; ++group) {
     groups_.push_back(std::make_unique<coordinator::GroupClient>(
-        environment, group, proxy_.GetHistoryTransition(), handle_probe));
+        environment_, group, proxy_.GetHistoryTransition(), handle_probe));
   }
 }
 
+void DistributedTransactionService::HandleLayout() {
+  const GroupId active_count = snapshots_.GetLayout().GetActiveGroupCount();
+  AddGroupClients(active_count);
+  for (size_t group = 0; group < groups_.size(); ++group)
+    groups_[group]->SetActive(group < active_count);
+  ResumeBegins();
+}
+
+void DistributedTransactionService::PauseBegins(Duration timeout) {
+  are_begins_paused_ = true;
+  pause_timer_->Start(timeout);
+}
+
+void DistributedTransactionService::ResumeBegins() {
+  are_begins_paused_ = false;
+  begins_resumed_.NotifyAll();
+}
+
 bool DistributedTransactionService::IsReady() const {
-  return IsManagerReachable() && std::ranges::all_of(groups_, &coordinator::GroupClient::IsOpen);
+  return IsManagerReachable() && std::ranges::all_of(groups_, [](const auto& group) {
+           return group->IsOpen() || !group->IsActive();
+         });
 }
 
 Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::Begin() {
+  if (are_begins_paused_) co_await begins_resumed_.Wait();
   CO_ASSIGN_OR_RETURN(coordinator::TransactionStart start, co_await proxy_.Begin());
   co_return std::make_unique<coordinator::DistributedTransaction>(cluster_, std::move(start));
 }
 
 std::unique_ptr<Transaction> DistributedTransactionService::BeginProvisionally() {
+  if (are_begins_paused_) return nullptr;
   std::optional<coordinator::TransactionStart> start = proxy_.BeginProvisionally();
   if (!start) return nullptr;
   return std::make_unique<coordinator::DistributedTransaction>(cluster_, *std::move(start));
@@ -44,6 +71,7 @@ std::unique_ptr<Transaction> DistributedTransactionService::BeginProvisionally()
 
 Task<Result<std::unique_ptr<Transaction>>> DistributedTransactionService::BeginClientRetry(
     ConflictHistory history) {
+  if (are_begins_paused_) co_await begins_resumed_.Wait();
   auto transaction = std::make_unique<coordinator::DistributedTransaction>(cluster_, history);
   CO_RETURN_IF_ERROR(co_await transaction->BeginClientRetry());
   co_return std::move(transaction);
@@ -86,6 +114,7 @@ Task<Result<uint64_t>> DistributedTransactionService::EstimateRowCount(GroupId g
 }
 
 void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {
+  AddGroupClients(route.group + 1);
   groups_.at(route.group)->SetRoute(route);
 }
 

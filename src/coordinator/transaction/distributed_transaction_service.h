@@ -34,6 +34,7 @@ class DistributedTransactionService final : public TransactionService,
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override {
     return snapshots_.GetCatalog();
   }
+  GroupId GetCachedGroupCount() const override { return snapshots_.GetBucketMap().group_count; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Status> SkipIds(TransactionId end_id) override { return proxy_.SkipIds(end_id); }
   TransactionId GetSkippedEndId() const override { return proxy_.GetSkippedEndId(); }
@@ -49,6 +50,11 @@ class DistributedTransactionService final : public TransactionService,
   template <typename Reply, typename Message>
   Task<Result<Reply>> CallPrimary(GroupId group, Message message);
 
+  void HandleLayout() override;
+  void PauseBegins(Duration timeout) override;
+  void ResumeBegins();
+  // Creates the clients of the groups below `group_count`. None is ever destroyed.
+  void AddGroupClients(size_t group_count);
   void HandleRoute(const session_protocol::Route& route) override;
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override;
   void HandleLockView(session_protocol::LockView view) override {
@@ -56,6 +62,7 @@ class DistributedTransactionService final : public TransactionService,
   }
   void HandleSessionExpiry() override { locks_.HandleSessionExpiry(); }
 
+  NodeEnvironment& environment_;
   coordinator::SnapshotCache snapshots_;
   std::vector<std::unique_ptr<coordinator::GroupClient>> groups_;
   coordinator::GlobalLockClient locks_;
@@ -63,6 +70,9 @@ class DistributedTransactionService final : public TransactionService,
   coordinator::LastRequestPredictor predictor_;
   coordinator::ProbeForwarders probe_forwarders_;
   coordinator::ClusterAccess cluster_;
+  bool are_begins_paused_ = false;
+  Condition begins_resumed_{environment_.loop};
+  std::unique_ptr<Timer> pause_timer_ = environment_.loop.CreateTimer([this] { ResumeBegins(); });
 };
 
 }  // namespace snapshard

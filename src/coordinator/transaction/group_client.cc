@@ -48,9 +48,17 @@ GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
   timer_->Start(kMaxReconnectDelay);
 }
 
+void GroupClient::SetActive(bool is_active) {
+  if (std::exchange(is_active_, is_active) != is_active) Reconnect();
+}
+
 void GroupClient::SetRoute(const session_protocol::Route& route) {
   if (route.term <= route_.term) return;
   route_ = route;
+  Reconnect();
+}
+
+void GroupClient::Reconnect() {
   Disconnect();
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kNewPrimaryTimeout;
@@ -58,7 +66,8 @@ void GroupClient::SetRoute(const session_protocol::Route& route) {
 }
 
 bool GroupClient::IsUnreachable() const {
-  return !is_open_ && route_.term != 0 && environment_.loop.GetTime() >= unreachable_time_;
+  return is_active_ && !is_open_ && route_.term != 0 &&
+         environment_.loop.GetTime() >= unreachable_time_;
 }
 
 void GroupClient::Send(const data_protocol::Request& request) {
@@ -96,6 +105,7 @@ void GroupClient::Dispatch(GroupCall& call) {
 }
 
 void GroupClient::Connect() {
+  if (!is_active_ || route_.term == 0) return;
   const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
   link_ = environment_.network.Connect(primary, Service::kData, *this);
   link_->Send(data_protocol::Request(data_protocol::Open{route_.term, history_}));
@@ -128,7 +138,7 @@ void GroupClient::Disconnect() {
 void GroupClient::HandleTimer() {
   const TimePoint now = environment_.loop.GetTime();
   timer_->Start(std::clamp((now - outage_start_time_) / 8, kMinReconnectDelay, kMaxReconnectDelay));
-  if (link_ == nullptr && route_.term != 0) Connect();
+  if (link_ == nullptr) Connect();
 
   while (!queued_calls_.empty() && now - queued_calls_.front().queue_time_ >= kTimeout) {
     GroupCall& call = queued_calls_.front();

@@ -68,6 +68,9 @@ class GroupClient final : private LinkHandler {
   GroupClient(NodeEnvironment& environment, GroupId group, const HistoryTransition& history,
               Function<void(const data_protocol::Probe&)> handle_probe);
 
+  // A client connects only while its group is active. Initially it is not.
+  void SetActive(bool is_active);
+  bool IsActive() const { return is_active_; }
   void SetRoute(const session_protocol::Route& route);
   const session_protocol::Route& GetRoute() const { return route_; }
   bool IsOpen() const { return is_open_; }
@@ -99,6 +102,7 @@ class GroupClient final : private LinkHandler {
   friend class GroupCall;
 
   void Dispatch(GroupCall& call);
+  void Reconnect();
   void Connect();
   void Disconnect();
   void HandleTimer();
@@ -112,6 +116,7 @@ class GroupClient final : private LinkHandler {
   Function<void(const data_protocol::Probe&)> handle_probe_;
   session_protocol::Route route_;
   std::unique_ptr<Link> link_;
+  bool is_active_ = false;
   bool is_open_ = false;
   uint64_t link_epoch_ = 0;
   Term opened_term_ = 0;

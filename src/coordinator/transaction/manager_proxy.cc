@@ -383,6 +383,9 @@ void ManagerProxy::HandleMessage(std::string_view message) {
                    reader_.HandlePrimaryEpoch(read.epoch);
                  },
                  [&](session_protocol::StateChanged) { RequestBatch(); },
+                 [&](session_protocol::PauseBegins pause) {
+                   observer_.PauseBegins(std::chrono::milliseconds(pause.timeout_ms));
+                 },
                  [&](session_protocol::HistoryMismatch) { HandleHistoryMismatch(); },
                  [&](const session_protocol::ReplyPart& part) {
                    partial_reply_ += part.bytes;
@@ -448,6 +451,10 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
 
 void ManagerProxy::ApplyUpdate(session_protocol::StateUpdate& update) {
   if (update.history) RecordTransition(*update.history);
+  if (update.layout != nullptr) {
+    snapshots_.SetLayout(update.layout);
+    observer_.HandleLayout();
+  }
   snapshots_.Update(update.snapshot, update.catalog.get());
   table_uses_.Update(update.table_uses);
   for (const auto& route : update.routes) observer_.HandleRoute(route);

@@ -25,6 +25,9 @@ class ProxyObserver {
   // Called before any transaction gets an ID of the same reply.
   virtual void HandleLockView(session_protocol::LockView view) = 0;
   virtual void HandleSessionExpiry() = 0;
+  // The SnapshotCache has a new layout.
+  virtual void HandleLayout() = 0;
+  virtual void PauseBegins(Duration timeout) = 0;
 
  protected:
   ~ProxyObserver() = default;

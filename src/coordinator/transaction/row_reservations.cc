@@ -37,6 +37,9 @@ void RowReservations::ReleaseIfManagerIsUnreachable() {
 }
 
 Task<Status> RowReservations::Acquire(TransactionId age, bool is_revocable) {
+  std::erase_if(rows_, [&](const ContendedRow& row) {
+    return row.group >= cluster_.snapshots.GetBucketMap().group_count;
+  });
   for (size_t index = 0; index < rows_.size();) {
     GroupClient& client = *cluster_.groups.at(rows_[index].group);
     // Added first, so that a reservation that crosses a cancellation is released too.

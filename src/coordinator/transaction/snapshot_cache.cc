@@ -29,10 +29,15 @@ std::shared_ptr<const SharedSnapshot> SnapshotCache::ShareLatest(TimePoint now) 
   auto shared = std::make_shared<SharedSnapshot>();
   shared->snapshot = GetLatest();
   shared->catalog = catalog_;
-  shared->bucket_map = bucket_map_;
+  shared->bucket_map = ShareBucketMap(GetLatest().GetVersion());
   shared->creation_time = now;
   in_use_.push_back(*shared);
   return shared;
+}
+
+std::shared_ptr<const BucketMap> SnapshotCache::ShareBucketMap(SnapshotVersion version) const {
+  const BucketMap* map = layout_->FindMap(version);
+  return {layout_, map != nullptr ? map : &layout_->map};
 }
 
 Retention SnapshotCache::ComputeRetention(TimePoint now) const {

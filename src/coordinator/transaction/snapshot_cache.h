@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "runtime/event_loop.h"
+#include "txn/bucket_layout.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/retention.h"
@@ -35,9 +36,15 @@ struct SharedSnapshot
 class SnapshotCache {
  public:
   explicit SnapshotCache(GroupId initial_group_count)
-      : bucket_map_(std::make_shared<BucketMap>(BucketMap::CreateInitial(initial_group_count))) {}
+      : layout_(CreateInitialLayout(initial_group_count)) {}
 
-  const BucketMap& GetBucketMap() const { return *bucket_map_; }
+  const BucketMap& GetBucketMap() const { return layout_->map; }
+  const BucketLayout& GetLayout() const { return *layout_; }
+  // Returns the current map in place of one that no retained snapshot has.
+  std::shared_ptr<const BucketMap> ShareBucketMap(SnapshotVersion version) const;
+  // Precedes the Update() that came with it.
+  void SetLayout(std::shared_ptr<const BucketLayout> layout) { layout_ = std::move(layout); }
+
   const Snapshot& GetLatest() const { return mirror_.GetLatest(); }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const { return catalog_; }
   // Returns nothing unless the transaction has finished recently.
@@ -54,7 +61,7 @@ class SnapshotCache {
 
  private:
   SnapshotMirror mirror_;
-  std::shared_ptr<const BucketMap> bucket_map_;
+  std::shared_ptr<const BucketLayout> layout_;
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;

@@ -31,11 +31,12 @@ Status SnapshotValidity::EndWhole() {
   return {};
 }
 
-void SnapshotValidity::ImportSnapshot(Snapshot snapshot) {
+void SnapshotValidity::ImportSnapshot(Snapshot snapshot,
+                                      std::shared_ptr<const BucketMap> bucket_map) {
   auto imported = std::make_shared<SharedSnapshot>();
   imported->snapshot = std::move(snapshot);
   imported->catalog = shared_snapshot_->catalog;
-  imported->bucket_map = shared_snapshot_->bucket_map;
+  imported->bucket_map = std::move(bucket_map);
   shared_snapshot_ = std::move(imported);
 }
 
@@ -44,7 +45,8 @@ void SnapshotValidity::EndStatement() {
   reads_ = {};
   latest_snapshot_.reset();
   has_ended_statement_ = true;
-  if (shared_snapshot_->is_linked()) ImportSnapshot(shared_snapshot_->snapshot);
+  if (shared_snapshot_->is_linked())
+    ImportSnapshot(shared_snapshot_->snapshot, shared_snapshot_->bucket_map);
 }
 
 void SnapshotValidity::StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot) {

@@ -67,7 +67,7 @@ class SnapshotValidity {
   void MarkWhole() { is_whole_ = true; }
   Status EndWhole();
   bool IsWhole() const { return is_whole_; }
-  void ImportSnapshot(Snapshot snapshot);
+  void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
   void RecordCatalogRead() { reads_.has_read_catalog = true; }
 
   // READ COMMITTED. The first two are as in Transaction.

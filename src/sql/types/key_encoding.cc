@@ -165,4 +165,25 @@ void AppendKey(const Value& value, SortOrder order, std::string& output) {
   if (order.is_descending) InvertSuffix(start, output);
 }
 
+std::optional<Value> DecodeFirstKeyValue(std::string_view key, SortOrder order) {
+  if (key.starts_with(kNullFirst) || key.starts_with(static_cast<char>(kNullLast))) return Value();
+  std::string bytes(key);
+  if (order.is_descending) InvertSuffix(0, bytes);
+  const auto marker = static_cast<uint8_t>(bytes[0]);
+  if (marker == kFalse || marker == kTrue) return Value::FromBool(marker == kTrue);
+  if (marker >= kIntegerZero - 9 && marker <= kIntegerZero + 8) {
+    const bool is_negative = marker < kIntegerZero;
+    uint64_t bits = is_negative ? UINT64_MAX : 0;
+    for (const char byte :
+         bytes.substr(1, is_negative ? kIntegerZero - 1 - marker : marker - kIntegerZero))
+      bits = bits << 8 | static_cast<uint8_t>(byte);
+    return Value::FromInteger(static_cast<int64_t>(bits));
+  }
+  if (marker != kString && marker != kPaddedString) return std::nullopt;
+  std::string text;
+  for (size_t index = 1; index < bytes.size() && bytes[index] != kTerminator; ++index)
+    text.push_back(bytes[index] == kEscape ? static_cast<char>(bytes[++index] - 1) : bytes[index]);
+  return Value::FromString(text);
+}
+
 }  // namespace snapshard::sql

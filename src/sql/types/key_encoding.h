@@ -8,6 +8,7 @@
 // extend the prefix. The first byte is 0x00 for a NULL that sorts first, 0xfe for one that sorts
 // last, and between them for every other value.
 
+#include <optional>
 #include <string>
 
 #include "sql/types/comparison.h"
@@ -18,5 +19,9 @@ inline constexpr char kKeyUpperBound = '\xff';
 
 void AppendKey(const Value& value, SortOrder order, std::string& output);
 inline void AppendKey(const Value& value, std::string& output) { AppendKey(value, {}, output); }
+
+// Returns a value that hashes like the first one of `key`, if that is NULL, a boolean, an integer
+// or a string.
+std::optional<Value> DecodeFirstKeyValue(std::string_view key, SortOrder order);
 
 }  // namespace snapshard::sql

@@ -54,6 +54,7 @@ struct AttemptRecord {
 struct History {
   EventNumber AddEvent() { return ++event_count; }
 
+  std::optional<GroupId> initial_group_count;  // Set if the cluster is resized.
   std::deque<AttemptRecord> attempts;
   // What a counter returned to the calls that each advanced it by 1.
   std::vector<uint64_t> counter_values;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/base_cluster/random_resizes.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/environment/seeds.h"
@@ -38,6 +39,24 @@ TEST(RandomFaultTest, KeepsThePromises) {
     EXPECT_TRUE(violations.empty()) << "seed " << seed << ": " << violations.front();
   });
   CopyContentionCounters(totals);
+  fmt::print("totals: {}\n", totals);
+}
+
+TEST(RandomFaultTest, KeepsThePromisesDuringResizes) {
+  EventCounts totals;
+  ForEachSeed(40, [&](uint64_t seed) {
+    SimulatedCluster cluster(GenerateResizableClusterOptions(seed));
+    cluster.history.initial_group_count = cluster.GetGroupCount();
+    FaultInjector faults(cluster.deployment);
+    RandomResizes resizes(cluster, faults, totals);
+    cluster.StartWorkload();
+    InjectRandomFaults(cluster, faults, totals, /*gap_factor=*/1 << seed % 5);
+    resizes.Stop();
+    const std::vector<std::string> violations = cluster.Finish();
+    EXPECT_TRUE(violations.empty()) << "seed " << seed << ": " << violations.front();
+    const Status status = resizes.CheckCompletion();
+    EXPECT_TRUE(status.IsOk()) << "seed " << seed << ": " << status.ToString();
+  });
   fmt::print("totals: {}\n", totals);
 }
 

@@ -116,12 +116,19 @@ std::unique_ptr<ResultStream> RecordedTransaction::SendRequest(const PointArgume
     transaction_->RecordTableAccess(
         {kTableId, TableAccess::kWrite, transaction_->GetCatalog()->version});
   }
-  return transaction_->Execute({.group = arguments.operations.front().key.group,
-                                .code = GetCode(FragmentType::kPoint),
-                                .arguments = Encode(arguments),
-                                .command_id = arguments.command_id,
-                                .acquires_locks = acquires_locks,
-                                .is_final = is_final && acquires_locks});
+  return RouteRequest({.group = arguments.operations.front().key.group,
+                       .code = GetCode(FragmentType::kPoint),
+                       .arguments = Encode(arguments),
+                       .command_id = arguments.command_id,
+                       .acquires_locks = acquires_locks,
+                       .is_final = is_final && acquires_locks});
+}
+
+std::unique_ptr<ResultStream> RecordedTransaction::RouteRequest(FragmentRequest request) {
+  const std::shared_ptr<const BucketMap> map = transaction_->GetBucketMap(nullptr);
+  request.group = map->GetGroup(GetTestBucket(request.group));
+  request.map_version = map->version;
+  return transaction_->Execute(std::move(request));
 }
 
 void RecordedTransaction::RecordObservations(const ResultChunk& chunk) {
@@ -154,7 +161,7 @@ Task<Result<int64_t>> RecordedTransaction::Scan(GroupId group, ScanOptions optio
 
 Task<Status> RecordedTransaction::ScanStorage(GroupId group, StorageId storage_id,
                                               ScanOptions options, std::map<RowKey, Row>& rows) {
-  const std::unique_ptr<ResultStream> stream = transaction_->Execute(
+  const std::unique_ptr<ResultStream> stream = RouteRequest(
       {.group = group,
        .code = GetCode(options.is_large ? FragmentType::kLargeScan : FragmentType::kSmallScan),
        .arguments =
@@ -194,7 +201,9 @@ void RecordedTransaction::ChangeSchema(SchemaChange type) {
   if (type == SchemaChange::kTruncateItems) {
     change.dropped_storage_ids = {item_storage_id_};
     ++definition.balance;
-    for (GroupId group = 0; group < transaction_->GetGroupCount(); ++group) {
+    for (GroupId group = 0;
+         group < client_.history.initial_group_count.value_or(transaction_->GetGroupCount());
+         ++group) {
       for (uint8_t index = kAccountCountPerGroup; index < kKeyCountPerGroup; ++index) {
         record_->effects.writes[{group, index}] = std::nullopt;
       }

@@ -71,6 +71,8 @@ class RecordedTransaction {
   Task<Status> ScanStorage(GroupId group, StorageId storage_id, ScanOptions options,
                            std::map<RowKey, Row>& rows);
   Task<Status> ReadObservations(const std::vector<std::unique_ptr<ResultStream>>& streams);
+  // `request.group` is a RowKey::group.
+  std::unique_ptr<ResultStream> RouteRequest(FragmentRequest request);
   void RecordObservations(const ResultChunk& chunk);
   void RecordRead(RowKey key, const std::optional<Row>& row);
 

@@ -34,8 +34,9 @@ class PointExecution final : public FragmentExecution {
       const StorageId storage_id = operation.key.index < kAccountCountPerGroup
                                        ? kAccountStorageId
                                        : arguments_.item_storage_id;
-      const std::string key =
-          GetStorageRange(storage_id).begin + static_cast<char>(operation.key.index);
+      const std::string key = GetStorageRange(storage_id).begin +
+                              static_cast<char>(operation.key.group) +
+                              static_cast<char>(operation.key.index);
       if (operation.type == OperationType::kRead) {
         CO_ASSIGN_OR_RETURN(const auto value, co_await access_.Read(key));
         observations_.push_back({operation.key, DecodeRow(value)});
@@ -58,7 +59,7 @@ class PointExecution final : public FragmentExecution {
     const Row row = CreateRow(operation.amount);
     const std::string value = Encode(row);
     CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                        co_await access_.Insert(key, value, operation.key.group));
+                        co_await access_.Insert(key, value, GetTestBucket(operation.key.group)));
     if (is_inserted) {
       observations_.push_back(
           {.key = operation.key, .is_locked = true, .is_written = true, .written_row = row});
@@ -81,9 +82,10 @@ class PointExecution final : public FragmentExecution {
         observation.row && (type == OperationType::kAdd || type == OperationType::kDelete);
     if (!observation.is_written) co_return Status();
     if (type == OperationType::kDelete)
-      co_return access_.Write(key, std::nullopt, operation.key.group);
+      co_return access_.Write(key, std::nullopt, GetTestBucket(operation.key.group));
     observation.written_row = CreateRow(observation.row->balance + operation.amount);
-    co_return access_.Write(key, Encode(*observation.written_row), operation.key.group);
+    co_return access_.Write(key, Encode(*observation.written_row),
+                            GetTestBucket(operation.key.group));
   }
 
   PointArguments arguments_;
@@ -97,6 +99,8 @@ class ScanExecution final : public FragmentExecution {
   ScanExecution(ScanArguments arguments, uint64_t skipped_row_count, ShardAccess& access)
       : arguments_(arguments), skipped_row_count_(skipped_row_count) {
     KeyRange range = GetStorageRange(arguments.storage_id);
+    range.end = range.begin + static_cast<char>(arguments.group + 1);
+    range.begin += static_cast<char>(arguments.group);
     range.is_reverse = arguments.is_reverse;
     cursor_ = access.OpenCursor(std::move(range));
   }

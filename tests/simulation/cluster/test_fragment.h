@@ -19,6 +19,9 @@ inline constexpr uint8_t kAccountCountPerGroup = 8;
 inline constexpr uint8_t kKeyCountPerGroup = 12;
 inline constexpr StorageId kAccountStorageId = 1;
 
+// The rows of a RowKey::group share one bucket. It starts on that group, and moves in most resizes.
+inline BucketId GetTestBucket(GroupId group) { return 3840 + group; }
+
 struct RowKey {
   GroupId group = 0;
   uint8_t index = 0;

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "common/codec.h"
+#include "simulation/base_cluster/random_resizes.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/sql/sql_workload.h"
 
@@ -21,11 +22,15 @@ struct RunSummary {
   SNAPSHARD_FIELDS(violation, trace_hash, counts)
 };
 
-RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels) {
+RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels,
+                       bool has_resizes) {
   RunSummary summary;
-  SqlCluster cluster(GenerateClusterOptions(seed));
+  SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed)
+                                 : GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, mixes_isolation_levels);
+  std::optional<RandomResizes> resizes;
+  if (has_resizes) resizes.emplace(cluster, faults, summary.counts);
   if (has_faults) {
     // Most statements need every group, so frequent faults would leave few of them to meet.
     InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
@@ -33,7 +38,9 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   } else {
     cluster.simulation.RunFor(std::chrono::seconds(8));
   }
+  if (resizes) resizes->Stop();
   if (summary.violation.IsOk()) summary.violation = workload.Finish();
+  if (summary.violation.IsOk() && resizes) summary.violation = resizes->CheckCompletion();
   summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
   workload.CountResults(summary.counts);
   CopyContentionCounters(summary.counts);
@@ -43,7 +50,8 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
 
 // Messages contain fragment IDs, which come from a counter of the process. In a child process, a
 // seed has the same trace whichever seeds precede it. A crash also ends only that seed.
-RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false) {
+RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false,
+                             bool has_resizes = false) {
   std::array<int, 2> descriptors{};
   CHECK_EQ(pipe(descriptors.data()), 0);
   const auto [read_descriptor, write_descriptor] = descriptors;
@@ -51,7 +59,8 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
   const pid_t child_id = fork();
   CHECK_GE(child_id, 0);
   if (child_id == 0) {
-    const std::string bytes = Encode(RunWorkload(seed, has_faults, mixes_isolation_levels));
+    const std::string bytes =
+        Encode(RunWorkload(seed, has_faults, mixes_isolation_levels, has_resizes));
     CHECK_EQ(write(write_descriptor, bytes.data(), bytes.size()), std::ssize(bytes));
     std::exit(0);
   }
@@ -68,10 +77,11 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
 }
 
 EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults,
-                               bool mixes_isolation_levels = false) {
+                               bool mixes_isolation_levels = false, bool has_resizes = false) {
   EventCounts totals;
   ForEachSeed(seed_count, [&](uint64_t seed) {
-    const RunSummary summary = RunInChildProcess(seed, has_faults, mixes_isolation_levels);
+    const RunSummary summary =
+        RunInChildProcess(seed, has_faults, mixes_isolation_levels, has_resizes);
     EXPECT_TRUE(summary.violation.IsOk())
         << "seed " << seed << ": " << summary.violation.GetError().message;
     for (const auto& [name, count] : summary.counts) totals[name] += count;
@@ -96,6 +106,18 @@ TEST(RandomReadCommittedTest, KeepsThePromises) {
 TEST(RandomReadCommittedTest, HealthyClusterHasNoDeadlockOrOutage) {
   EXPECT_THAT(
       ExpectNoViolations(10, /*has_faults=*/false, /*mixes_isolation_levels=*/true),
+      testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
+}
+
+TEST(RandomSqlTest, KeepsThePromisesDuringResizes) {
+  ExpectNoViolations(12, /*has_faults=*/true, /*mixes_isolation_levels=*/true,
+                     /*has_resizes=*/true);
+}
+
+TEST(RandomSqlTest, ResizesCauseNoOutage) {
+  EXPECT_THAT(
+      ExpectNoViolations(6, /*has_faults=*/false, /*mixes_isolation_levels=*/true,
+                         /*has_resizes=*/true),
       testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
 }
 

@@ -179,6 +179,25 @@ TEST(EquivalenceTest, RangesThatShareACursorAreComplete) {
   }
 }
 
+// MemoryShard checks that no key changes its bucket.
+TEST(EquivalenceTest, RowWithAnotherDistributionValueGetsAnotherRowId) {
+  TestDatabase database(3);
+  EXPECT_EQ(database.Run(R"(
+    CREATE TABLE parents (id int PRIMARY KEY);
+    CREATE TABLE t (k int REFERENCES parents ON UPDATE CASCADE, u int UNIQUE, v int) DISTRIBUTE BY HASH (k);
+    CREATE INDEX ON t (v);
+    INSERT INTO parents SELECT generate_series(1, 100);
+    INSERT INTO t SELECT g, g, g % 3 FROM generate_series(1, 20) g;
+    UPDATE t SET k = k + 20 * v;
+    INSERT INTO t SELECT 70, g, 1 FROM generate_series(18, 22) g ON CONFLICT (u) DO UPDATE SET k = excluded.k;
+    UPDATE parents SET id = -id WHERE id > 40;
+    SELECT sum(k), count(*) FROM generate_series(1, 22) g JOIN t ON u = g)"),
+            "-431|22");
+  database.Run("DELETE FROM t; DELETE FROM parents");
+  for (const MemoryCluster::Group& group : database.GetCluster().groups)
+    EXPECT_EQ(group.rows.size(), 0);
+}
+
 TEST(EquivalenceTest, IndexesAndRowsStayConsistent) {
   TestDatabase database(3);
   ASSERT_EQ(database

@@ -40,6 +40,7 @@ class MemoryCluster final : public TransactionService {
   }
   std::unique_ptr<Transaction> BeginProvisionally() override { Panic("unexpected call"); }
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
+  GroupId GetCachedGroupCount() const override { return groups.size(); }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Status> SkipIds(TransactionId /*end_id*/) override { Panic("unexpected call"); }
   TransactionId GetSkippedEndId() const override { return kInvalidTransactionId; }

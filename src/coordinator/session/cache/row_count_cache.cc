@@ -17,10 +17,10 @@ constexpr Duration kMaxLifetime = std::chrono::minutes(1);
 
 }  // namespace
 
-RowCountCache::RowCountCache(EventLoop& loop, TransactionService& service, GroupId group_count)
+RowCountCache::RowCountCache(EventLoop& loop, TransactionService& service)
     : loop_(loop),
       service_(service),
-      group_count_(group_count),
+
       measurement_task_(MeasureQueuedTables()) {
   measurement_task_.Start();
 }
@@ -73,7 +73,7 @@ Task<> RowCountCache::MeasureQueuedTables() {
     const TimePoint start_time = loop_.GetTime();
     double count = 0;
     const auto add_group = [&](size_t group) { return AddGroupCount(group, storage_id, count); };
-    const Status status = co_await RunConcurrently(loop_, group_count_, add_group);
+    const Status status = co_await RunConcurrently(loop_, GetGroupCount(), add_group);
     // After a failure, which is a failover, plans keep the previous count or the guess.
     if (status.IsOk()) {
       count = std::max(count, sql::kMinTableRowCount);

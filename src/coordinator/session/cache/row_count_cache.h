@@ -13,9 +13,9 @@ namespace snapshard {
 // such statements run. The counts are in no catalog or log, so a change conflicts with nothing.
 class RowCountCache {
  public:
-  RowCountCache(EventLoop& loop, TransactionService& service, GroupId group_count);
+  RowCountCache(EventLoop& loop, TransactionService& service);
 
-  GroupId GetGroupCount() const { return group_count_; }
+  GroupId GetGroupCount() const { return service_.GetCachedGroupCount(); }
   // A count changes only by a large factor, because each change replaces plans.
   const sql::RowCounts& GetCounts() const { return counts_; }
   // Returns whether `used_counts`, those of a plan, are the current ones. Measures the
@@ -36,7 +36,7 @@ class RowCountCache {
 
   EventLoop& loop_;
   TransactionService& service_;
-  const GroupId group_count_;
+
   sql::RowCounts counts_;
   std::map<StorageId, Schedule> schedules_;
   std::deque<StorageId> queue_;

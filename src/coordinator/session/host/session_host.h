@@ -63,7 +63,7 @@ class SessionHost {
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};
   CatalogCache catalog_cache_{environment_.loop};
-  RowCountCache row_count_cache_{environment_.loop, transaction_service_, environment_.group_count};
+  RowCountCache row_count_cache_{environment_.loop, transaction_service_};
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};

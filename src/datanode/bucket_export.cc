@@ -1,0 +1,126 @@
+#include "datanode/bucket_export.h"
+
+#include "common/logging.h"
+#include "common/metrics.h"
+
+namespace snapshard::datanode {
+namespace {
+
+using State = ImportCursor::State;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kScanRetryInterval = std::chrono::seconds(1);
+
+Counter exported_row_counter("data_exported_rows_total",
+                             "Stored rows and index entries that were copied to another group.");
+
+}  // namespace
+
+BucketExport::BucketExport(ResizeContext& context, const Resize& resize, GroupId target)
+    : context_(context),
+      resize_id_(resize.id),
+      target_(target),
+      buckets_(resize.ListMovedBuckets(context.environment.node_id.group, target)),
+      link_(context.environment.loop, context.environment.network, {NodeRole::kData, target},
+            Service::kImport, *this),
+      task_(Run()) {
+  task_.Start();
+}
+
+void BucketExport::AddProgress(ResizeReport& report) const {
+  if (cursor_) report.copied_row_count += cursor_->row_count;
+  const auto& loads = context_.state.GetResizeState().committed_loads;
+  if (!scan_status_.IsOk()) {
+    report.pending_work = fmt::format("cannot copy: {}", scan_status_.GetError().message);
+  } else if (!is_current_ || (!loads.empty() && loads.back().decision_index > exported_index_)) {
+    report.pending_work = fmt::format("copies to group {}", target_);
+  }
+}
+
+bool BucketExport::HasUnexportedCommits() const {
+  return std::max(context_.state.GetLastCommitIndex(), context_.state.GetResizeState().seal_index) >
+         cursor_->commit_index;
+}
+
+bool BucketExport::IsBatchDue() const {
+  // A deposed primary would replace rows by older versions.
+  if (context_.state.GetAppliedIndex() < cursor_->source_index) return false;
+  return HasUnexportedCommits() ||
+         (cursor_->HasUnscannedKeys() ? context_.IsWithinRateLimit() : !is_current_);
+}
+
+Task<> BucketExport::Run() {
+  co_await context_.WaitForStore();
+  while (true) {
+    while (is_reply_pending_) co_await context_.changed.Wait();
+    if (!cursor_ || cursor_->state == State::kInvalid) {
+      co_await Sleep(context_.environment.loop, kPollInterval);
+      if (!is_reply_pending_) SendRecord({}, {});
+      continue;
+    }
+    if (cursor_->state == State::kComplete || !IsBatchDue()) {
+      co_await context_.changed.Wait();
+      continue;
+    }
+    const ImportCursor previous = *cursor_;
+    const auto batch = std::make_shared<ExportBatch>(
+        context_.state, previous, buckets_, context_.transactions.GetOptions().export_batch_size);
+    exported_index_ = batch->GetCursor().commit_index;
+    // A backlog of commits precedes further slices.
+    if (batch->GetCursor().HasUnscannedKeys() && context_.IsWithinRateLimit() &&
+        previous.commit_index == previous.source_index && !co_await AddSlice(batch))
+      continue;
+    if (is_reply_pending_) continue;  // The link has been replaced.
+    is_current_ = batch->AddCommits(context_.state);
+    if (batch->GetCursor().state == State::kInvalid)
+      LogWarning("the copy to group {} restarts, because it has fallen too far behind", target_);
+    SendRecord(batch->GetCursor(), batch->GetRows());
+  }
+}
+
+Task<bool> BucketExport::AddSlice(std::shared_ptr<ExportBatch> batch) {
+  const uint64_t previous_row_count = batch->GetCursor().row_count;
+  batch->CopyRecentVersions(context_.transactions.GetOverlay());
+  const Result<bool> is_scanned = co_await context_.RunOnWorker(
+      [batch, &store = context_.state.GetRowStore(), resolver = context_.resolver] {
+        return batch->ScanStore(store, resolver.get());
+      });
+  if (!is_scanned.IsOk()) {
+    scan_status_ = is_scanned.GetStatus();
+    if (!scan_status_.HasCode(sql_state::kObjectNotInPrerequisiteState))
+      context_.environment.stop_node(scan_status_);
+    co_await Sleep(context_.environment.loop, kScanRetryInterval);
+  }
+  if (!is_scanned.IsOk() || !*is_scanned) {
+    context_.needs_catalog = true;
+    while (context_.needs_catalog) co_await context_.changed.Wait();
+    co_return false;
+  }
+  scan_status_ = {};
+  // Once the cursor has passed a row, no scan returns to tag it.
+  if (!batch->GetTags().empty()) co_await context_.LogEdits({.tags = batch->GetTags()});
+  const uint64_t row_count = batch->GetCursor().row_count - previous_row_count;
+  context_.RecordRows(row_count);
+  exported_row_counter.Increment(row_count);
+  co_return true;
+}
+
+void BucketExport::SendRecord(const ImportCursor& cursor, std::string_view rows) {
+  is_reply_pending_ = true;
+  if (link_.IsOpen())
+    link_.SendRequest(ImportRecord{resize_id_, context_.environment.node_id.group, cursor, rows});
+}
+
+void BucketExport::HandleMessage(std::string_view message) {
+  Result<ImportReply> reply = Decode<ImportReply>(message);
+  if (!reply.IsOk()) return link_.Reconnect();
+  cursor_ = *std::move(reply);
+  is_reply_pending_ = false;
+  context_.changed.NotifyAll();
+  if (!cursor_) return;
+  if (cursor_->state != State::kCopying) is_current_ = cursor_->state == State::kComplete;
+  exported_index_ = cursor_->state == State::kCopying ? cursor_->commit_index
+                                                      : std::numeric_limits<LogIndex>::max();
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "datanode/export_batch.h"
+#include "datanode/resize_context.h"
+#include "rpc/primary_link.h"
+
+namespace snapshard::datanode {
+
+// Sends the moved buckets to one target, a batch at a time. It continues from whichever cursor the
+// target reports, so it has no state that a failover could lose.
+class BucketExport final : private PrimaryLinkHandler {
+ public:
+  BucketExport(ResizeContext& context, const Resize& resize, GroupId target);
+
+  // The later commits may still have to be exported.
+  LogIndex GetExportedIndex() const { return exported_index_; }
+  void AddProgress(ResizeReport& report) const;
+
+ private:
+  Task<> Run();
+  // Whether the target lacks an applied commit or the seal.
+  bool HasUnexportedCommits() const;
+  bool IsBatchDue() const;
+  // Returns false if the batch must be discarded.
+  Task<bool> AddSlice(std::shared_ptr<ExportBatch> batch);
+  void SendRecord(const ImportCursor& cursor, std::string_view rows);
+
+  void HandleOpen() override { SendRecord({}, {}); }
+  void HandleMessage(std::string_view message) override;
+  void HandleClose(const Status& /*reason*/) override { is_current_ = false; }
+
+  ResizeContext& context_;
+  const SnapshotVersion resize_id_;
+  const GroupId target_;
+  const BucketSet buckets_;
+  PrimaryLink link_;
+  ImportReply cursor_;  // The last reply.
+  LogIndex exported_index_ = 0;
+  bool is_reply_pending_ = true;
+  bool is_current_ = false;  // The last batch has left nothing to export.
+  Status scan_status_;
+  Task<> task_;  // Last, because it refers to the other members.
+};
+
+}  // namespace snapshard::datanode

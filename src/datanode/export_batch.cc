@@ -1,0 +1,138 @@
+#include "datanode/export_batch.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "storage/lock_marker.h"
+
+namespace snapshard::datanode {
+namespace {
+
+KeyRange GetStorageRangeOfKey(std::string_view key) {
+  return GetStorageRange(
+      boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(key.data())));
+}
+
+}  // namespace
+
+ExportBatch::ExportBatch(const GroupState& state, ImportCursor previous, const BucketSet& buckets,
+                         size_t max_size)
+    : cursor_(std::move(previous)), buckets_(buckets), max_size_(max_size) {
+  ++cursor_.sequence;
+  if (cursor_.state == ImportCursor::State::kEmpty) {
+    cursor_.state = ImportCursor::State::kCopying;
+    cursor_.commit_index = state.GetAppliedIndex();
+    cursor_.scan_range = {GetStorageRangeOfKey(kLockMarkerPrefix).end, GetFullRange().end};
+  }
+  if (IsEmpty(cursor_.scan_range)) cursor_.scan_range = std::exchange(cursor_.next_scan_range, {});
+}
+
+void ExportBatch::CopyRecentVersions(const VersionOverlay& overlay) {
+  slice_ = cursor_.scan_range;
+  overlay.ScanCommitted(slice_, [&](std::string_view key, const RowVersion& version) {
+    if (buckets_[version.bucket]) {
+      Encoder(recent_rows_).Write(RowEdit::FromVersion(key, version));
+      last_recent_key_ = key;
+    }
+    return recent_rows_.size() < max_size_;
+  });
+}
+
+void ExportBatch::AddScannedRow(std::string_view key, const RowVersion& version) {
+  // Two wide versions of a row would not fit into a log entry.
+  if (!buckets_[version.bucket] || key == last_recent_key_) return;
+  Encoder(rows_).Write(RowEdit::FromVersion(key, version));
+  ++cursor_.row_count;
+}
+
+Result<bool> ExportBatch::ScanStore(const RowStore& store, const BucketResolver* resolver) {
+  const bool has_only_replicated_rows = buckets_ == BucketSet().set(kReplicatedBucket);
+  std::optional<std::string> skipped_storage_end;
+  std::string untagged_rows;
+  RETURN_IF_ERROR(store.ScanCommitted(slice_, [&](std::string_view key, const RowVersion& version) {
+    if (has_only_replicated_rows && version.bucket < kBucketCount) {
+      skipped_storage_end = GetStorageRangeOfKey(key).end;
+      return false;
+    }
+    if (version.bucket == kUnknownBucket)
+      Encoder(untagged_rows).Write(RowEdit::FromVersion(key, version));
+    AddScannedRow(key, version);
+    return rows_.size() + untagged_rows.size() < max_size_;
+  }));
+  if (!untagged_rows.empty() && resolver == nullptr) return false;
+
+  std::string buffer;
+  const auto read_row = [&](std::string_view key) -> Result<std::optional<std::string_view>> {
+    ASSIGN_OR_RETURN(const RowVersion row, store.ReadNewest(key, ReadMode::kSequential, buffer));
+    return row.value;
+  };
+  for (Decoder decoder(untagged_rows); !decoder.IsAtEnd();) {
+    auto [writer_id, write] = decoder.Read<RowEdit>();
+    ASSIGN_OR_RETURN(write.bucket, resolver->ComputeBucket({write.key, *write.value}, read_row));
+    if (write.bucket == kUnknownBucket) continue;
+    Encoder(tags_).Write(RowWrite{.key = write.key, .bucket = write.bucket});
+    AddScannedRow(write.key, write.GetVersion(writer_id));
+  }
+  VisitRecords<RowEdit>(recent_rows_, [&](const RowEdit& edit) {
+    if (Contains(slice_, edit.write.key)) Encoder(rows_).Write(edit);
+  });
+  cursor_.scan_range.begin = skipped_storage_end.value_or(slice_.end);
+  return true;
+}
+
+bool ExportBatch::AddCommits(const GroupState& state) {
+  const ResizeState& resize = state.GetResizeState();
+  cursor_.source_index = state.GetAppliedIndex();
+  if (!resize.hold_index || cursor_.commit_index < *resize.hold_index) {
+    cursor_.state = ImportCursor::State::kInvalid;
+    rows_.clear();
+    return false;
+  }
+  const LogIndex previous_index = cursor_.commit_index;
+  const bool has_all_commits = AddWriteSets(state);
+  for (const auto& [decision_index, key_range] : resize.committed_loads) {
+    if (decision_index > previous_index && decision_index <= cursor_.commit_index)
+      AddScanRange(key_range);
+  }
+  if (cursor_.HasUnscannedKeys()) return false;
+  if (resize.seal_index != 0 && cursor_.commit_index >= resize.seal_index)
+    cursor_.state = ImportCursor::State::kComplete;
+  return has_all_commits;
+}
+
+bool ExportBatch::AddWriteSets(const GroupState& state) {
+  const GroupState::CommittedTransactions& commits = state.GetCommittedTransactions();
+  const auto get_index = [](const auto& commit) { return commit->decision_index; };
+  uint64_t segment_index = 0;  // Among the commits of one log entry.
+  size_t examined_size = 0;
+  for (auto commit = std::ranges::upper_bound(commits, cursor_.commit_index, {}, get_index);
+       commit != commits.end(); ++commit) {
+    for (const std::string& segment : (*commit)->write_set.segments) {
+      if (segment_index++ < cursor_.segment_count) continue;
+      const bool is_wide = segment.size() > max_size_;
+      if (examined_size >= max_size_ || (is_wide && !rows_.empty())) return false;
+      VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
+        if (buckets_[write.bucket])
+          Encoder(rows_).Write(RowEdit{(*commit)->write_set.transaction_id, write});
+      });
+      examined_size += segment.size();
+      ++cursor_.segment_count;
+    }
+    const auto next_commit = std::next(commit);
+    if (next_commit != commits.end() && get_index(*next_commit) == get_index(*commit)) continue;
+    cursor_.commit_index = get_index(*commit);
+    cursor_.segment_count = segment_index = 0;
+  }
+  cursor_.commit_index = state.GetAppliedIndex();
+  return true;
+}
+
+void ExportBatch::AddScanRange(KeyRange range) {
+  if (!IsEmpty(cursor_.scan_range) && range.end <= cursor_.scan_range.end)
+    range.end = std::min(range.end, cursor_.scan_range.begin);
+  if (IsEmpty(range)) return;
+  KeyRange& next = cursor_.next_scan_range;
+  if (!IsEmpty(next)) range = {std::min(range.begin, next.begin), std::max(range.end, next.end)};
+  next = std::move(range);
+}
+
+}  // namespace snapshard::datanode

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "datanode/group_state.h"
+#include "datanode/log_writer.h"
+#include "datanode/transaction_table.h"
+#include "runtime/blocking_call.h"
+#include "runtime/lifetime.h"
+#include "txn/bucket_resolver.h"
+
+namespace snapshard::datanode {
+
+// What the exports, imports and purges of a primary share.
+class ResizeContext {
+ public:
+  ResizeContext(NodeEnvironment& environment, const GroupState& state, LogWriter& log_writer,
+                TransactionTable& transactions, Worker& worker)
+      : environment(environment),
+        state(state),
+        log_writer(log_writer),
+        transactions(transactions),
+        changed(environment.loop),
+        worker_(worker) {}
+
+  // Returns `job()`, which runs on a worker and can outlive the caller. Of this object's members,
+  // it may use only the row store.
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> RunOnWorker(Job job) {
+    std::optional<std::invoke_result_t<Job>> result;
+    Lifetime lifetime;
+    RunBlockingCall(worker_, std::move(job), lifetime.Guard([&](std::invoke_result_t<Job> value) {
+      result = std::move(value);
+      changed.NotifyAll();
+    }));
+    while (!result) co_await changed.Wait();
+    co_return *std::move(result);
+  }
+
+  // Returns once the store has the spills and the edits that were applied before this primary's
+  // promotion, or before the call.
+  Task<> WaitForStore();
+  // Returns once `record` is in the store.
+  Task<> LogEdits(StoreEditRecord record);
+
+  // These enforce ResizeOptions::max_rows_per_second.
+  bool IsWithinRateLimit() const { return environment.loop.GetTime() >= next_slice_time_; }
+  void RecordRows(uint64_t row_count);
+
+  NodeEnvironment& environment;
+  const GroupState& state;
+  LogWriter& log_writer;
+  TransactionTable& transactions;
+  // Notified when the ResizeState or the store changes, on each reply, and periodically.
+  Condition changed;
+  // Null until a scan has met an untagged row, and the manager has sent its catalog.
+  std::shared_ptr<const BucketResolver> resolver;
+  bool needs_catalog = false;
+
+ private:
+  Worker& worker_;
+  TimePoint next_slice_time_ = TimePoint::min();
+};
+
+}  // namespace snapshard::datanode
