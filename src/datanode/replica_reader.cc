@@ -20,7 +20,8 @@ Error MakeNotStoredError() {
 void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRange range,
                               RowVisitor visitor, Completion done) {
   const BucketLayout& layout = state_.GetLayout();
-  if (layout.resize || layout.FindMap(snapshot.GetVersion()) == nullptr) {
+  if (layout.resize || environment_.node_id.group >= layout.map.group_count ||
+      layout.FindMap(snapshot.GetVersion()) == nullptr) {
     return done(MakeError(sql_state::kObjectInUse,
                           "groups are being added or removed, or have been since the snapshot"));
   }

@@ -23,6 +23,11 @@ class Manager final : private ReplicatedStateMachine {
 
   ReplicatedLog& GetLog() { return *log_; }
   const manager::ManagerState& GetState() const { return store_->GetState(); }
+  // Calls `callback` once this member has committed a further step as the primary, which shows that
+  // its state is current. Otherwise it never does.
+  void CallAfterCommit(Function<void()> callback) {
+    if (primary_ != nullptr) primary_->CallAfterCommit(std::move(callback));
+  }
   // Fails with 57P03 unless this member is the primary.
   Result<ResizeStatus> HandleResizeRequest(const ResizeRequest& request);
   // From the next promotion on, each step starts with a RecordRestoreBounds.

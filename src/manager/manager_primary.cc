@@ -348,6 +348,11 @@ void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
   }
 }
 
+void ManagerPrimary::CallAfterCommit(Function<void()> callback) {
+  next_step_.callbacks.push_back(std::move(callback));
+  AddCommand(RecordHistoryId{history_id_}, {});
+}
+
 void ManagerPrimary::ProposeStep() {
   if (next_step_.commands.empty()) return;
   next_step_.index = log_.Propose(std::exchange(next_step_bytes_, {}));
@@ -364,6 +369,7 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
   TrackActiveGroups();
   if (proposed_steps_.empty() || proposed_steps_.front().index != index) return;
   const std::vector<PendingRequest> requests = std::move(proposed_steps_.front().requests);
+  std::vector<Function<void()>> callbacks = std::move(proposed_steps_.front().callbacks);
   proposed_steps_.pop_front();
   CHECK_EQ(requests.size(), opened_session_ids.size());
 
@@ -383,6 +389,7 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
   }
 
   AnnounceStateChanges();
+  for (Function<void()>& callback : callbacks) callback();
 }
 
 void ManagerPrimary::AnnounceStateChanges() {
@@ -424,6 +431,8 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   auto reply = BuildHeartbeatReply(peer.group, heartbeat, store_);
   if (!reply.IsOk()) return environment_.stop_node(reply.GetStatus());
   reply->xmin = xmin_;
+  reply->is_switch_imminent =
+      resize_driver_.IsSwitchImminent(GetLayout(), environment_.loop.GetTime());
   reply->history = BuildTransition(heartbeat.history_position.history_id);
   reply->has_history_mismatch = connection.has_history_mismatch;
   reply->has_write_history_mismatch = HasWriteHistoryMismatch(heartbeat, store_.GetState());

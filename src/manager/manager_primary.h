@@ -34,6 +34,7 @@ class ManagerPrimary {
   // Returns the commands that this primary proposed at `index`, which need no decoding then.
   std::optional<std::vector<Command>> TakeProposedCommands(LogIndex index);
   void HandleStepApplied(LogIndex index, std::span<const SessionId> opened_session_ids);
+  void CallAfterCommit(Function<void()> callback);
   // Proposes the change, and returns the status before it.
   Result<ResizeStatus> HandleResizeRequest(const ResizeRequest& request);
 
@@ -56,6 +57,7 @@ class ManagerPrimary {
     LogIndex index = 0;
     std::vector<Command> commands;
     std::vector<PendingRequest> requests;
+    std::vector<Function<void()>> callbacks;
   };
 
   Status HandleSessionRequest(Connection& connection, std::string_view message);

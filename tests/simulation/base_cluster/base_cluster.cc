@@ -93,6 +93,13 @@ std::map<std::string, std::string> BaseCluster::ReadKeyspace(NodeId node_id,
   return entries;
 }
 
+Result<ResizeStatus> BaseCluster::SendResizeRequest(const ResizeRequest& request) const {
+  const SimulatedNode* primary = deployment.FindPrimary(GetManagerId(0));
+  if (primary == nullptr) return MakeViolation("no manager is the primary");
+  return deployment.GetApplication<ManagerApplication>(primary->GetId())
+      ->manager->HandleResizeRequest(request);
+}
+
 Status BaseCluster::PollUntilOk(Function<Status()> check, Duration timeout) {
   const Duration deadline = simulation.GetTime() + timeout;
   while (true) {

@@ -9,6 +9,7 @@
 #include "simulation/environment/deployment.h"
 #include "simulation/memory_store/memory_store.h"
 #include "storage/key_value_store.h"
+#include "txn/bucket_layout.h"
 #include "txn/shard_access.h"
 
 namespace snapshard::simulation {
@@ -52,6 +53,9 @@ class BaseCluster {
   SimulatedNode& GetNode(NodeId node_id) const { return deployment.GetNode(node_id); }
   // Requires: `node_id` is a running data node.
   std::map<std::string, std::string> ReadKeyspace(NodeId node_id, Keyspace keyspace) const;
+
+  // Fails unless a manager is the primary.
+  Result<ResizeStatus> SendResizeRequest(const ResizeRequest& request) const;
 
   // Runs the simulation until `check` succeeds, or returns its last error after `timeout`. Unlike
   // Simulation::RunUntil(), it calls `check` only every 100 ms.
