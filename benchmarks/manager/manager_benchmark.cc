@@ -80,6 +80,8 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   void HandleRoute(const session_protocol::Route& /*route*/) override {}
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override { return {}; }
   void HandleLockView(session_protocol::LockView /*view*/) override {}
+  void HandleLayout() override {}
+  void PauseBegins(Duration /*timeout*/) override {}
   void HandleSessionExpiry() override {}
 
   const Options& options_;
@@ -87,7 +89,7 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   StreamNetwork network_;
   NodeEnvironment environment_;
-  coordinator::SnapshotCache snapshots_;
+  coordinator::SnapshotCache snapshots_{/*initial_group_count=*/1};
   coordinator::ManagerProxy proxy_;
   std::vector<TransactionStart> held_;
   Measurement measurement_;

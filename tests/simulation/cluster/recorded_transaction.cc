@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "common/codec.h"
@@ -85,12 +86,17 @@ Task<Status> RecordedTransaction::Execute(std::vector<Operation> operations, boo
   const absl::Cleanup order_cancellations = [&] {
     if (arguments.transaction_id % 2 == 0) std::ranges::reverse(streams);
   };
+  const auto get_owner = [map = transaction_->GetBucketMap(nullptr)](const Operation& operation) {
+    return map->GetGroup(GetTestBucket(operation.key.group));
+  };
   for (size_t index = 0; index < operations.size(); ++index) {
     arguments.operations.push_back(operations[index]);
     const bool is_last_of_group = index + 1 == operations.size() ||
                                   operations[index + 1].key.group != operations[index].key.group;
     if (!is_last_of_group && !splits_requests_) continue;
-    streams.push_back(SendRequest(arguments, is_final && is_last_of_group));
+    const bool is_last_of_owner = std::ranges::count(operations | std::views::drop(index + 1),
+                                                     get_owner(operations[index]), get_owner) == 0;
+    streams.push_back(SendRequest(arguments, is_final && is_last_of_owner));
     arguments.operations.clear();
   }
   co_return co_await ReadObservations(streams);
