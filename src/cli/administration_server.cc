@@ -46,6 +46,18 @@ class AdministrationServer::CommandLink final : private LinkHandler {
     status.IsOk() ? SendReply(std::string()) : SendReply(status);
   }
 
+  void HandleRequest(const ResizeRequest& request) {
+    if (server_.manager_ == nullptr || server_.log_.GetState() != MemberState::kPrimary)
+      return SendReply(MakeError(sql_state::kCannotConnectNow, "it is not the manager primary"));
+    server_.manager_->CallAfterCommit(lifetime_.Guard([this, request] {
+      Result<ResizeStatus> status = server_.manager_->HandleResizeRequest(request);
+      if (status.GetStatus().HasCode(sql_state::kCannotConnectNow))
+        return SendReply(status.GetStatus());
+      SendReply(Encode(cluster::ResizeReply{status.GetStatus(),
+                                            status.IsOk() ? *std::move(status) : ResizeStatus()}));
+    }));
+  }
+
   void SendReply(Result<std::string> result) {
     if (link_ == nullptr) return;
     link_->Send(
@@ -58,8 +70,8 @@ class AdministrationServer::CommandLink final : private LinkHandler {
 };
 
 AdministrationServer::AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log,
-                                           DataNode* data_node)
-    : environment_(environment), log_(log), data_node_(data_node) {
+                                           DataNode* data_node, Manager* manager)
+    : environment_(environment), log_(log), data_node_(data_node), manager_(manager) {
   environment.network.Listen(Service::kAdministration, [this](std::unique_ptr<Link> link) {
     links_.remove_if(std::mem_fn(&CommandLink::IsClosed));
     links_.emplace_back(*this, std::move(link));

@@ -3,14 +3,16 @@
 #include <list>
 
 #include "datanode/data_node.h"
+#include "manager/manager.h"
 
 namespace snapshard::cli {
 
 // Answers the requests of operators' commands to the member of a group.
 class AdministrationServer {
  public:
-  // Listens on Service::kAdministration. `data_node` is null on a manager.
-  AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log, DataNode* data_node);
+  // Listens on Service::kAdministration. Either `data_node` or `manager` is null.
+  AdministrationServer(NodeEnvironment& environment, ReplicatedLog& log, DataNode* data_node,
+                       Manager* manager);
   ~AdministrationServer();
 
  private:
@@ -19,6 +21,7 @@ class AdministrationServer {
   NodeEnvironment& environment_;
   ReplicatedLog& log_;
   DataNode* data_node_;
+  Manager* manager_;
   std::list<CommandLink> links_;
 };
 

@@ -66,14 +66,6 @@ Status CreateCluster(const Config& config, const std::vector<NodeId>& local_node
   return SaveConfig(config);
 }
 
-uint16_t GetFirstPort(const Config& config) {
-  uint16_t first_port = UINT16_MAX;
-  for (const auto& [node_id, node] : config.nodes) {
-    first_port = std::min(first_port, std::ranges::min(node.GetPorts()));
-  }
-  return first_port;
-}
-
 template <typename T>
 Status CheckOption(std::string_view name, const std::optional<T>& value, const auto& actual_value) {
   if (!value || *value == static_cast<T>(actual_value)) return {};
@@ -88,7 +80,7 @@ Status CheckCreationOptions(const ClusterOptions& options, const Config& config)
   RETURN_IF_ERROR(CheckOption("--coordinators", options.coordinator_count,
                               config.GetNodes(NodeRole::kCoordinator).size()));
   RETURN_IF_ERROR(CheckOption("--event-loops", options.event_loop_count, config.event_loop_count));
-  return CheckOption("--port", options.first_port, GetFirstPort(config));
+  return CheckOption("--port", options.first_port, config.GetFirstPort());
 }
 
 Status WaitAndReport(const ClusterOptions& options, const Config& config) {
@@ -287,7 +279,7 @@ Status ReplaceMember(const ClusterOptions& options) {
   RETURN_IF_ERROR(CheckIsDown(config, member));
   Config new_config = config;
   RETURN_IF_ERROR(cluster::ReplaceMember(new_config, member, host,
-                                         options.first_port.value_or(GetFirstPort(config))));
+                                         options.first_port.value_or(config.GetFirstPort())));
   RETURN_IF_ERROR(CheckZoneRisks(options, config, new_config));
   return PublishNewNode(new_config, member);
 }
@@ -298,7 +290,7 @@ Status AddCoordinator(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const std::string host, RegisterHost(options, config));
   ASSIGN_OR_RETURN(
       const NodeId node_id,
-      cluster::AddCoordinator(config, host, options.first_port.value_or(GetFirstPort(config))));
+      cluster::AddCoordinator(config, host, options.first_port.value_or(config.GetFirstPort())));
   return PublishNewNode(config, node_id);
 }
 

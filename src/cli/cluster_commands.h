@@ -19,6 +19,9 @@ struct ClusterOptions {
   std::string host;
   std::optional<std::string> database_name;
   std::optional<int> group_count;
+  int changed_group_count = 1;
+  std::optional<int> max_rows_per_second;
+  std::optional<int> drain_ms;
   std::optional<int> coordinator_count;
   std::optional<int> event_loop_count;
   std::optional<uint16_t> first_port;

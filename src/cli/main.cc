@@ -10,6 +10,7 @@
 #include "cli/archive_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/node_process.h"
+#include "cli/resize_commands.h"
 #include "cluster/config.h"
 #include "cluster/process.h"
 
@@ -70,6 +71,16 @@ class ClusterCommand {
     return AddOption("--timeout", &ClusterOptions::timeout_s,
                      "Seconds to wait for nodes that are not ready (default 120)",
                      CLI::Range(0, 86'400));
+  }
+
+  ClusterCommand& AddResizeOptions() {
+    return AddOption("--max-rows-per-second", &ClusterOptions::max_rows_per_second,
+                     "The rows that one group copies or purges (default 250000)",
+                     CLI::Range(100, 1'000'000'000))
+        .AddOption("--drain-ms", &ClusterOptions::drain_ms,
+                   "Begin no transaction for this long before the switch (default 50)",
+                   CLI::Range(0, 1000))
+        .AddTimeout();
   }
 
   ClusterCommand& AddCreationOptions() {
@@ -164,6 +175,30 @@ void AddMaintenanceCommands(CLI::App& app) {
       .AddTimeout();
 }
 
+void AddResizeCommands(CLI::App& app) {
+  const CLI::Range group_range(1, cluster::kMaxGroupCount);
+  AddCommand(app, "add-group", "Add data groups, and move buckets to them", AddGroups)
+      .AddOption("--count", &ClusterOptions::changed_group_count, "How many (default 1)",
+                 group_range)
+      .AddOption("--hosts", &ClusterOptions::hosts,
+                 "At least three hosts for them, with commas; each is HOST or HOST@ZONE")
+      .AddPort()
+      .AddResizeOptions();
+  AddCommand(app, "remove-group", "Move the buckets off the last data groups, and remove those",
+             RemoveGroups)
+      .AddOption("--count", &ClusterOptions::changed_group_count, "How many (default 1)",
+                 group_range)
+      .AddResizeOptions();
+  AddCommand(app, "resize", "Print the progress of add-group or remove-group, or resume it",
+             ResizeCluster)
+      .AddOption("--groups", &ClusterOptions::group_count, "Resume until this many groups remain",
+                 group_range)
+      .AddResizeOptions();
+  AddCommand(app, "cancel-resize", "Undo an add-group or remove-group that is still copying",
+             CancelResize)
+      .AddTimeout();
+}
+
 void AddNodeCommand(CLI::App& parent) {
   struct Options {
     Path config_file;
@@ -220,6 +255,7 @@ int main(int argument_count, char** arguments) {
   snapshard::cli::AddLifecycleCommands(cluster);
   snapshard::cli::AddInspectionCommands(cluster);
   snapshard::cli::AddMaintenanceCommands(cluster);
+  snapshard::cli::AddResizeCommands(cluster);
   snapshard::cli::AddNodeCommand(app);
   snapshard::cli::AddBackupCommand(app, "backup", "Write the schema and all rows of one snapshot",
                                    snapshard::backup::BackUp);

@@ -1,1 +1,1 @@
-snapshard_add_library(cluster rpc external::absl external::boost_json)
+snapshard_add_library(cluster rpc txn external::absl external::boost_json)

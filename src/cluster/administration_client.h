@@ -11,6 +11,7 @@
 #include "common/fields.h"
 #include "net/system_event_loop.h"
 #include "rpc/stream_network.h"
+#include "txn/bucket_layout.h"
 
 namespace snapshard::cluster {
 
@@ -31,9 +32,16 @@ struct RaiseVersionRequest {
   SNAPSHARD_FIELDS(version)
 };
 
+// The manager primary's answer to a ResizeRequest.
+struct ResizeReply {
+  Status rejection;
+  ResizeStatus status;
+  SNAPSHARD_FIELDS(rejection, status)
+};
+
 // A link has one outstanding request at most.
 using AdministrationRequest =
-    std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest>;
+    std::variant<HandoverRequest, VerificationRequest, RaiseVersionRequest, ResizeRequest>;
 
 struct AdministrationReply {
   Status status;

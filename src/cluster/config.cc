@@ -46,6 +46,18 @@ bool Config::IsInPrimaryZone(NodeId node_id) const {
   return !primary_zone.empty() && GetZone(node_id) == primary_zone;
 }
 
+GroupId Config::GetInitialGroupCount() const {
+  return initial_group_count != 0 ? initial_group_count : GetGroupCount();
+}
+
+uint16_t Config::GetFirstPort() const {
+  uint16_t first_port = UINT16_MAX;
+  for (const auto& [node_id, node] : nodes) {
+    first_port = std::min(first_port, std::ranges::min(node.GetPorts()));
+  }
+  return first_port;
+}
+
 GroupId Config::GetGroupCount() const { return GetNodes(NodeRole::kData).size() / kMemberCount; }
 
 std::vector<NodeId> Config::GetNodes() const {

@@ -43,7 +43,8 @@ struct Config {
   uint64_t cluster_id = 0;
   std::string database_name = "snapshard";
   std::string listen_host;
-  uint32_t next_coordinator_generation = 0;  // Exceeds the generation of each removed coordinator.
+  uint32_t next_coordinator_generation = 0;  // Exceeds the generation of each removed node.
+  uint32_t initial_group_count = 0;          // 0 until a group is added or removed.
 
   // Relative to the directory of `file`, unless they are absolute.
   std::string data_directory = "data";
@@ -92,6 +93,9 @@ struct Config {
   bool IsInPrimaryZone(NodeId node_id) const;
 
   GroupId GetGroupCount() const;
+  // The number at the creation of the cluster, which determines its first BucketMap.
+  GroupId GetInitialGroupCount() const;
+  uint16_t GetFirstPort() const;
   // These return nodes in the order of `nodes`.
   std::vector<NodeId> GetNodes() const;
   std::vector<NodeId> GetNodes(NodeRole role) const;

@@ -292,7 +292,13 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   Config config = {.file = file};
   ReadClusterId(reader, config);
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
+  reader.Read("initial_group_count", config.initial_group_count, 0, kMaxGroupCount);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
+  if (config.initial_group_count != 0 && !config.archive_location.empty()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "{}: archive_location is not supported in a cluster whose groups change",
+                     file.string());
+  }
   if (const Status status = CheckName(config.database_name); !status.IsOk()) {
     reader.Fail("database_name", status.GetError().message);
   }
@@ -321,6 +327,8 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
 std::string FormatConfig(const Config& config) {
   std::string text = fmt::format("format_version = {}\ncluster_id = \"{:016x}\"\n\n",
                                  kConfigFormatVersion, config.cluster_id);
+  if (config.initial_group_count != 0)
+    text += fmt::format("initial_group_count = {}\n", config.initial_group_count);
   if (config.next_coordinator_generation != 0) {
     text += fmt::format("next_coordinator_generation = {}\n", config.next_coordinator_generation);
   }

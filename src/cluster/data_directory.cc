@@ -37,7 +37,7 @@ boost::json::object MakeIdentity(const Config& config, NodeId node_id) {
           {"cluster_id", fmt::format("{:016x}", config.cluster_id)},
           {"node", node_id.GetName()},
           {"generation", is_member ? config.nodes.at(node_id).generation : 0},
-          {"group_count", config.GetGroupCount()}};
+          {"group_count", config.GetInitialGroupCount()}};
 }
 
 Status WriteIdentity(const Path& path, const boost::json::object& identity) {
