@@ -136,6 +136,7 @@ void WriteTriggers(RowWriter& writer) {
       for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back(0);
       writer.AddRow({{"oid", trigger.id},
                      {"tgrelid", table->id},
+                     {"tgparentid", trigger.parent_id},
                      {"tgname", trigger.name},
                      {"tgfoid", trigger.routine_id},
                      {"tgtype", trigger.flags},
