@@ -13,6 +13,7 @@
 #include "datanode/data_node.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
+#include "sql/executor/catalog_bucket_resolver.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
@@ -68,9 +69,10 @@ class MemberRole final : public Role {
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
       ASSIGN_OR_RETURN(data_node_,
-                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
+                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment,
+                                      {.create_bucket_resolver = sql::CreateBucketResolver}));
     }
-    administration_server_.emplace(environment_, GetLog(), data_node_.get());
+    administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();
     store_removal_.Start();
     return {};

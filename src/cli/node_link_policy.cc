@@ -10,7 +10,7 @@ NodeLinkPolicy::NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
     : config_(config), node_id_(node_id), stop_node_(std::move(stop_node)) {
   const cluster::NodeConfig node = GetPeerConfig(node_id);
   process_ = {.incarnation = GenerateSecureInteger(),
-              .group_count = config.Get()->GetGroupCount(),
+              .group_count = config.Get()->GetInitialGroupCount(),
               .generation = node.generation,
               .host = node.host,
               .port = node.port,

@@ -196,7 +196,7 @@ class NodeProcess {
     const auto current = config_.Get();
     ASSIGN_OR_RETURN(Config config, cluster::LoadConfig(current->file));
     if (config.cluster_id != current->cluster_id ||
-        config.GetGroupCount() != current->GetGroupCount()) {
+        config.GetInitialGroupCount() != current->GetInitialGroupCount()) {
       return MakeError(sql_state::kConfigFileError, "cluster_id and the groups cannot change");
     }
     ASSIGN_OR_RETURN(auto cluster_keys, ReadClusterKeys(config));
@@ -248,7 +248,7 @@ NodeLoop::NodeLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
                   .file_system = GetSystemFileSystem(),
                   .node_id = credentials.node_id,
                   .cluster_id = config.Get()->cluster_id,
-                  .group_count = config.Get()->GetGroupCount(),
+                  .group_count = config.Get()->GetInitialGroupCount(),
                   .data_directory = config.Get()->GetDataDirectory(credentials.node_id),
                   .stop_node = StopAfterError} {}
 

@@ -36,6 +36,9 @@ void ReadCommittedStatement::StartRun(SnapshotSource source) {
 
 Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  // No repetition revives the locks of a replaced map.
+  if (attempt_.map_version && *attempt_.map_version != cluster_.snapshots.GetBucketMap().version)
+    co_return attempt_.CheckAlive(cluster_.snapshots);
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   CO_RETURN_IF_ERROR(context_.interrupt);
   RepetitionPolicy::Action action = policy_.ChooseAction(
