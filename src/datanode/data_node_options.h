@@ -28,6 +28,8 @@ struct DataNodeOptions {
   size_t max_export_backlog_size = size_t{256} << 20;
   std::chrono::milliseconds export_backlog_timeout{10'000};
   BucketResolverFactory create_bucket_resolver = nullptr;  // Needed only if a row has no tag.
+
+  int scan_thread_count = 2;
 };
 
 }  // namespace snapshard

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 #include <boost/intrusive/set.hpp>
 
 #include <array>
@@ -40,6 +41,9 @@ struct LockOwner {
 
   bool IsChained() const { return chain_position < kFirstClaimPosition; }
   bool IsClaim() const { return !IsChained() && chain_position != kNotChained; }
+  TransactionId GetQueueRank() const {
+    return has_priority ? 0 : age;
+  }  // The lowest is served first.
 
   TransactionId transaction_id = kInvalidTransactionId;
   TransactionId age = kInvalidTransactionId;  // The ID of the first attempt. Lower is older.
@@ -48,6 +52,8 @@ struct LockOwner {
   bool is_reservation = false;
   bool is_revocable = false;                  // As in data_protocol::ReserveRow.
   bool is_releasing = false;                  // Its end or a rollback releases its locks in slices.
+  bool has_handed_over = false;               // From LockTable::HandOverLocks() until its outcome.
+  bool has_priority = false;                  // As in data_protocol::PrioritizeLocks.
   bool closes_chains = false;                 // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
   uint64_t chain_position = kNotChained;      // Changed by AppendToChains() and OrderClaims().
@@ -83,6 +89,9 @@ enum class LockResult : uint8_t {
 // The exclusive holders that a request does not wait for.
 enum class LockBypass : uint8_t {
   kNone,
+  // Those that have handed their locks over, unless they are many, or an older request waits that
+  // has another bypass. The next values do not include this one.
+  kHandover,
   // These two apply unless the chain is closed, or an older request waits that bypasses less.
   kChain,
   kChainAndClaims,
@@ -94,7 +103,8 @@ struct LockRequest
     : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   // Oldest first within a queue, so that a retry returns to the position of its first attempt.
   bool operator<(const LockRequest& other) const {
-    return std::tie(queue_index, owner->age) < std::tie(other.queue_index, other.owner->age);
+    return std::pair(queue_index, owner->GetQueueRank()) <
+           std::pair(other.queue_index, other.owner->GetQueueRank());
   }
 
   // Ends the wait.
@@ -126,6 +136,9 @@ struct RowLock {
   uint32_t chain_length = 0;
   uint32_t claim_count = 0;
   uint32_t closing_member_count = 0;  // The chain grows only while it is 0.
+  // Of the latest consecutive waiters with LockBypass::kHandover that got the lock in one mode.
+  LockMode batch_mode = LockMode::kNoKeyUpdate;
+  uint8_t batch_size = 0;
   // Never empty. Equal holders are a transaction and its spilled batches or late requests.
   absl::btree_multiset<LockHolder> holders;
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;
@@ -170,6 +183,15 @@ class LockTable {
   // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
   // null.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
+
+  // Lets requests with LockBypass::kHandover share the exclusive locks of `owner`. Requires:
+  // `owner` acquires no further lock.
+  void HandOverLocks(LockOwner& owner);
+  // Returns the exclusive holders of `key`, unless they are chained or claims.
+  absl::InlinedVector<const LockOwner*, 8> ListExclusiveOwners(std::string_view key) const;
+
+  // Moves `request`, if it waits, and the later requests of its owner to the head of their queues.
+  static void PrioritizeOwner(LockRequest& request);
 
   // Passes the lock of a spilled row to its batch. Requires: the last acquisition of `source` is a
   // new lock, and the owners have the same ID and age.

@@ -21,10 +21,15 @@ inline constexpr size_t kMaxBufferedRowCount = 10'000'000;  // Of writes, and al
 // They are consulted in this order because versions move through them in this order.
 class RequestAccess final : public ShardAccess {
  public:
-  explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {}
+  explicit RequestAccess(Request& request) : request_(request), context_(request.GetContext()) {
+    if (request.GetMessage().acquires_locks) context_.task_throttle->CountLockingRequest();
+  }
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<std::vector<std::string>>> SampleKeys(KeyRange range, size_t range_count) override;
+  Task<> AcquireScanThread() override;
+  Task<> ReleaseScanThread() override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
@@ -52,6 +57,12 @@ class RequestAccess final : public ShardAccess {
   // Ignores the buffered writes, and is not tracked as a read.
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
+
+  // Ignores the buffered writes and those of undecided holders.
+  Task<Result<RowVersion>> ReadNewestCommitted(std::string_view key, std::string& buffer);
+  // Returns a key if the run has been stopped at its first lock, because that row has undecided
+  // writers.
+  std::optional<std::string> TakeUncertainKey() { return std::exchange(uncertain_key_, {}); }
 
   // The rest is for cursors, on the loop's thread.
 
@@ -95,6 +106,9 @@ class RequestAccess final : public ShardAccess {
   // Whether the last lookup or `newest` has a writer of unknown status. A trial ignores those,
   // because its result is discarded.
   bool MustResolveWriters(const std::optional<RowVersion>& newest);
+  // Records the undecided holders from which the transaction has taken `key` over. Returns whether
+  // one has written it.
+  bool RecordHandovers(std::string_view key);
   bool IsLockedAgainstWriters(std::string_view key) const;
   // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.
   bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;
@@ -118,6 +132,7 @@ class RequestAccess final : public ShardAccess {
   Request& request_;
   PrimaryContext& context_;
   LockRequester requester_{request_};
+  std::optional<TaskThrottle::Permit> task_permit_;
   std::array<std::string, 2> result_buffers_;
   std::string marker_key_;
   std::set<std::pair<std::string, LockMode>> skipped_locks_;
@@ -125,6 +140,8 @@ class RequestAccess final : public ShardAccess {
   size_t max_row_size_ = kMaxRowSize;
   size_t buffer_index_ = 0;
   bool has_probed_row_ = false;
+  bool has_requested_lock_ = false;
+  std::optional<std::string> uncertain_key_;
 };
 
 }  // namespace snapshard::datanode
