@@ -1,8 +1,8 @@
 # Moving buckets between groups
 
-**State: a design. Nothing here is built.** A first design was checked by a small model without Raft, manager failover, chains, spills, indexes, DDL or
-concurrent moves. This is its model-labelled review against the source, with ordered locks and restricted snapshots, and the design that results.
-The counterexamples come from reading, and none has been run. Some break a rule of the first design; others show what it left unspecified. Each must become a simulator scenario that fails when its rule is removed.
+**State: built**, as [Resizing](../src/datanode/resizing.md) describes. [What was built](#what-was-built) lists where that differs from the design below, the measurements, and what is open.
+A first design was checked by a small model without Raft, manager failover, chains, spills, indexes, DDL or concurrent moves. The next sections are its model-labelled review against the source,
+and the design that resulted. Their counterexamples come from reading.
 
 ## Problem
 
@@ -133,28 +133,40 @@ A is the source, B the target, C a third group.
 
 Open: a report under a map between a switch and its cancellation fails with 40001. A cancellation after S needs a source with a quorum to be of use. Nothing bounds the target's disk space but a check at the start.
 
-## Steps
+## What was built
 
-Each is meant to take about 45 minutes with its unit tests. Steps of one round share no file. Every format change uses the [cluster version](cluster-version.md).
-`LogReader` and `WriteSetDecoder` are steps L1 and L2 of the [change log](change-log.md).
+| The design | What was built | Why, and what it costs |
+|---|---|---|
+| Any set of groups | Groups 0 to n - 1; the last ones leave | `replace-member` already frees any machine. The executor keeps its ranges of groups |
+| One switch for each move, plus joins and leaves | One switch for the whole resize | B7 becomes one comparison, and C6 and C7 disappear. A writer is aborted once, not once for each source, but also if none of its groups lost a bucket. The slowest source delays all |
+| A flag on the votes during an export (B9) | A group that has logged the switch fails every locking request of the old map | With one map, a group learns of the switch before it has any write of the new map, which rules out C11 |
+| Commits are read from the log | They are read from the write sets that await write-back, behind a logged hold | No second decoder, and every member has them. They occupy memory, so the copy restarts after 256 MiB for 10 s |
+| The source drains | Coordinators begin nothing for 50 ms | A transaction that the source delays already has a snapshot of the old map, and would fail anyway. Reads pause too |
+| Cancellation until the target opens | Only until the switch | A source that cannot continue after the switch copies again, so the buckets are down for that long (C5), but no report ever fails |
+| Each member purges by its own scan | The primary scans and logs the deletions, as it logs imports and tags | One path to the store. The log carries each purged key. A group that leaves deletes one range |
+| A separate tagging pass | The export's scan tags what it passes | A target needs no tags on its own rows. A global entry's row is on another group, so its bucket comes from its key. That is decoded for booleans, integers and strings; other types need a `REINDEX` |
+| The source withholds large votes | It is not ready while it has an undecided bulk load or a prepare above 4 MiB | A switch never destroys a long load, but an idle one blocks it (C16). The progress says so |
 
-| Round | Step | Files in `src/` | Test |
-|---|---|---|---|
-| 1 | M1. All new types and fields, unused | `txn/*`, `manager/command.h`, `datanode/log_record.h`, `storage/write_set.h` | Encodings are unchanged while the fields are zero |
-| 1 | M2. New hidden IDs | `sql/planner/{row_changes,modification_nodes,unique_keys}` | C10, with global indexes, cascades and upserts |
-| 1 | M3. A variable set of groups in the configuration | `cluster/{config*,data_directory}`, `cli/node_link_policy`, `rpc/link_policy.h` | A reload adds a group without buckets |
-| 2 | M4. Stored tags, the filter, imports, purges | `storage/*` | C8; the cost per scanned row |
-| 2 | M5. The executor passes buckets, and routes by the request's snapshot | `sql/executor/*` | C12 |
-| 2 | M6. Moves and maps in the manager: B7, B13, B14 | `manager/{bucket_moves,manager_state}` | C7, C15, every order of the commands |
-| 2 | M7. Maps on the coordinator: B4, B6, B8, B9 | `coordinator/transaction/{snapshot_*,attempt,two_phase_commit,distributed_*,fragment_stream}` | C11, C13 |
-| 3 | M8. Ownership, imports and purges in the state machine | `datanode/{group_state,bucket_ownership}` | C9, C14, C15, C19; a restart at each entry |
-| 3 | M9. Requests obey B5 and write tags | `datanode/{request*,range_cursor,write_buffer,spill_queue}` | C18 |
-| 3 | M10. The exporter, without I/O | `datanode/bucket_export` | C1, C16; random commits against a map in memory |
-| 3 | M11. Heartbeats and replies | `manager/{manager_primary,replies,outcome_retention}` | C3, C4, C19 |
-| 3 | M12. Retries | `coordinator/transaction/{retry_policy,row_reservations,read_committed_statement,contention_history}` | C20, C21 |
-| 4 | M13. Drain and seal | `datanode/{bucket_seal,transaction_table}` | C2, C17 |
-| 4 | M14. The import link and its rate limit | `datanode/{bucket_import,primary,data_node}` | A simulated copy and cancellation |
-| 4 | M15. The tagging pass, on the write-back thread | `datanode/{row_tagging,group_state}` | The data of each release |
-| 4 | M16. Tags and maps in `verify`, backups and views | `verify/*`, `backup/*`, `coordinator/session/{copy,views}` | A wrong tag is reported |
-| 5 | M17. Random moves under all faults; a mutation per invariant | `tests/simulation` | C1 to C22 |
-| 5 | M18. `add-group`, `remove-group`, status, metrics, manual | `cli/*`, `cluster/*` | 4 to 8 to 4 groups under load. It ships only after M17 |
+A wrong guess: holding back the cleanup horizon looked sufficient to keep the commits in memory. But a decision can arrive with a version below the logged horizon, and is then written back at once.
+
+### Tests
+
+Random resizes and cancellations run under all faults of the simulator, which also interrupts a primary after one change of phase in five. 1,000 seeds of the transaction simulation (1,747 switches) passed.
+200 seeds of the SQL simulation with READ COMMITTED (over 600 switches) found one defect: a `COPY` across the switch reported its 40001 as a concurrent change of a row.
+
+### Measurements
+
+One run: 12 million accounts, 4 groups to 8 and back, all nodes and the wallet's clients on 4 cores of a machine with a load average near 100, data in `/dev/shm`, the default limit of 250,000 rows/s.
+Each source copied about 230,000 rows/s to an empty group and 200,000 between existing rows, and purged 235,000. Of 105,034 commits, 131 were retried, ordinary conflicts included, and none failed. The wallet's checks and `verify` passed.
+That machine did not sustain the 3,000 transactions/s, so the run says nothing about latency.
+
+### Open
+
+- A continuous backup assumes a constant number of groups, so the configuration refuses both together. It needs the count from the layout, a new base backup after each resize,
+  a refusal of the points between, and a new directory for a group that returns.
+- A target's own buckets also wait for its sources' seals (C18). That matters only when a source fails between its last report and its seal, during a removal.
+- Bulk loads that commit faster than their key ranges are scanned keep a copy from ending.
+- An online index build that spans the switch gets 40001 like any writer (C22).
+- Nothing checks a target's free space. The purge does not wait for the target's third copy.
+- Each target has its own scan, so a source with many targets reads its store many times.
+- No test has run on several machines, and `tests/faults` has no resize.

@@ -434,8 +434,8 @@ void GroupState::RequestFlush() {
 size_t GroupState::CountWritableCommits() const {
   const auto begin = committed_.begin() + static_cast<ptrdiff_t>(submitted_commit_count_);
   const auto first_unwritable = std::find_if(begin, committed_.end(), [&](const auto& transaction) {
-    return transaction->write_set.commit_version > progress_.retention.horizon ||
-           transaction->decision_index > progress_.resize.hold_index.value_or(applied_index_);
+    return transaction->decision_index > progress_.resize.hold_index.value_or(applied_index_) ||
+           transaction->write_set.commit_version > progress_.retention.horizon;
   });
   // Progress::written_index cannot describe a part of an entry's commits.
   auto end = first_unwritable;

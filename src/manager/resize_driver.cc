@@ -133,7 +133,7 @@ ResizeStatus ResizeDriver::BuildStatus(const BucketLayout& layout, TimePoint now
     ResizeReport& report =
         status.reports.emplace_back(entry == groups_.end() ? ResizeReport() : entry->second.report);
     if (entry == groups_.end() || entry->second.time < now - kReportTimeout) {
-      report.pending_work = "has no primary that reaches the manager";
+      report.pending_work = "has not reported in the last second";
     } else if (report.revision != layout.revision) {
       report.pending_work = "enters the phase";
     }
