@@ -81,6 +81,8 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   void HandleRoute(const session_protocol::Route& /*route*/) override {}
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override { return {}; }
   void HandleLockView(session_protocol::LockView /*view*/) override {}
+  void HandleLayout() override {}
+  void PauseBegins(Duration /*timeout*/) override {}
   void HandleSessionExpiry() override {}
 
   const Options& options_;

@@ -12,6 +12,8 @@
 
 namespace snapshard::datanode {
 
+class GroupResizer;
+
 // The parts of a primary that its links and requests share. Off the loop's thread, a request may
 // use only the row store. A demotion destroys the other parts while the request may still be there.
 struct PrimaryContext {
@@ -25,6 +27,7 @@ struct PrimaryContext {
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
+  GroupResizer& resizer;
   OpenCursors open_cursors;
   HistoryGuard history_guard;
   std::shared_ptr<TaskThrottle> task_throttle = std::make_shared<TaskThrottle>(environment.loop);
