@@ -1,5 +1,7 @@
 #include "cli/network_loop.h"
 
+#include "cluster/machine_share.h"
+
 namespace snapshard::cli {
 namespace {
 
@@ -13,11 +15,18 @@ PeerStream ConnectToNode(SystemEventLoop& loop, const NodeLinkPolicy& policy, No
           .address = address};
 }
 
+// A coordinator's loop polls only for its own client (see SerialClientDetector).
+EventLoopOptions ChooseLoopOptions(NodeRole role) {
+  return {.defers_acknowledgements = true,
+          .polling_core_count = role == NodeRole::kCoordinator ? 0 : cluster::CountCores()};
+}
+
 }  // namespace
 
 NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& policy,
                          const LinkCredentials& credentials)
-    : direct_network(*loop, credentials,
+    : loop(SystemEventLoop::Create(ChooseLoopOptions(credentials.node_id.role))),
+      direct_network(*loop, credentials,
                      [this, &policy](NodeId peer) { return ConnectToNode(*loop, policy, peer); }),
       routing_environment{.loop = *loop,
                           .direct_network = direct_network,

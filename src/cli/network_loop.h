@@ -19,7 +19,7 @@ struct NetworkLoop {
   // Takes an incoming connection. Thread-safe.
   void AddSocket(AcceptedSocket socket);
 
-  std::unique_ptr<SystemEventLoop> loop = SystemEventLoop::Create(/*defers_acknowledgements=*/true);
+  std::unique_ptr<SystemEventLoop> loop;
   StreamNetwork direct_network;
   routing::RoutingEnvironment routing_environment;
   routing::RoutingNetwork network;

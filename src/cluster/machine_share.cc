@@ -26,12 +26,6 @@ constexpr size_t kMaxDataNodesOfSmallCluster = 24;
 // A ninth of the default weight (journal/full-topology-on-one-machine.md).
 constexpr int kOversubscribedNiceIncrement = 10;
 
-size_t CountCores() {
-  cpu_set_t cpu_set = {};
-  sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
-  return std::min<size_t>(CPU_COUNT(&cpu_set), ReadCgroupLimits().core_count);
-}
-
 size_t GetMemorySize() {
   return std::min<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
                           ReadCgroupLimits().memory_size);
@@ -47,6 +41,12 @@ size_t EstimatePrimaryCountOnHost(const Config& config, NodeId node_id) {
 }
 
 }  // namespace
+
+size_t CountCores() {
+  cpu_set_t cpu_set = {};
+  sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
+  return std::min<size_t>(CPU_COUNT(&cpu_set), ReadCgroupLimits().core_count);
+}
 
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
   if (config.event_loop_count != 0) return config.event_loop_count;

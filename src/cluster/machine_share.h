@@ -9,6 +9,8 @@
 
 namespace snapshard::cluster {
 
+// Those that the affinity mask and the CPU quota of this process allow.
+size_t CountCores();
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator);
 // For each loop. Clients must not take the descriptors that links and status requests need.
 // Each loop also accepts up to `excess_connection_count` connections that are not sessions.

@@ -4,6 +4,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "common/metrics.h"
 #include "crypto/crypto.h"
@@ -21,6 +22,8 @@ constexpr int kResolverThreadCount = 4;
 Histogram turn_histogram("node_turn_seconds", "Durations of the turns of the event loops.");
 Gauge longest_turn_gauge("node_longest_turn_seconds",
                          "The longest turn of an event loop since the node started.");
+
+thread_local Duration polling_time;
 
 }  // namespace
 
@@ -48,15 +51,22 @@ void WatchedSocket::WatchEvents(uint32_t events) {
   watched_events_ = events;
 }
 
-std::unique_ptr<SystemEventLoop> SystemEventLoop::Create(bool defers_acknowledgements) {
-  return std::make_unique<EpollEventLoop>(defers_acknowledgements);
+Duration GetThreadWorkTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec) - polling_time;
 }
 
-EpollEventLoop::EpollEventLoop(bool defers_acknowledgements)
-    : defers_acknowledgements_(defers_acknowledgements),
+std::unique_ptr<SystemEventLoop> SystemEventLoop::Create(const EventLoopOptions& options) {
+  return std::make_unique<EpollEventLoop>(options);
+}
+
+EpollEventLoop::EpollEventLoop(const EventLoopOptions& options)
+    : defers_acknowledgements_(options.defers_acknowledgements),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       post_event_(eventfd(0, EFD_CLOEXEC)),
       wake_up_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      polling_policy_(options.polling_core_count, CountRunnableThreads),
       random_generator_(GenerateSecureInteger()),
       read_buffer_(kReadBufferSize) {
   // These only end a sleep. They are edge-triggered, so they never have to be read.
@@ -94,19 +104,27 @@ void EpollEventLoop::Post(Function<void()> callback) {
   CHECK_EQ(eventfd_write(post_event_.Get(), 1), 0);
 }
 
+void EpollEventLoop::RequestPeerPolling(TimePoint deadline) {
+  if (deadline > GetPollingDeadline()) polling_policy_.ExtendDeadline(deadline, GetTime());
+}
+
 void EpollEventLoop::Run() {
   RunScheduledCalls();
-  while (!std::exchange(is_stopping_, false)) {
-    PollSockets();
+  for (TimePoint end_time = GetTime(); !std::exchange(is_stopping_, false);) {
+    WaitForWork(end_time);
     const TimePoint start_time = GetTime();
     HandleSocketEvents();
     PollInputs();
     RunPostedCallbacks();
     RunExpiredTimers();
     RunScheduledCalls();
-    const Duration duration = GetTime() - start_time;
-    turn_histogram.Record(duration);
-    longest_turn_gauge.RaiseTo(duration);
+    end_time = GetTime();
+    turn_histogram.Record(end_time - start_time);
+    longest_turn_gauge.RaiseTo(end_time - start_time);
+    if (preemption_monitor_.ShouldMigrate(start_time, end_time)) MigrateThread();
+    const TimePoint next_start_time = turn_pacer_.EndTurn(start_time, end_time);
+    if (!std::exchange(has_continuation_, false))
+      std::this_thread::sleep_for(next_start_time - end_time);
   }
 }
 
@@ -134,12 +152,32 @@ bool EpollEventLoop::PrepareToSleep() {
          std::ranges::all_of(polled_inputs_, &PolledInput::RequestWakeUp);
 }
 
-void EpollEventLoop::PollSockets() {
-  const bool may_sleep = PrepareToSleep();
-  const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
-  CHECK(count >= 0 || errno == EINTR);
+void EpollEventLoop::WaitForWork(TimePoint now) {
+  if (PollForWork(now)) return;
+  PollSockets(/*may_sleep=*/PrepareToSleep());
   is_sleeping_ = false;
   for (PolledInput& input : polled_inputs_) input.CancelWakeUp();
+}
+
+bool EpollEventLoop::PollForWork(TimePoint start_time) {
+  for (TimePoint now = start_time; polling_policy_.ShouldPoll(now);) {
+    PollSockets(/*may_sleep=*/false);
+    if (!pending_events_.empty() || !posted_callbacks_.IsEmpty() ||
+        (!timers_.empty() && timers_.begin()->GetDeadline() <= now) ||
+        std::ranges::any_of(polled_inputs_, &PolledInput::HasWork)) {
+      return true;
+    }
+    // The kernel may have queued a thread that this one woke on this core.
+    std::this_thread::yield();
+    const TimePoint previous_time = std::exchange(now, GetTime());
+    polling_time += now - previous_time;
+  }
+  return false;
+}
+
+void EpollEventLoop::PollSockets(bool may_sleep) {
+  const int count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
+  CHECK(count >= 0 || errno == EINTR);
   pending_events_ = std::span(events_).first(std::max(count, 0));
 }
 
@@ -149,6 +187,7 @@ void EpollEventLoop::HandleSocketEvents() {
     pending_events_ = pending_events_.subspan(1);
     auto* socket = static_cast<WatchedSocket*>(event.data.ptr);
     if (socket == nullptr) continue;
+    turn_pacer_.RecordSocketEvent(socket->pacer_window_number_);
     const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
   }
@@ -183,6 +222,7 @@ EpollEventLoop::LoopTimer::~LoopTimer() {
 
 void EpollEventLoop::LoopTimer::Start(Duration delay) {
   unlink();
+  loop_.has_continuation_ |= delay <= Duration::zero();
   deadline_ = loop_.GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay);
   loop_.timers_.insert(*this);
 }

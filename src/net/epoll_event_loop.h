@@ -15,7 +15,10 @@
 
 #include "common/atomic_queue.h"
 #include "net/handshake_worker.h"
+#include "net/polling_policy.h"
+#include "net/preemption_monitor.h"
 #include "net/system_event_loop.h"
+#include "net/turn_pacer.h"
 #include "runtime/computation_scheduler.h"
 
 namespace snapshard {
@@ -48,6 +51,7 @@ class WatchedSocket {
   EpollEventLoop& loop_;
   FileDescriptor socket_;
   uint32_t watched_events_ = 0;
+  uint64_t pacer_window_number_ = 0;
 };
 
 // Input that the loop checks in every turn, without a system call.
@@ -55,6 +59,7 @@ class PolledInput : public boost::intrusive::list_base_hook<
                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
                         boost::intrusive::tag<PolledInput>> {
  public:
+  virtual bool HasWork() = 0;
   // Arranges for a socket event on the next input. Returns false if there is work already.
   virtual bool RequestWakeUp() = 0;
   virtual void CancelWakeUp() = 0;
@@ -69,7 +74,7 @@ class PolledInput : public boost::intrusive::list_base_hook<
 // scheduled calls.
 class EpollEventLoop final : public SystemEventLoop {
  public:
-  explicit EpollEventLoop(bool defers_acknowledgements);
+  explicit EpollEventLoop(const EventLoopOptions& options);
 
   TimePoint GetTime() const override { return std::chrono::steady_clock::now(); }
   std::chrono::system_clock::time_point GetWallTime() const override;
@@ -78,6 +83,7 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<Worker> CreateWorker(const WorkerOptions& options) override;
   void Post(Function<void()> callback) override;
   ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
+  void RequestPeerPolling(TimePoint deadline) override;
 
   void Run() override;
   void Stop() override;
@@ -93,6 +99,8 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) override;
 
   void AddPolledInput(PolledInput& input) { polled_inputs_.push_back(input); }
+  TimePoint GetPollingDeadline() const { return polling_policy_.GetDeadline(); }
+  TurnPacer& GetTurnPacer() { return turn_pacer_; }
   bool DefersAcknowledgements() const { return defers_acknowledgements_; }
   // All streams share these, so that an idle connection holds no input memory.
   std::span<char> GetReadBuffer() { return read_buffer_; }
@@ -132,7 +140,10 @@ class EpollEventLoop final : public SystemEventLoop {
   void RequestEndOfTurn() override {}
   // Returns false if there is work already.
   bool PrepareToSleep();
-  void PollSockets();
+  void WaitForWork(TimePoint now);
+  // Returns false if the polling has ended without work.
+  bool PollForWork(TimePoint start_time);
+  void PollSockets(bool may_sleep);
   void HandleSocketEvents();
   void PollInputs();
   void RunPostedCallbacks();
@@ -149,6 +160,10 @@ class EpollEventLoop final : public SystemEventLoop {
   LoopTimer* expiring_timer_ = nullptr;  // Null once its callback has destroyed it.
   std::deque<Function<void()>> running_callbacks_;
   PolledInputList polled_inputs_;
+  PollingPolicy polling_policy_;
+  TurnPacer turn_pacer_;
+  PreemptionMonitor preemption_monitor_{CountThreadPreemptions};
+  bool has_continuation_ = false;  // The current turn has started a timer without a delay.
   bool is_stopping_ = false;
   std::mt19937_64 random_generator_;
   std::vector<char> read_buffer_;

@@ -83,17 +83,20 @@ class SharedMemoryStream final : public PausableStream,
     recv(GetSocket(), loop_.GetReadBuffer().data(), loop_.GetReadBuffer().size(), 0);
   }
 
+  bool HasWork() override {
+    if (is_disconnected_) return !is_input_paused_;
+    if (rings_ == nullptr) return false;
+    return (!output_.empty() && GetOutputRing().GetUsedSize() < SharedRing::kCapacity) ||
+           (!is_input_paused_ && GetInputRing().GetUsedSize() > 0);
+  }
+
   // Each flag is stored before its condition is loaded, and the peer does the reverse.
   bool RequestWakeUp() override {
-    if (is_disconnected_) return is_input_paused_;
-    if (rings_ == nullptr) return true;
-    if (!output_.empty()) {
-      GetOutputRing().is_writer_waiting = true;
-      if (GetOutputRing().GetUsedSize() < SharedRing::kCapacity) return false;
+    if (rings_ != nullptr) {
+      if (!output_.empty()) GetOutputRing().is_writer_waiting = true;
+      if (!is_input_paused_) GetInputRing().is_reader_waiting = true;
     }
-    if (is_input_paused_) return true;
-    GetInputRing().is_reader_waiting = true;
-    return GetInputRing().GetUsedSize() == 0;
+    return !HasWork();
   }
 
   void CancelWakeUp() override {
@@ -107,6 +110,8 @@ class SharedMemoryStream final : public PausableStream,
       if (const std::string_view input = ring.Read(loop_.GetReadBuffer()); !input.empty()) {
         idle_poll_count_ = 0;
         WakePeerIf(ring.is_writer_waiting);
+        loop_.RequestPeerPolling(ring.polling_deadline.load(std::memory_order_relaxed));
+        loop_.GetTurnPacer().RecordPeerInterval(ring.turn_interval.load(std::memory_order_relaxed));
         return handler_->HandleInput(input);
       }
     }
@@ -122,6 +127,8 @@ class SharedMemoryStream final : public PausableStream,
       page_release_time_.reset();
       ring.ReleasePages();
     }
+    ring.polling_deadline.store(loop_.GetPollingDeadline(), std::memory_order_relaxed);
+    ring.turn_interval.store(loop_.GetTurnPacer().GetOwnInterval(), std::memory_order_relaxed);
     copied_size_ += ring.Write(std::string_view(output_).substr(copied_size_));
     copied_size_ -= DiscardConsumedPrefix(output_, copied_size_);
     WakePeerIf(ring.is_reader_waiting);

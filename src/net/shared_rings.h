@@ -9,6 +9,8 @@
 #include <span>
 #include <string_view>
 
+#include "runtime/event_loop.h"
+
 namespace snapshard {
 
 // A queue of bytes from one process to another. The peer can store any value in any member, so each
@@ -30,6 +32,9 @@ struct SharedRing {
   // Each flag is set by the side that it names. The other side clears it, and sends a wake-up.
   std::atomic<bool> is_reader_waiting;
   std::atomic<uint32_t> wake_up_count;  // The writer's bytes in the reader's socket.
+  // How the writer's loop waited at the time of its last write: see PollingPolicy and TurnPacer.
+  std::atomic<TimePoint> polling_deadline;
+  std::atomic<Duration> turn_interval;
   alignas(64) std::atomic<uint64_t> read_position;
   std::atomic<bool> is_writer_waiting;
   alignas(64) std::array<char, kCapacity> bytes;

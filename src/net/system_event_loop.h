@@ -21,13 +21,22 @@ class Listener {
   virtual uint16_t GetPort() const = 0;
 };
 
+struct EventLoopOptions {
+  // Nodes defer acknowledgements (see SocketReader). Clients do not, so that they behave like
+  // libpq.
+  bool defers_acknowledgements = false;
+  // The cores that the process may use. With 0, the loop never busy-polls for a peer.
+  size_t polling_core_count = 0;
+};
+
+// The CPU time of the calling thread, less the time for which its loop has busy-polled for peers.
+Duration GetThreadWorkTime();
+
 // The EventLoop of the operating system's clock, threads and sockets. Everything that it creates
 // must be destroyed before it, on its thread or while it is not running.
 class SystemEventLoop : public EventLoop {
  public:
-  // Nodes defer acknowledgements (see SocketReader). Clients do not, so that they behave like
-  // libpq.
-  static std::unique_ptr<SystemEventLoop> Create(bool defers_acknowledgements = false);
+  static std::unique_ptr<SystemEventLoop> Create(const EventLoopOptions& options = {});
 
   // Runs turns on the calling thread until Stop(). May be called again afterwards.
   virtual void Run() = 0;

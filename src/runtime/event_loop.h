@@ -79,6 +79,9 @@ class EventLoop {
   // Runs `callback` on the loop's thread in a later turn.
   virtual void Post(Function<void()> callback) = 0;
   virtual ComputationScheduler& GetComputationScheduler() = 0;
+  // Asks the loops of this host that get messages from this one, directly or through each other, to
+  // busy-poll until `deadline`. Only latency depends on it.
+  virtual void RequestPeerPolling(TimePoint /*deadline*/) {}
 
   // Has no effect if `call` is already scheduled.
   void Schedule(TurnPhase phase, ScheduledCall& call);

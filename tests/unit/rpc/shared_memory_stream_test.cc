@@ -80,8 +80,20 @@ TEST_F(SharedMemoryStreamTest, PausedInputQueuesOutputUntilItResumes) {
   EXPECT_TRUE(server_handler.input == expected);
 }
 
+// The parameter says whether the responder asks the requester's loop to poll.
+class TwoLoopStreamTest : public SharedMemoryStreamTest,
+                          public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Polling, TwoLoopStreamTest, testing::Bool());
+
+// Is not positive if the calling thread has never polled.
+Duration GetThreadPollingTime() {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  return std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec) - GetThreadWorkTime();
+}
+
 // Neither loop has a periodic timer, so a lost wake-up stops the exchange.
-TEST_F(SharedMemoryStreamTest, TwoThreadsLoseNoWakeUp) {
+TEST_P(TwoLoopStreamTest, LosesNoWakeUp) {
   struct Handler final : ByteStreamHandler {
     void HandleInput(std::string_view bytes) override { handle_input(bytes); }
     void HandleDrain() override {}
@@ -92,7 +104,7 @@ TEST_F(SharedMemoryStreamTest, TwoThreadsLoseNoWakeUp) {
   std::mt19937 random(1);
   std::string bytes(3 * SharedRing::kCapacity, 0);
   std::ranges::generate(bytes, std::ref(random));
-  const auto client_loop = SystemEventLoop::Create();
+  const auto client_loop = SystemEventLoop::Create({.polling_core_count = 1 << 20});
   const auto stream = client_loop->ConnectLocally(address);
   std::string_view expected = "greeting";
   int round_count = 0;
@@ -110,13 +122,22 @@ TEST_F(SharedMemoryStreamTest, TwoThreadsLoseNoWakeUp) {
   stream->Write(expected);
   ASSERT_TRUE(RunUntil([&] { return server != nullptr; }));
   Handler responder;
-  responder.handle_input = [&](std::string_view input) { server->Write(input); };
+  responder.handle_input = [&](std::string_view input) {
+    if (GetParam())
+      loop->RequestPeerPolling(loop->GetTime() + Duration(loop->GenerateRandom() % 200'000));
+    server->Write(input);
+  };
   server->SetHandler(responder);
-  std::thread client_thread([&] { client_loop->Run(); });
+  Duration polling_time{};
+  std::thread client_thread([&] {
+    client_loop->Run();
+    polling_time = GetThreadPollingTime();
+  });
   RunFor(std::chrono::seconds(120));
   client_loop->Stop();
   client_thread.join();
   EXPECT_EQ(round_count, kRoundCount);
+  EXPECT_EQ(polling_time > Duration::zero(), GetParam());
 }
 
 class SharedRingTest : public testing::Test {

@@ -42,7 +42,9 @@ void SerialClientDetector::RecordActivity(int32_t process_id) {
       is_late) {
     consecutive_count_ = kIgnoredCount;
   }
-  if (consecutive_count_ >= kMinConsecutiveCount && now >= pause_end_time_) timer_->Start({});
+  if (consecutive_count_ < kMinConsecutiveCount || now < pause_end_time_) return;
+  timer_->Start({});
+  loop_.RequestPeerPolling(now + kPollDuration);
 }
 
 void SerialClientDetector::ContinuePolling() {

@@ -9,7 +9,8 @@ namespace snapshard {
 
 // Makes a loop busy-poll while its only active client sends statements back to back, as a script or
 // a batch job does. That spares the client most wake-ups of the loop. It stops with a second such
-// client in the process, and when other work needs the core (journal/coordinator-cpu.md).
+// client in the process, and when other work needs the core (journal/coordinator-cpu.md). The loop
+// also asks the members of its host to poll (journal/waiting-policy.md).
 class SerialClientDetector {
  public:
   SerialClientDetector(EventLoop& loop, bool is_enabled);
