@@ -28,12 +28,6 @@ constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kRecoveryPollInterval = std::chrono::seconds(1);
 
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
   const std::string& host = config.nodes.at({node_id.role, node_id.group, 0}).host;
   size_t group_count = 0;
@@ -54,7 +48,7 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
           .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
           .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
-          .get_cpu_time = GetThreadCpuTime};
+          .get_cpu_time = GetThreadWorkTime};
 }
 
 class MemberRole final : public Role {
