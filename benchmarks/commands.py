@@ -39,8 +39,12 @@ def run_sql(url: str, sql: str) -> str:
     return run_command(*build_psql_command(url), "-c", sql).strip()
 
 
-def set_sslmode(url: str, sslmode: str) -> str:
+def set_url_parameter(url: str, name: str, value: str) -> str:
     parts = urllib.parse.urlsplit(url)
-    parameters = {**dict(urllib.parse.parse_qsl(parts.query)), "sslmode": sslmode}
+    parameters = {**dict(urllib.parse.parse_qsl(parts.query)), name: value}
     query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
     return parts._replace(query=query).geturl()
+
+
+def set_sslmode(url: str, sslmode: str) -> str:
+    return set_url_parameter(url, "sslmode", sslmode)

@@ -14,7 +14,7 @@ from commands import BenchmarkError, run_sql
 from options import add_cluster_options, add_integer_options, list_cluster_options
 from scenarios import SCENARIOS
 from servers import Server, start_postgres, start_snapshard
-from wallet_pgbench import RunResult, Workload, load_accounts, run_workload
+from wallet_pgbench import RunResult, Workload, format_result, load_accounts, run_workload
 
 SYSTEMS = ["postgres", "snapshard"]
 
@@ -78,24 +78,10 @@ def measure_system(system: str, arguments: argparse.Namespace) -> RunResult:
         url = server.urls[0]
         load_s = load_accounts(url, workload.account_count, workload.scenario)
         print(f"{system}: loaded {workload.account_count} accounts in {load_s:.1f} s", flush=True)
-        run_sql(url, f"VACUUM ANALYZE {workload.scenario.account_table}")
+        run_sql(url, "VACUUM ANALYZE")
         if system == "postgres":
             run_sql(url, "CHECKPOINT")
         return run_workload(server, workload)
-
-
-def format_result(system: str, result: RunResult) -> str:
-    roles = ", ".join(f"{role} {us:.0f}" for role, us in result.server_cpu_us_by_role.items())
-    return (
-        f"{system}: {result.tps:.0f} tps, p50 {result.p50_ms:.1f} ms, p99 {result.p99_ms:.1f} ms, "
-        f"transfer p99 {result.transfer_p99_ms:.1f} ms\n"
-        f"  {result.failed_count} failed, {result.retried_count} retried, "
-        f"{result.wrong_total_count} wrong totals in {result.report_count} reports "
-        f"(median {result.report_median_ms:.0f} ms), "
-        f"final state {'correct' if result.is_final_state_correct else 'WRONG'}\n"
-        f"  CPU us/tx: server {result.get_server_cpu_us():.0f} ({roles}), "
-        f"pgbench {result.pgbench_cpu_us:.0f}"
-    )
 
 
 def format_headline(results: dict[str, list[RunResult]]) -> str:

@@ -17,11 +17,12 @@ from scenarios import BENCHMARK_DIRECTORY, SCENARIOS
 from servers import Server, start_snapshard
 from wallet_pgbench import Workload, load_accounts, run_workload
 
-ACCOUNT_COUNT = 200_000
+ACCOUNT_COUNT = 210_000  # 7 warehouses of tpcc.
 # For each scenario: the query protocol, the sslmode and the seconds of each run.
 RUNS = {
     "wallet": [("prepared", "disable", 10), ("extended", "require", 3), ("simple", "require", 3)],
     "payments": [("prepared", "require", 6)],
+    "tpcc": [("prepared", "require", 6)],
 }
 
 

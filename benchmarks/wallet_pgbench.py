@@ -18,9 +18,10 @@ from commands import (
     build_psql_command,
     run_command,
     run_sql,
+    set_url_parameter,
 )
 from processes import measure_cpu_seconds
-from scenarios import INITIAL_BALANCE, WALLET, Scenario
+from scenarios import WALLET, Scenario
 from servers import Server
 
 # pgbench's log names a script by its index in Scenario.script_weights.
@@ -36,9 +37,10 @@ class Workload:
     warmup_s: int
     duration_s: int
     scenario: Scenario = WALLET
+    rate: int | None = None  # Of an open loop. Latencies then count from the scheduled start.
 
     def is_total_correct(self, row: str) -> bool:
-        expected_values = [self.account_count * INITIAL_BALANCE, self.account_count]
+        expected_values = [self.account_count * self.scenario.total_per_account, self.account_count]
         return [Decimal(value or "NaN") for value in row.split("|")] == expected_values
 
 
@@ -66,19 +68,31 @@ class RunResult:
         return self.failed_count + self.wrong_total_count == 0 and self.is_final_state_correct
 
 
+def format_result(system: str, result: RunResult) -> str:
+    roles = ", ".join(f"{role} {us:.0f}" for role, us in result.server_cpu_us_by_role.items())
+    return (
+        f"{system}: {result.tps:.0f} tps, p50 {result.p50_ms:.1f} ms, p99 {result.p99_ms:.1f} ms, "
+        f"transfer p99 {result.transfer_p99_ms:.1f} ms\n"
+        f"  {result.failed_count} failed, {result.retried_count} retried, "
+        f"{result.wrong_total_count} wrong totals in {result.report_count} reports "
+        f"(median {result.report_median_ms:.0f} ms), "
+        f"final state {'correct' if result.is_final_state_correct else 'WRONG'}\n"
+        f"  CPU us/tx: server {result.get_server_cpu_us():.0f} ({roles}), "
+        f"pgbench {result.pgbench_cpu_us:.0f}"
+    )
+
+
 def load_accounts(url: str, account_count: int, scenario: Scenario = WALLET) -> float:
-    """Creates the tables and returns the seconds that one client-side COPY of the accounts took."""
+    """Creates the tables and returns the seconds that loading their rows took."""
     run_command(*build_psql_command(url), "-f", scenario.directory / "schema.sql")
-    with tempfile.NamedTemporaryFile("w", suffix=".tsv") as rows:
-        rows.writelines(map(scenario.format_account, range(1, account_count + 1)))
-        rows.flush()
-        start_time = time.monotonic()
-        run_sql(url, f"\\copy {scenario.account_table} from '{rows.name}'")
-        return time.monotonic() - start_time
+    return scenario.load_rows(url, account_count)
 
 
 def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: Path) -> list[str]:
     """Returns the command for 1 / `share` of the clients. It outlasts the measurement by 1 s."""
+    if level := workload.scenario.isolation_level:
+        setting = "default_transaction_isolation=" + level.replace(" ", "\\ ")
+        url = set_url_parameter(url, "options", f"-c {setting}")
     return [
         str(POSTGRES_BINARY_DIRECTORY / "pgbench"),
         "--no-vacuum",
@@ -94,7 +108,8 @@ def build_pgbench_command(url: str, workload: Workload, share: int, log_prefix: 
         "--progress=1",
         "--progress-timestamp",
         "--log",
-        "--sampling-rate=0.05",
+        "--sampling-rate=0.25",
+        *([f"--rate={workload.rate / share}"] if workload.rate else []),
         f"--log-prefix={log_prefix}",
         *(
             f"--file={workload.scenario.directory / name}.pgbench@{weight}"
@@ -178,7 +193,11 @@ def run_pgbench(server: Server, workload: Workload, directory: Path) -> Measurem
             cleanup.callback(process.kill)
             processes.append(process)
         roles = {**server.process_ids_by_role, "pgbench": [process.pid for process in processes]}
-        time.sleep(workload.warmup_s)
+        # The first progress line follows all logins and up to 1 s of load.
+        for process, output_file in zip(processes, output_files):
+            while process.poll() is None and "progress: " not in output_file.read_text():
+                time.sleep(0.01)
+        time.sleep(workload.warmup_s - 1)
         start_time, start_cpu = time.time(), measure_cpu_seconds(roles)
         time.sleep(workload.duration_s)
         end_time, end_cpu = time.time(), measure_cpu_seconds(roles)
@@ -190,9 +209,16 @@ def run_pgbench(server: Server, workload: Workload, directory: Path) -> Measurem
     return Measurement(start_time, end_time, cpu_seconds, [f.read_text() for f in output_files])
 
 
+def check_final_state(url: str, workload: Workload) -> bool:
+    queries = [workload.scenario.total_sql, *workload.scenario.final_checks]
+    with ThreadPoolExecutor() as pool:
+        total, *violation_counts = pool.map(lambda sql: run_sql(url, sql), queries)
+    return workload.is_total_correct(total) and all(count == "0" for count in violation_counts)
+
+
 def run_workload(server: Server, workload: Workload) -> RunResult:
     stop = threading.Event()
-    total_sql = workload.scenario.get_total_sql()
+    total_sql = workload.scenario.total_sql
     with tempfile.TemporaryDirectory(prefix="pgbench-") as directory, ThreadPoolExecutor() as pool:
         report_future = pool.submit(repeat_report, server.urls[0], total_sql, stop)
         try:
@@ -222,10 +248,7 @@ def run_workload(server: Server, workload: Workload) -> RunResult:
         report_count=len(reports),
         wrong_total_count=sum(not workload.is_total_correct(row) for row, _ in reports),
         report_median_ms=compute_quantile([latency for _, latency in reports], 0.5),
-        is_final_state_correct=(
-            workload.is_total_correct(run_sql(server.urls[0], total_sql))
-            and all(run_sql(server.urls[0], sql) == "0" for sql in workload.scenario.final_checks)
-        ),
+        is_final_state_correct=check_final_state(server.urls[0], workload),
         pgbench_cpu_us=cpu_us.pop("pgbench"),
         server_cpu_us_by_role=cpu_us,
     )
