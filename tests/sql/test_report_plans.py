@@ -38,6 +38,27 @@ def test_correlated_join_uses_the_longest_prefixes(connection, tables):
     assert re.search(r"using lines_pkey .* order_id = ", plan)
 
 
+def test_limit_uses_the_longest_prefix_that_has_the_order(connection):
+    query = "SELECT * FROM orders WHERE store = 1 AND customer = 2 ORDER BY id DESC LIMIT 1"
+    assert "Backward using by_customer" in explain_query(connection, query)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["UPDATE merchants m SET region = r.successor FROM", "DELETE FROM merchants m USING"],
+)
+def test_modification_reads_a_replicated_table_in_its_only_request(connection, statement):
+    with connection.transaction(force_rollback=True):
+        connection.execute(
+            "CREATE TABLE regions (id int PRIMARY KEY, successor int) DISTRIBUTE BY REPLICATION"
+        )
+        plan = explain_query(
+            connection,
+            f"{statement} unnest(ARRAY[1, 2]) k, regions r WHERE m.id = k AND r.id = m.region",
+        )
+    assert plan.count("Remote") == 1, plan
+
+
 @pytest.mark.parametrize(
     "condition",
     [

@@ -249,9 +249,11 @@ AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conju
     if (index.is_clustered || index.state != BuildState::kValid || !index.HasEntries()) continue;
     std::optional<AccessPath> path = builder.BuildPath(&index, guessed_count);
     if (!path) continue;
-    const bool reads_first_rows = preference.has_limit && !preference.order.empty();
+    const bool loses_early_stop =
+        preference.has_limit &&
+        !SatisfiesOrder(path->order, path->constant_columns, preference.order);
     if (path->estimate.cost < best.estimate.cost ||
-        (!reads_first_rows && NarrowsRange(*path, best))) {
+        (!loses_early_stop && NarrowsRange(*path, best))) {
       best = *std::move(path);
     }
   }

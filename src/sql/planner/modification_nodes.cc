@@ -23,23 +23,39 @@ void YieldColumns(PlanBuilder& builder, Subplan& plan, const std::vector<ColumnI
   if (!request.discards_rows) builder.AddProjection(plan, copies, &request.columns);
 }
 
-// Returns the join if `input` finds each target row by its key, on one group, from other rows.
-const Join* FindTargetLookup(PlanBuilder& builder, const PlanNode& input,
-                             const TableReference& target) {
+// The input of a modification is `rows`, run for each row of `source`.
+struct TargetLookup {
+  const PlanNode* source = nullptr;
+  PlanNode rows;
+};
+
+// Succeeds if `input` finds each target row by its key, on one group, from other rows, and then
+// only looks up single rows of replicated tables, which that group has too.
+std::optional<TargetLookup> FindTargetLookup(PlanBuilder& builder, const PlanNode& input,
+                                             const TableReference& target) {
   const auto* join = std::get_if<Join>(&input.operation);
-  if (join == nullptr || join->kind != JoinKind::kInner) return nullptr;
+  if (join == nullptr || join->kind != JoinKind::kInner) return std::nullopt;
   const PlanNode& right = input.children[1];
   const auto* filter = std::get_if<Filter>(&right.operation);
   const auto* scan =
       std::get_if<TableScan>(&(filter != nullptr ? right.children[0] : right).operation);
-  if (scan == nullptr || scan->source.columns != target.columns) return nullptr;
+  if (scan == nullptr) return std::nullopt;
+  const bool is_target = scan->source.columns == target.columns;
+  if (!is_target && (!scan->source.table->IsReplicated() || target.table->IsReplicated()))
+    return std::nullopt;
   Conjuncts conjuncts = SplitConjuncts(join->condition);
   if (filter != nullptr)
     std::ranges::move(SplitConjuncts(filter->condition), std::back_inserter(conjuncts));
-  const AccessPath path = ChooseAccessPath(target, conjuncts, {}, builder.GetAnalysis());
+  const AccessPath path = ChooseAccessPath(scan->source, conjuncts, {}, builder.GetAnalysis());
   const bool is_lookup = !path.scan.prefix.empty() && !path.scan.index->is_global &&
-                         (path.route.kind == RouteKind::kKey || target.table->IsReplicated());
-  return is_lookup && builder.IsSelfContained(MakeAnd(std::move(conjuncts))) ? join : nullptr;
+                         (path.route.kind == RouteKind::kKey || scan->source.table->IsReplicated());
+  if (!is_lookup || !builder.IsSelfContained(MakeAnd(std::move(conjuncts)))) return std::nullopt;
+  if (is_target)
+    return TargetLookup{input.children.data(), MakeFilter(SplitConjuncts(join->condition), right)};
+  if (!path.scan.is_point) return std::nullopt;
+  std::optional<TargetLookup> lookup = FindTargetLookup(builder, input.children[0], target);
+  if (lookup) lookup->rows = MakeNode(*join, std::move(lookup->rows), right);
+  return lookup;
 }
 
 void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const physical::LockKey& lock,
@@ -111,11 +127,12 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
       });
   const ApplyKind kind = needs_rows ? ApplyKind::kInner : ApplyKind::kEffect;
   std::optional<Subplan> plan;
-  if (const Join* lookup = is_self_contained ? FindTargetLookup(builder, child, target) : nullptr) {
-    const PlanNode rows = MakeFilter(SplitConjuncts(lookup->condition), child.children[1]);
+  if (const auto lookup =
+          is_self_contained ? FindTargetLookup(builder, child, target) : std::nullopt) {
+    const PlanNode& rows = lookup->rows;
     ColumnSet left_columns = builder.GetAnalysis().GetOuterColumns(rows);
     AddColumns(input_columns, left_columns);
-    plan = builder.Build(child.children[0], {.columns = left_columns});
+    plan = builder.Build(*lookup->source, {.columns = left_columns});
     plan->ForgetOrder();
     builder.KeepColumns(*plan, left_columns);
     // A row count of 1 keeps the look-up from being cached.
