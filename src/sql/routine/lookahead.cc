@@ -16,7 +16,8 @@ class Lookahead {
   std::vector<QueryRequest> ListRequests(std::span<const Statement> statements, bool ends_call) {
     size_t index = 0;
     while (index < std::min(statements.size(), kMaxLookaheadCount) &&
-           (TryAddRequest(statements[index]) || IsGuard(statements[index])))
+           (TryAddRequest(statements[index]) || TrySkipAssignment(statements[index]) ||
+            IsGuard(statements[index])))
       ++index;
     const auto* exit =
         index < statements.size() ? std::get_if<Return>(&statements[index].node) : nullptr;
@@ -38,6 +39,20 @@ class Lookahead {
       return false;
     requests_.push_back(MakeRequest(program_, variables_, *execution));
     for (const Target& target : execution->targets) assigned_variables_.push_back(target.variable);
+    return true;
+  }
+
+  bool TrySkipAssignment(const Statement& statement) {
+    if (const auto* diagnostics = std::get_if<Diagnostics>(&statement.node)) {
+      for (const auto& [target, name] : diagnostics->items)
+        assigned_variables_.push_back(target.variable);
+      return true;
+    }
+    const auto* assignment = std::get_if<Assignment>(&statement.node);
+    if (assignment == nullptr || !IsPure(assignment->value) ||
+        !IsPure(assignment->target.subscript))
+      return false;
+    assigned_variables_.push_back(assignment->target.variable);
     return true;
   }
 
@@ -65,7 +80,8 @@ class Lookahead {
              std::ranges::count(assigned_variables_, variable) > 0;
     };
     return !condition ||
-           (std::ranges::none_of(program_.queries[*condition].references, is_returned) &&
+           ((host_.IsRaiseUnlikely() ||
+             std::ranges::none_of(program_.queries[*condition].references, is_returned)) &&
             IsPure(condition));
   }
 

@@ -47,6 +47,8 @@ class ProgramHost {
   virtual Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) = 0;
   // Whether RunQuery() could use further requests, or QueryRequest::is_last.
   virtual bool NeedsLookahead() const = 0;
+  // Whether many calls of the routine have succeeded since one failed by RAISE or ASSERT.
+  virtual bool IsRaiseUnlikely() const = 0;
 
   // Runs `body` under a savepoint. If it fails with an error that may be caught and for which
   // `has_handler` holds, undoes its effects and returns that error as the value.

@@ -66,6 +66,69 @@ TEST_F(RoutineTest, IndependentStatementsOverlap) {
   EXPECT_EQ(ReadBalances(), "96;105;SELECT 2;Z;");
 }
 
+class GuardedTransferTest : public RoutineTest {
+ protected:
+  void DefineTransfer(std::string_view guard) {
+    DefineFunction(
+        "transfer(amount bigint)",
+        fmt::format("UPDATE accounts SET balance = balance - amount WHERE id = 1 RETURNING balance "
+                    "INTO result; {} "
+                    "UPDATE accounts SET balance = balance + amount WHERE id = 2; RETURN result;",
+                    guard));
+  }
+
+  void RunSuccessfulCalls() {
+    RunSuccessfully(*client_, "SELECT transfer(0) FROM generate_series(1, 128)");
+  }
+
+  // Whether the credit runs while the debit waits for a lock.
+  bool IsCreditEarly() {
+    RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+    response_count_ = 0;
+    StartQuery(*client_, "SELECT transfer(5)");
+    const bool is_early = response_count_ > 0;
+    RunSuccessfully(*other_client_, "ROLLBACK");
+    EXPECT_TRUE(client_->AwaitReplies().ends_with("SELECT 1;Z;"));
+    return is_early;
+  }
+};
+
+TEST_F(GuardedTransferTest, StatementsOverlapAcrossAnAssignmentThatTheyDoNotRead) {
+  DefineTransfer("GET DIAGNOSTICS result = ROW_COUNT; result := result + 1;");
+  EXPECT_TRUE(IsCreditEarly());
+  DefineTransfer("amount := amount + 1;");
+  EXPECT_FALSE(IsCreditEarly());
+  DefineTransfer("GET DIAGNOSTICS amount = ROW_COUNT;");
+  EXPECT_FALSE(IsCreditEarly());
+  DefineTransfer("result := (SELECT balance FROM accounts WHERE id = 2);");
+  EXPECT_EQ(client_->RunQuery("SELECT transfer(5)"), "112;SELECT 1;Z;");
+  EXPECT_EQ(ReadBalances(), "80;117;SELECT 2;Z;");
+}
+
+TEST_F(GuardedTransferTest, TestOfAReturnedValueDelaysStatementsOnlyAfterARecentFailure) {
+  for (const char* guard :
+       {"IF result < 50 THEN RAISE assert_failure; END IF;", "ASSERT result >= 50;"}) {
+    SCOPED_TRACE(guard);
+    RunSuccessfully(*client_, "UPDATE accounts SET balance = 100");
+    DefineTransfer(guard);
+    RunSuccessfulCalls();
+    EXPECT_TRUE(IsCreditEarly());
+    EXPECT_EQ(client_->RunQuery("SELECT transfer(60)"), "error P0004;Z;");
+    EXPECT_EQ(ReadBalances(), "95;105;SELECT 2;Z;");
+    EXPECT_FALSE(IsCreditEarly());
+  }
+}
+
+TEST_F(GuardedTransferTest, HandlerOfTheCallerUndoesAnUnexpectedRaise) {
+  DefineTransfer("IF result < 50 THEN RAISE 'insufficient funds'; END IF;");
+  DefineFunction("try_transfer()",
+                 "RETURN transfer(60); EXCEPTION WHEN raise_exception THEN RETURN transfer(1);");
+  RunSuccessfulCalls();
+  EXPECT_EQ(client_->RunQuery("SELECT try_transfer()"), "99;SELECT 1;Z;");
+  EXPECT_EQ(ReadBalances(), "99;101;SELECT 2;Z;");
+  EXPECT_FALSE(IsCreditEarly());
+}
+
 TEST_F(RoutineTest, RetryRepeatsNoNoticeAndNoEffect) {
   DefineFunction(
       "add_total()",

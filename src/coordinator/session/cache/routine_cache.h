@@ -24,7 +24,16 @@ class CompiledRoutine {
                                     const std::shared_ptr<const sql::Catalog>& catalog,
                                     const sql::AccessContext& access);
 
+  // As in ProgramHost.
+  bool IsRaiseUnlikely() const { return success_count_ >= kMinSuccessCount; }
+  void RecordSuccess() { ++success_count_; }
+  void RecordRaise() { success_count_ = 0; }
+
  private:
+  // A wrong prediction aborts the later holders of the call's rows. See
+  // journal/stored-functions.md.
+  static constexpr uint64_t kMinSuccessCount = 48;
+
   struct BoundExpression {
     std::weak_ptr<const sql::Catalog> catalog;
     sql::AccessContext access;
@@ -44,6 +53,7 @@ class CompiledRoutine {
   std::shared_ptr<const sql::RoutineDefinition> definition_;
   sql::program::Program program_;
   std::vector<CachedQuery> queries_;
+  uint64_t success_count_ = 0;  // Since the last RecordRaise().
   MemoryCharge memory_charge_;  // Only if the cache does not bound it.
 };
 

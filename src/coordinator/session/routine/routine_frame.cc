@@ -75,7 +75,13 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataT
                         kMaxDepth);
   task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs,
                                    result_type, *this);
-  co_return co_await task_;
+  Result<sql::Value> result = co_await task_;
+  if (result.IsOk()) {
+    routine_.RecordSuccess();
+  } else if (result.GetStatus().HasCode(sql_state::kAssertFailure)) {
+    routine_.RecordRaise();
+  }
+  co_return result;
 }
 
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,

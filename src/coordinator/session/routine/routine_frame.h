@@ -35,7 +35,11 @@ class RoutineFrame final : private sql::program::ProgramHost {
   }
   Task<Result<std::optional<Error>>> RunProtected(
       Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) override;
-  void RecordRaise(SqlState code) override { outermost_->raised_code_ = code; }
+  bool IsRaiseUnlikely() const override { return routine_.IsRaiseUnlikely(); }
+  void RecordRaise(SqlState code) override {
+    outermost_->raised_code_ = code;
+    routine_.RecordRaise();
+  }
   Task<Status> SendNotice(std::string_view level, const Error& notice) override;
 
   Task<Status> SuspendEnclosingStatements();
