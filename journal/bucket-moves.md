@@ -162,8 +162,7 @@ That machine did not sustain the 3,000 transactions/s, so the run says nothing a
 
 ### Open
 
-- A continuous backup assumes a constant number of groups, so the configuration refuses both together. It needs the count from the layout, a new base backup after each resize,
-  a refusal of the points between, and a new directory for a group that returns.
+- The archive restores no point between a switch and the next base backup. A new group's log has all its rows, so a restore could replay it from an empty store.
 - A target's own buckets also wait for its sources' seals (C18). That matters only when a source fails between its last report and its seal, during a removal.
 - Bulk loads that commit faster than their key ranges are scanned keep a copy from ending.
 - An online index build that spans the switch gets 40001 like any writer (C22).

@@ -2,9 +2,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "runtime/event_loop.h"
+#include "txn/identifiers.h"
 
 namespace snapshard::archive {
 
@@ -16,6 +18,9 @@ struct ArchiveOptions {
   uint64_t max_backlog_size = uint64_t{4} << 30;  // Of the log that a member holds for the archive.
   size_t object_size = size_t{8} << 20;
   std::string database_name;
+  uint32_t group_incarnation = 0;  // Exceeds that of each removed group with the same number.
+  // On a data node, returns the version of its BucketMap.
+  std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };
 
   // Between two reads of an object that other members write.
   Duration GetPollInterval() const { return 5 * upload_interval; }

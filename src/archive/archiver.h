@@ -11,7 +11,7 @@ class Archiver {
   // `manager` is null on a data node.
   Archiver(NodeEnvironment& environment, ReplicatedLog& log, Manager* manager, ObjectStore& store,
            const ArchiveOptions& options)
-      : archive_(store, environment.cluster_id, environment.node_id),
+      : archive_(store, environment.cluster_id, environment.node_id, options.group_incarnation),
         uploader_(environment, log, archive_, options),
         backup_writer_(environment, log, manager != nullptr ? &manager->GetState() : nullptr,
                        uploader_, archive_, options) {

@@ -29,6 +29,21 @@ Result<BackupNumber> ReadRequestedNumber(const GroupArchive& archive) {
   return backups.empty() ? 1 : backups.back().number;
 }
 
+// Removes the objects of the groups that had left before base backup `number`.
+Status RemoveRetiredGroups(const GroupArchive& archive, const std::vector<Manifest>& backups,
+                           BackupNumber number) {
+  for (size_t index = 0; backups[index].number < number; ++index) {
+    const Manifest& next = backups[index + 1];
+    for (GroupId group = 0; group < backups[index].group_count; ++group) {
+      const uint32_t incarnation = backups[index].group_incarnations[group];
+      if (group < next.group_count && next.group_incarnations[group] == incarnation) continue;
+      RETURN_IF_ERROR(
+          archive.GetDataArchive(group, incarnation).RemoveObjectsBefore(next.number, UINT64_MAX));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<BackupNumber> RequestBaseBackup(const GroupArchive& archive) {
@@ -75,7 +90,7 @@ Task<> BaseBackupWriter::Run() {
 Task<Status> BaseBackupWriter::RunRound() {
   EventLoop& loop = environment_.loop;
   const Timestamp now = GetTimestamp();
-  const GroupId group_count = environment_.group_count;
+
   if (loop.GetTime() >= next_expiry_time_) {
     CO_RETURN_IF_ERROR(
         co_await AwaitBlockingCall(loop, *worker_, [&] { return RemoveExpiredObjects(now); }));
@@ -84,22 +99,26 @@ Task<Status> BaseBackupWriter::RunRound() {
   // Only now, because the removal above may be what makes a full archive writable again.
   const std::optional<LogHead> head = uploader_.GetHead();
   if (!head || uploader_.HasFailed()) co_return Status();
-  const auto find_backup = [&] { return FindDueBackup(*head, now, group_count); };
-  CO_ASSIGN_OR_RETURN(const auto number, co_await AwaitBlockingCall(loop, *worker_, find_backup));
-  if (!number) co_return Status();
-  const Status status = co_await WriteBackup({.number = *number,
-                                              .attempt_id = loop.GenerateRandom(),
-                                              .group_count = group_count,
-                                              .database_name = options_.database_name});
+  const BucketLayout* layout = FindLayout();
+  // The targets may still need the sources' commits.
+  if (layout != nullptr && layout->IsInPhase(ResizePhase::kSwitched)) co_return Status();
+  Manifest manifest{
+      .group_count = layout != nullptr ? layout->map.group_count : environment_.group_count,
+      .database_name = options_.database_name,
+      .map_version = layout != nullptr ? layout->map.version : options_.get_map_version()};
+  const auto plan_backup = [&] { return PlanBackup(*head, now, manifest); };
+  CO_ASSIGN_OR_RETURN(const bool is_due, co_await AwaitBlockingCall(loop, *worker_, plan_backup));
+  if (!is_due) co_return Status();
+  manifest.attempt_id = loop.GenerateRandom();
+  const Status status = co_await WriteBackup(manifest);
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(
       loop, *worker_, [&] { return environment_.file_system.Remove(checkpoint_directory_); }));
-  if (status.IsOk()) LogInfo("archived the checkpoint of base backup {}", *number);
+  if (status.IsOk()) LogInfo("archived the checkpoint of base backup {}", manifest.number);
   co_return status;
 }
 
-Result<std::optional<BackupNumber>> BaseBackupWriter::FindDueBackup(const LogHead& head,
-                                                                    Timestamp now,
-                                                                    GroupId group_count) {
+Result<bool> BaseBackupWriter::PlanBackup(const LogHead& head, Timestamp now,
+                                          Manifest& new_manifest) {
   ObjectStore& store = archive_.GetStore();
   ASSIGN_OR_RETURN(const BackupNumber number, ReadRequestedNumber(archive_));
   const Result<Manifest> manifest = ReadObject<Manifest>(store, archive_.GetManifestKey(number));
@@ -108,20 +127,37 @@ Result<std::optional<BackupNumber>> BaseBackupWriter::FindDueBackup(const LogHea
     const bool is_old =
         manager_state_ != nullptr && microseconds(now - manifest->time) >= options_.backup_interval;
     const bool precedes_gap = manifest->index < head.start_index;
-    if (!is_old && !precedes_gap) return std::nullopt;
+    const bool precedes_switch =
+        manager_state_ != nullptr && manifest->map_version < new_manifest.map_version;
+    if (!is_old && !precedes_gap && !precedes_switch) return false;
   }
   if (manifest.IsOk() || IsDamage(manifest.GetStatus())) {
     RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), number + 1));
-    return std::nullopt;
+    return false;
   }
   if (!manifest.GetStatus().HasCode(sql_state::kUndefinedFile)) return manifest.GetStatus();
-  for (GroupId group = 0; manager_state_ != nullptr && group < group_count; ++group) {
-    ASSIGN_OR_RETURN(
-        const auto part,
-        FindObject<Manifest>(store, archive_.GetDataArchive(group).GetManifestKey(number)));
-    if (!part) return std::nullopt;
+  new_manifest.number = number;
+  return manager_state_ == nullptr ? true : FindGroupParts(new_manifest);
+}
+
+Result<bool> BaseBackupWriter::FindGroupParts(Manifest& manifest) {
+  ObjectStore& store = archive_.GetStore();
+  ASSIGN_OR_RETURN(manifest.group_incarnations,
+                   archive_.ListGroupIncarnations(manifest.group_count));
+  for (GroupId group = 0; group < manifest.group_count; ++group) {
+    const GroupArchive archive = archive_.GetDataArchive(group, manifest.group_incarnations[group]);
+    ASSIGN_OR_RETURN(const auto part,
+                     FindObject<Manifest>(store, archive.GetManifestKey(manifest.number)));
+    if (!part) return false;
+    if (part->map_version >= manifest.map_version) continue;
+    RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), manifest.number + 1));
+    return false;
   }
-  return number;
+  return true;
+}
+
+const BucketLayout* BaseBackupWriter::FindLayout() const {
+  return manager_state_ != nullptr ? manager_state_->GetLayout().get() : nullptr;
 }
 
 Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
@@ -130,6 +166,9 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   std::vector<LogIndex> restore_indexes;
   if (manager_state_ != nullptr) {
     CO_RETURN_IF_ERROR(co_await AwaitCurrentManagerState());
+    if (FindLayout() != nullptr && FindLayout()->map.version != manifest.map_version)
+      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                          "the groups have changed since their checkpoints");
     // The checkpoint starts in this turn, and so has the same state.
     state = Encode(*manager_state_);
     for (GroupId group = 0; group < manifest.group_count; ++group)
@@ -144,7 +183,7 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   manifest.index = checkpoint.index;
   manifest.required_index = checkpoint.required_index;
   CO_RETURN_IF_ERROR(co_await UploadFiles(manifest));
-  CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(restore_indexes));
+  CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(manifest, restore_indexes));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedLog(manifest));
   co_return co_await AwaitBlockingCall(loop, *worker_, [&]() -> Status {
     ObjectStore& store = archive_.GetStore();
@@ -203,10 +242,13 @@ Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {
                       manifest.index);
 }
 
-Task<Status> BaseBackupWriter::AwaitArchivedGroupLogs(const std::vector<LogIndex>& indexes) {
+Task<Status> BaseBackupWriter::AwaitArchivedGroupLogs(const Manifest& manifest,
+                                                      const std::vector<LogIndex>& indexes) {
   for (GroupId group = 0; group < indexes.size();) {
     const auto read_head = [&] {
-      return ReadObject<LogHead>(archive_.GetStore(), archive_.GetDataArchive(group).GetHeadKey());
+      return ReadObject<LogHead>(
+          archive_.GetStore(),
+          archive_.GetDataArchive(group, manifest.group_incarnations[group]).GetHeadKey());
     };
     CO_ASSIGN_OR_RETURN(const LogHead head,
                         co_await AwaitBlockingCall(environment_.loop, *worker_, read_head));
@@ -233,6 +275,7 @@ Status BaseBackupWriter::RemoveExpiredObjects(Timestamp now) {
   ASSIGN_OR_RETURN(auto manifests, archive_.ListManifests());
   std::erase_if(manifests, [&](const Manifest& manifest) { return manifest.number < number; });
   if (manifests.empty()) return {};
+  if (manager_state_ != nullptr) RETURN_IF_ERROR(RemoveRetiredGroups(archive_, backups, number));
   RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
       number, std::ranges::min(manifests, {}, &Manifest::index).index));
   first_retained_number_ = number;

@@ -24,16 +24,20 @@ class BaseBackupWriter {
   Timestamp GetTimestamp() const { return ConvertToTimestamp(environment_.loop.GetWallTime()); }
   Task<> Run();
   Task<Status> RunRound();
-  // Returns the requested backup if this group is to write its part now. Blocks.
-  Result<std::optional<BackupNumber>> FindDueBackup(const LogHead& head, Timestamp now,
-                                                    GroupId group_count);
+  // Returns whether this group's part of a backup is due, and if so completes `new_manifest`.
+  Result<bool> PlanBackup(const LogHead& head, Timestamp now, Manifest& new_manifest);
+  // The same for the managers, whose part follows those of all groups.
+  Result<bool> FindGroupParts(Manifest& manifest);
+  // Null on a data node, and until the first resize.
+  const BucketLayout* FindLayout() const;
   Task<Status> WriteBackup(Manifest manifest);
   // Returns once the state has each step that was committed before the call.
   Task<Status> AwaitCurrentManagerState();
   Task<Status> UploadFiles(Manifest& manifest);
   Task<Status> AwaitArchivedLog(const Manifest& manifest);
   // Returns once the archive has each data group's log up to its element of `indexes`.
-  Task<Status> AwaitArchivedGroupLogs(const std::vector<LogIndex>& indexes);
+  Task<Status> AwaitArchivedGroupLogs(const Manifest& manifest,
+                                      const std::vector<LogIndex>& indexes);
   // Blocks.
   Status RemoveExpiredObjects(Timestamp now);
 

@@ -16,7 +16,21 @@ uint64_t ComputeEntryChecksum(const LogEntry& entry) {
 }
 
 std::string GroupArchive::GetName() const {
+  if (incarnation_ != 0) return fmt::format("data-{}.{}", member_.group, incarnation_);
   return member_.role == NodeRole::kManager ? "manager" : fmt::format("data-{}", member_.group);
+}
+
+Result<std::vector<uint32_t>> GroupArchive::ListGroupIncarnations(GroupId group_count) const {
+  ASSIGN_OR_RETURN(const auto names, store_.List(fmt::format("{:016x}/", cluster_id_)));
+  const RE2 pattern(R"(data-(\d+)\.(\d+))");
+  std::vector<uint32_t> incarnations(group_count);
+  for (const std::string& name : names) {
+    GroupId group = 0;
+    uint32_t incarnation = 0;
+    if (RE2::FullMatch(name, pattern, &group, &incarnation) && group < group_count)
+      incarnations[group] = std::max(incarnations[group], incarnation);
+  }
+  return incarnations;
 }
 
 std::string GroupArchive::GetLogKey(IndexRange range) const {

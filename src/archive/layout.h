@@ -9,6 +9,7 @@
 
 #include "archive/object_codec.h"
 #include "replication/replicated_log.h"
+#include "txn/identifiers.h"
 
 namespace snapshard::archive {
 
@@ -65,25 +66,29 @@ struct Manifest {
   Timestamp time = 0;
   GroupId group_count = 0;
   std::string database_name;
+  SnapshotVersion map_version = 0;           // Of the BucketMap before the checkpoint.
+  std::vector<uint32_t> group_incarnations;  // Only in the managers' manifest. By group.
 
   SNAPSHARD_FIELDS(number, attempt_id, index, required_index, files, time, group_count,
-                   database_name)
+                   database_name, map_version, group_incarnations)
 };
 
 // The objects of one data group, or of the manager group. Its calls block.
 class GroupArchive {
  public:
-  GroupArchive(ObjectStore& store, uint64_t cluster_id, NodeId member)
-      : store_(store), cluster_id_(cluster_id), member_(member) {}
+  GroupArchive(ObjectStore& store, uint64_t cluster_id, NodeId member, uint32_t incarnation = 0)
+      : store_(store), cluster_id_(cluster_id), member_(member), incarnation_(incarnation) {}
 
   ObjectStore& GetStore() const { return store_; }
   uint64_t GetClusterId() const { return cluster_id_; }
-  // Returns "manager" or "data-12".
+  // Returns "manager", "data-12", or with an incarnation "data-12.3".
   std::string GetName() const;
   GroupArchive GetManagerArchive() const { return {store_, cluster_id_, {NodeRole::kManager}}; }
-  GroupArchive GetDataArchive(GroupId group) const {
-    return {store_, cluster_id_, {NodeRole::kData, group}};
+  GroupArchive GetDataArchive(GroupId group, uint32_t incarnation) const {
+    return {store_, cluster_id_, {NodeRole::kData, group}, incarnation};
   }
+  // Returns the highest archived incarnation of each group below `group_count`.
+  Result<std::vector<uint32_t>> ListGroupIncarnations(GroupId group_count) const;
 
   // Of the BackupNumber that the cluster was last asked for.
   std::string GetRequestKey() const { return fmt::format("{:016x}/request", cluster_id_); }
@@ -107,6 +112,7 @@ class GroupArchive {
   ObjectStore& store_;
   uint64_t cluster_id_;
   NodeId member_;
+  uint32_t incarnation_;
 };
 
 // Returns the manager archive of each cluster that has started to archive its log.

@@ -52,6 +52,15 @@ class ManagerReplay {
     const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
     add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
     remove_session(session_id);
+    // The new cluster has only the groups of the map.
+    if (const auto layout = state.GetLayout(); layout != nullptr) {
+      using Action = manager::ChangeLayout::Action;
+      if (layout->IsInPhase(ResizePhase::kCopying)) {
+        add_step(manager::ChangeLayout{Action::kCancel, layout->revision});
+      } else if (layout->GetActiveGroupCount() > layout->map.group_count) {
+        add_step(manager::ChangeLayout{Action::kAdvance, layout->revision});
+      }
+    }
     return entries;
   }
 };
@@ -120,7 +129,9 @@ Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOption
                            KeyValueStoreFactory& open_store, ObjectStore& store,
                            const RestorePlan& plan) {
   const NodeId member = environment.node_id;
-  const GroupArchive archive(store, plan.source_cluster_id, member);
+  const GroupArchive archive(
+      store, plan.source_cluster_id, member,
+      member.role == NodeRole::kData ? plan.group_incarnations[member.group] : 0);
   CO_ASSIGN_OR_RETURN(const auto manifest,
                       ReadObject<Manifest>(store, archive.GetManifestKey(plan.backup_number)));
   CO_RETURN_IF_ERROR(InstallBaseBackup(environment, open_store, archive, manifest));

@@ -58,6 +58,8 @@ class Planner {
     ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
     plan_.backup_number = backup.number;
     plan_.time = backup.time;
+    plan_.group_incarnations = backup.group_incarnations;
+    map_version_ = backup.map_version;
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
     for (GroupId group = 0; group < backup.group_count; ++group) RETURN_IF_ERROR(OpenGroup(group));
     ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(backup.index));
@@ -74,7 +76,7 @@ class Planner {
 
  private:
   Status OpenGroup(GroupId group) {
-    const GroupArchive archive = archive_.GetDataArchive(group);
+    const GroupArchive archive = archive_.GetDataArchive(group, plan_.group_incarnations[group]);
     ASSIGN_OR_RETURN(
         const auto manifest,
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
@@ -114,10 +116,11 @@ class Planner {
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
   Result<bool> AdvanceCuts(LogIndex manager_index) {
-    if (state_.GetWriteIndexes(group_readers_.size()).committed_index > 0) {
-      return MakeError(sql_state::kFeatureNotSupported,
-                       "base backup {} lacks data-{}, so it restores no time after {}",
-                       plan_.backup_number, group_readers_.size(), FormatTimestamp(plan_.time - 1));
+    if (state_.GetLayout() != nullptr && state_.GetLayout()->map.version != map_version_) {
+      return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                       "a resize to {} groups has switched the buckets, so no point after {} can "
+                       "be restored until the next base backup",
+                       state_.GetLayout()->map.group_count, FormatTimestamp(plan_.time - 1));
     }
     for (size_t group = 0; group < group_readers_.size(); ++group) {
       if (std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group)) <=
@@ -147,6 +150,7 @@ class Planner {
   const GroupArchive archive_;
   RestorePlan plan_;
   ManagerState state_;
+  SnapshotVersion map_version_ = 0;
   std::vector<LogReader> group_readers_;
 };
 

@@ -35,9 +35,10 @@ struct RestorePlan {
   LogCut manager_cut;
   std::vector<LogCut> group_cuts;
   TransactionId first_id = kInvalidTransactionId;  // That the new cluster issues.
+  std::vector<uint32_t> group_incarnations;
 
   SNAPSHARD_FIELDS(source_cluster_id, target, backup_number, time, manager_cut, group_cuts,
-                   first_id)
+                   first_id, group_incarnations)
 };
 
 struct NewCluster {

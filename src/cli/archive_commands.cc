@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 #include <fmt/ranges.h>
 
+#include <map>
 #include <thread>
 
 #include "archive/archive_check.h"
@@ -66,15 +67,18 @@ Status ListArchive(const CommandOptions& /*options*/, const GroupArchive& archiv
 
 Status CheckArchive(const CommandOptions& options, const GroupArchive& archive) {
   std::vector<Status> defects;
-  ASSIGN_OR_RETURN(auto backups, archive.ListManifests(&defects));
-  const auto check_group = [&](const GroupArchive& group_archive) {
-    std::ranges::copy(CheckGroupArchive(group_archive, backups), std::back_inserter(defects));
+  ASSIGN_OR_RETURN(const auto backups, archive.ListManifests(&defects));
+  const auto check_group = [&](const GroupArchive& group_archive, const auto& group_backups) {
+    std::ranges::copy(CheckGroupArchive(group_archive, group_backups), std::back_inserter(defects));
   };
-  check_group(archive);
-  for (GroupId group = 0; !backups.empty(); ++group) {
-    std::erase_if(backups, [&](const auto& backup) { return backup.group_count <= group; });
-    check_group(archive.GetDataArchive(group));
+  check_group(archive, backups);
+  std::map<std::pair<GroupId, uint32_t>, std::vector<archive::Manifest>> backups_by_group;
+  for (const archive::Manifest& backup : backups) {
+    for (GroupId group = 0; group < backup.group_count; ++group)
+      backups_by_group[{group, backup.group_incarnations[group]}].push_back(backup);
   }
+  for (const auto& [group, group_backups] : backups_by_group)
+    check_group(archive.GetDataArchive(group.first, group.second), group_backups);
   for (const Status& defect : defects) fmt::print("Defect: {}\n", defect.GetError().message);
   if (!defects.empty())
     return MakeError(sql_state::kDataCorrupted, "defects in the archive: {}", defects.size());

@@ -11,6 +11,7 @@
 #include "cluster/machine_share.h"
 #include "common/logging.h"
 #include "datanode/data_node.h"
+#include "datanode/replica_reader.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
 #include "sql/executor/catalog_bucket_resolver.h"
@@ -82,8 +83,14 @@ class MemberRole final : public Role {
 
   Status StartArchiver(const cluster::Config& config) {
     ASSIGN_OR_RETURN(object_store_, CreateObjectStore(config));
-    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_,
-                      BuildArchiveOptions(config));
+    archive::ArchiveOptions options = BuildArchiveOptions(config);
+    if (data_node_ != nullptr) {
+      options.group_incarnation = config.nodes.at(environment_.node_id).group_incarnation;
+      options.get_map_version = [this] {
+        return data_node_->GetReplicaReader().GetBucketMap().version;
+      };
+    }
+    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_, options);
     return {};
   }
 

@@ -160,6 +160,7 @@ Status ReplaceMember(Config& config, NodeId member, const std::string& host, uin
   }
   ASSIGN_OR_RETURN(NodeConfig node, PlaceNode(config, member.role, host, first_port));
   node.generation = config.nodes.at(member).generation + 1;
+  node.group_incarnation = config.nodes.at(member).group_incarnation;
   config.nodes[member] = node;
   return {};
 }

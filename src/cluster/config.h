@@ -25,8 +25,9 @@ struct NodeConfig {
   std::string host;
   uint16_t port = 0;  // For the links between nodes.
   uint16_t metrics_port = 0;
-  uint16_t sql_port = 0;    // 0 unless the node is a coordinator.
-  uint32_t generation = 0;  // Exceeds that of each earlier node with the same name.
+  uint16_t sql_port = 0;           // 0 unless the node is a coordinator.
+  uint32_t generation = 0;         // Exceeds that of each earlier node with the same name.
+  uint32_t group_incarnation = 0;  // Exceeds that of each removed data group with the same number.
 
   Address GetLinkAddress() const { return {host, port}; }
   Address GetMetricsAddress() const { return {host, metrics_port}; }

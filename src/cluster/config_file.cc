@@ -144,6 +144,7 @@ Result<NodeConfig> ReadNode(NodeId node_id, const toml::table& table) {
     reader.Read("sql_port", node.sql_port, 1, kMaxPort);
   }
   reader.Read("generation", node.generation, 0, kMaxGeneration);
+  reader.Read("group_incarnation", node.group_incarnation, 0, kMaxGeneration);
   RETURN_IF_ERROR(reader.Finish());
   return node;
 }
@@ -294,11 +295,6 @@ Result<Config> ParseConfig(std::string_view text, const Path& file) {
   reader.Read("next_coordinator_generation", config.next_coordinator_generation, 0, kMaxGeneration);
   reader.Read("initial_group_count", config.initial_group_count, 0, kMaxGroupCount);
   VisitSettings(config, [&](auto&&... arguments) { reader.Read(arguments...); });
-  if (config.initial_group_count != 0 && !config.archive_location.empty()) {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "{}: archive_location is not supported in a cluster whose groups change",
-                     file.string());
-  }
   if (const Status status = CheckName(config.database_name); !status.IsOk()) {
     reader.Fail("database_name", status.GetError().message);
   }
@@ -347,6 +343,8 @@ std::string FormatConfig(const Config& config) {
     text += fmt::format("\n[nodes.{}]\nhost = {}\nport = {}\nmetrics_port = {}\n",
                         node_id.GetName(), QuoteString(node.host), node.port, node.metrics_port);
     if (node.sql_port != 0) text += fmt::format("sql_port = {}\n", node.sql_port);
+    if (node.group_incarnation != 0)
+      text += fmt::format("group_incarnation = {}\n", node.group_incarnation);
     if (node.generation != 0) text += fmt::format("generation = {}\n", node.generation);
   }
   return text;

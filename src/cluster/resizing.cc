@@ -52,7 +52,7 @@ Status AddGroups(Config& config, int group_count, std::vector<std::string> hosts
     if (node_id.role != NodeRole::kData) continue;
     ASSIGN_OR_RETURN(NodeConfig node, PlaceNode(config, NodeRole::kData, placed_node.host,
                                                 first_port.value_or(config.GetFirstPort())));
-    node.generation = config.next_coordinator_generation;
+    node.group_incarnation = node.generation = config.next_coordinator_generation;
     config.nodes[{NodeRole::kData, static_cast<GroupId>(first_group + node_id.group),
                   node_id.index}] = node;
   }

@@ -5,6 +5,7 @@ import datetime
 import re
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,7 +43,7 @@ class Archive:
 
     @contextlib.contextmanager
     def restore(self, directory, *target):
-        with reserve_cluster(directory) as cluster:
+        with reserve_cluster(directory, groups=3) as cluster:
             self.run("restore", "--dir", directory, "--port", cluster.first_port, *target)
             cluster.run("up")
             yield cluster
@@ -256,3 +257,44 @@ def test_s3_archive_survives_a_hung_server_and_expires_backups(start_cluster, tm
         assert "--credentials-file" in Archive(bucket_url).get_error("list")
         credentials_file.write_text("archiver:wrong")
         assert "SignatureDoesNotMatch" in archive.get_error("list")
+
+
+def test_restores_before_during_and_after_resizes(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location)
+    points = []
+    with run_transfers(source) as load, ThreadPoolExecutor(1) as executor:
+        def record_point(group_count):
+            transfer_ids = set(load.acknowledged_ids)
+            points.append((archive.wait_until_archived().isoformat(), group_count, transfer_ids))
+
+        def wait_for_progress(text):
+            wait_until(lambda: re.search(text, source.run("resize").stdout))
+
+        report = source.connect(autocommit=False)
+        source.connect().execute("CREATE TABLE filler AS SELECT generate_series(1, 100000) AS id")
+        report.execute("SELECT count(*) FROM filler")
+        removal = executor.submit(source.run, "remove-group", "--max-rows-per-second", 1000)
+        wait_for_progress("copied [1-9]")
+        record_point(2)
+        with ThreadPoolExecutor(1) as resumer:
+            resumer.submit(source.run, "resize", "--groups", 1, "--max-rows-per-second", 1000000)
+            wait_for_progress("began before the switch")
+            record_point(1)
+            report.commit()
+        removal.result()
+        source.run("add-group", "--count", 2)  # Group 1 returns with empty disks.
+        record_point(3)
+    output = archive.run("check").stdout
+    backup_time = datetime.datetime.fromisoformat(re.search(r": (\S+), .* 3 groups", output)[1])
+    time = (backup_time - datetime.timedelta(milliseconds=1)).isoformat()
+    with reserve_cluster(tmp_path / "refused") as cluster:
+        assert "a resize to 3 groups has switched" in archive.get_error(
+            "restore", "--dir", cluster.directory, "--port", cluster.first_port, "--time", time)
+    source.run("down")
+    for time, group_count, transfer_ids in points:
+        with archive.restore(tmp_path / f"restored-{group_count}", "--time", time) as cluster:
+            assert transfer_ids <= read_transfer_ids(cluster)
+            assert cluster.connect().execute("SELECT count(*) FROM filler").fetchone() == (100000,)
+            assert len(cluster.get_nodes(role="data")) == 3 * group_count
+            cluster.run("resize", "--groups", group_count)

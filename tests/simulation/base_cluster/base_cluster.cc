@@ -7,6 +7,7 @@
 #include "archive/archiver.h"
 #include "common/metrics.h"
 #include "datanode/data_node.h"
+#include "datanode/replica_reader.h"
 #include "manager/manager.h"
 #include "simulation/environment/latent_damage.h"
 #include "storage/key_range.h"
@@ -91,7 +92,12 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     };
     ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
                                                        GetFragmentDecoder(), options_.data_node));
-    application->archiver = CreateArchiver(options_, environment, *application->GetLog(), nullptr);
+    ClusterOptions node_options = options_;
+    node_options.archive.get_map_version = [node = application->node.get()] {
+      return node->GetReplicaReader().GetBucketMap().version;
+    };
+    application->archiver =
+        CreateArchiver(node_options, environment, *application->GetLog(), nullptr);
     return application;
   }
   return OpenCoordinator(environment);

@@ -7,6 +7,7 @@
 #include "archive/archive_check.h"
 #include "archive/base_backup_writer.h"
 #include "archive/member_restore.h"
+#include "simulation/base_cluster/random_resizes.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/environment/seeds.h"
@@ -160,13 +161,15 @@ struct ArchivedRun {
   Result<std::set<TransactionId>> RestoreCluster(const RestoreTarget& target) {
     ClusterOptions new_options = options;
     const GroupId group_count = options.simulation.group_count;
+    ASSIGN_OR_RETURN(const auto backup, FindBaseBackup(archive, target));
+    new_options.simulation.group_count = backup.group_count;
     new_options.archive_store = nullptr;
     new_options.simulation.cluster_id = ++last_cluster_id;
     ASSIGN_OR_RETURN(const RestorePlan plan,
-                     RegisterRestore(archive, target, {last_cluster_id, group_count}));
+                     RegisterRestore(archive, target, {last_cluster_id, backup.group_count}));
     for (uint16_t index = 0; index < kMemberCount; ++index) {
       new_options.disk_images[GetManagerId(index)] = nullptr;
-      for (GroupId group = 0; group < group_count; ++group)
+      for (GroupId group = 0; group < backup.group_count; ++group)
         new_options.disk_images[GetDataNodeId(group, index)] = nullptr;
     }
     for (auto& [member, image] : new_options.disk_images)
@@ -204,7 +207,7 @@ struct ArchivedRun {
     const auto backups = *archive.ListManifests();
     std::vector<Status> defects = CheckGroupArchive(archive, backups);
     for (GroupId group = 0; group < options.simulation.group_count; ++group)
-      std::ranges::copy(CheckGroupArchive(archive.GetDataArchive(group), backups),
+      std::ranges::copy(CheckGroupArchive(archive.GetDataArchive(group, 0), backups),
                         std::back_inserter(defects));
     std::string text;
     for (const Status& defect : defects) text += defect.ToString() + "\n";
@@ -229,6 +232,43 @@ void FinishSource(SimulatedCluster& cluster, ArchivedRun& run) {
   cluster.simulation.RunFor(5s);
   WaitUntilRestorable(cluster, run);
   run.history = cluster.history;
+}
+
+TEST(RandomArchiveTest, RestoresWholeTransactionsDuringResizes) {
+  EventCounts totals;
+  ForEachSeed(8, [&](uint64_t seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    ArchivedRun run(GenerateResizableClusterOptions(seed));
+    {
+      SimulatedCluster cluster(run.options);
+      cluster.history.initial_group_count = cluster.GetGroupCount();
+      WaitUntilRestorable(cluster, run);
+      FaultInjector faults(cluster.deployment);
+      RandomResizes resizes(cluster, faults, totals);
+      cluster.StartWorkload();
+      EventCounts fault_counts;
+      InjectRandomFaults(cluster, faults, fault_counts, /*gap_factor=*/8);
+      resizes.Stop();
+      FinishSource(cluster, run);
+      ASSERT_TRUE(resizes.CheckCompletion().IsOk());
+      WaitUntilRestorable(cluster, run);
+    }
+    run.CheckLatestPointHasAllTransfers();
+    const auto writers = ListCommittedWriters(run.history);
+    for (int count = 0; count < 4; ++count) {
+      const TransactionId target_id = writers[random.GenerateBelow(writers.size())]->id;
+      const auto ids = run.RestoreCluster({.before_transaction_id = target_id});
+      ++totals[ids.IsOk() ? "restored" : "refused"];
+      if (ids.IsOk()) {
+        EXPECT_FALSE(ids->contains(target_id));
+      } else {
+        EXPECT_THAT(ids.GetStatus().ToString(),
+                    testing::ContainsRegex("has switched the buckets|starts at|has a gap"));
+      }
+    }
+  });
+  fmt::print("totals: {}\n", totals);
 }
 
 TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
@@ -333,8 +373,8 @@ TEST(ArchiveTest, RemovesOnlyWhatTheRetentionDoesNotNeed) {
   EXPECT_THAT(run.RestoreCluster({.time = times[0] - 5'000'000}).GetStatus().ToString(),
               HasSubstr("the archive starts at"));
   EXPECT_TRUE(run.RestoreCluster({.time = PlanRestore(run.archive, {})->time - 19'000'000}).IsOk());
-  EXPECT_GT(run.archive.GetDataArchive(0).ListLogRanges()->front().first_index, 100);
-  EXPECT_GT(run.archive.GetDataArchive(0).ListManifests()->front().number, 1);
+  EXPECT_GT(run.archive.GetDataArchive(0, 0).ListLogRanges()->front().first_index, 100);
+  EXPECT_GT(run.archive.GetDataArchive(0, 0).ListManifests()->front().number, 1);
   EXPECT_EQ(run.ListDefects(), "");
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/session/harness/sql_cluster.h"
+#include "txn/session_protocol.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -40,6 +41,16 @@ class ResizeTest : public testing::Test {
     }
   }
 
+  void BlockGroup(NodeId sender, GroupId group) {
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster_.simulation.Block(cluster_.GetNode(sender),
+                                cluster_.GetNode(GetDataNodeId(group, index)));
+  }
+  size_t CountStoredRows(GroupId group) {
+    cluster_.simulation.RunFor(10s);
+    return cluster_.ReadKeyspace(GetDataNodeId(group, 0), Keyspace::kRows).size();
+  }
+
   SqlCluster cluster_{{.simulation = {.group_count = 2},
                        .data_node = {.spill_threshold = 400,
                                      .export_batch_size = 256,
@@ -54,6 +65,7 @@ TEST_F(ResizeTest, OldAndNewSnapshotsSeeEachRowOnce) {
   for (const GroupId group_count : {1, 3}) {
     client_->RunQuery("UPDATE t SET v = 1");
     other_client_->RunQuery("BEGIN; SELECT FROM r");
+    client_->RunQuery("UPDATE t SET v = v");  // These versions are not stored at the switch.
     StartResize(group_count);
     WaitForPhase(ResizePhase::kPurging);
     client_->RunQuery("UPDATE t SET v = 2 WHERE id % 2 = 0");
@@ -107,6 +119,69 @@ TEST_F(ResizeTest, ReadCommittedTransactionWithoutLocksContinuesUnderTheNewMap) 
   EXPECT_EQ(client_->RunQuery("UPDATE t SET v = 2"), "UPDATE 300;Z;");
   EXPECT_THAT(client_->RunQuery("FETCH totals"), HasSubstr("300/300;"));
   EXPECT_EQ(client_->RunQuery("COMMIT"), "COMMIT;Z;");
+}
+
+TEST_F(ResizeTest, CopiesACommitWhoseDecisionIsLostAtTheSwitch) {
+  client_->RunQuery("BEGIN; SELECT FROM r");
+  StartResize(1);
+  while (
+      !std::ranges::all_of(cluster_.SendResizeRequest({})->reports, &ResizeReport::expects_switch))
+    cluster_.simulation.RunFor(1ms);
+  bool is_blocked = false;
+  cluster_.simulation.GetNetwork().SetObserver([&](const ObservedMessage& message) {
+    if (is_blocked || message.service != Service::kManagerSession ||
+        message.sender != SqlCluster::kCoordinatorId)
+      return;
+    const auto request = *Decode<session_protocol::Request>(message.bytes);
+    const auto* submit = std::get_if<session_protocol::SubmitBatch>(&request);
+    is_blocked = submit != nullptr && !submit->batch.commits.empty();
+    if (is_blocked) BlockGroup(SqlCluster::kCoordinatorId, 1);
+  });
+  client_->SendQuery("UPDATE t SET v = 2; COMMIT");
+  WaitForPhase(ResizePhase::kPurging);
+  cluster_.simulation.GetNetwork().SetObserver(nullptr);
+  cluster_.simulation.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 300;COMMIT;Z;");
+  EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("300/600;"));
+}
+
+TEST_F(ResizeTest, CancellationRemovesTheImportedRows) {
+  const size_t row_count = CountStoredRows(0);
+  StartResize(1, /*max_rows_per_second=*/5);
+  EXPECT_GT(CountStoredRows(0), row_count);
+  CHECK_OK(cluster_.SendResizeRequest({ResizeRequest::Action::kCancel, GetLayout().revision})
+               .GetStatus());
+  WaitForPhase(std::nullopt);
+  EXPECT_EQ(CountStoredRows(0), row_count);
+}
+
+TEST_F(ResizeTest, LateImportsOfADroppedTableAreRemoved) {
+  StartResize(1, /*max_rows_per_second=*/50);
+  cluster_.simulation.RunFor(1s);
+  BlockGroup(GetDataNodeId(1, 0), 0);
+  client_->RunQuery("UPDATE t SET v = 2");
+  client_->RunQuery("DROP TABLE t");
+  cluster_.simulation.RunFor(1400ms);
+  cluster_.simulation.HealNetwork();
+  WaitForPhase(std::nullopt);
+  EXPECT_EQ(CountStoredRows(0), 1);
+}
+
+TEST_F(ResizeTest, MovesPartitionsAndTheirIndexes) {
+  client_->RunQuery(
+      "CREATE TABLE p (id int, day int, v int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);"
+      "CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (5);"
+      "CREATE TABLE p2 PARTITION OF p FOR VALUES FROM (5) TO (10); CREATE INDEX ON p (v);"
+      "INSERT INTO p SELECT n, n % 10, n FROM generate_series(1, 300) n");
+  for (const GroupId group_count : {3, 1}) {
+    StartResize(group_count, /*max_rows_per_second=*/200);
+    while (GetLayout().resize) {
+      ASSERT_EQ(client_->RunQuery("UPDATE p SET day = 9 - day WHERE v <= 20"), "UPDATE 20;Z;");
+      ASSERT_THAT(client_->RunQuery("SELECT count(*) FROM p JOIN t ON t.id = p.v"),
+                  HasSubstr("300;"));
+      cluster_.simulation.RunFor(40ms);
+    }
+  }
 }
 
 TEST_F(ResizeTest, LockOfTheOldMapNeverCommits) {
