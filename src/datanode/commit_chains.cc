@@ -81,6 +81,11 @@ void CommitChains::RequireAbort(LocalTransaction& transaction) {
     pending.pop_back();
     if (std::exchange(member.must_abort, true)) continue;
     LockTable::CloseChains(member.owner);
+    if (&member != &transaction) {
+      send_probe_(member.owner.link_id, {.target_age = member.owner.age,
+                                         .target_id = member.GetId(),
+                                         .has_aborted_predecessor = true});
+    }
     for (const TransactionId dependent_id : member.dependent_ids) {
       const auto dependent = transactions_.find(dependent_id);
       if (dependent != transactions_.end()) pending.push_back(dependent->second.get());

@@ -8,6 +8,7 @@
 
 #include "common/hash_map.h"
 #include "datanode/claim_order.h"
+#include "datanode/deadlock_detector.h"
 #include "datanode/local_transaction.h"
 
 namespace snapshard::datanode {
@@ -26,6 +27,11 @@ class CommitChains {
   CommitChains(EventLoop& loop, LockTable& locks, ClaimOrder& claim_order,
                const LocalTransactions& transactions);
 
+  // `send_probe` receives the reports of RequireAbort(), and must not reenter this object.
+  void SetProbeSender(DeadlockDetector::ProbeSender send_probe) {
+    send_probe_ = std::move(send_probe);
+  }
+
   // Has no effect until the coordinator has allowed it and the whole prepare is queued.
   void PassLocksOn(LocalTransaction& transaction);
   // Makes `transaction` depend on the chain of `key`, and returns the chain's newest write to it,
@@ -42,6 +48,7 @@ class CommitChains {
   std::vector<TransactionId> ListAncestors(const LocalTransaction& start) const;
   // Records that `transaction` and those that depend on it can never commit, and closes their
   // chains. Each keeps its locks, because its coordinator may not know that predecessor.
+  // The coordinators of the dependents are told to abort them.
   void RequireAbort(LocalTransaction& transaction);
 
   // Whether `transaction` may have an undecided predecessor on any group.
@@ -57,6 +64,7 @@ class CommitChains {
   LockTable& locks_;
   ClaimOrder& claim_order_;
   const LocalTransactions& transactions_;
+  DeadlockDetector::ProbeSender send_probe_;
   std::deque<std::pair<TimePoint, TransactionId>> decision_deadlines_;
   std::unique_ptr<Timer> stall_timer_;
 };

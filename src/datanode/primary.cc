@@ -58,6 +58,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       last_reply_time_(environment.loop.GetTime()),
       next_handover_time_(last_reply_time_ + kHandoverInterval),
       periodic_timer_(environment.loop.CreateTimer([this] { RunPeriodicWork(); })) {
+  transactions_.GetChains().SetProbeSender(std::bind_front(&Primary::SendDeadlockProbe, this));
   periodic_timer_->Start(kHeartbeatInterval);
 }
 

@@ -141,8 +141,11 @@ struct Probe {
   // The youngest transaction on the path that can give up its reordered locks in place of such a
   // victim.
   TransactionId substitute_age = kInvalidTransactionId;
+  // A predecessor of the target has aborted. It has no initiator, and is not forwarded.
+  bool has_aborted_predecessor = false;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
-                   has_reordered_locks, revokes_claim, is_victim_protected, substitute_age)
+                   has_reordered_locks, revokes_claim, is_victim_protected, substitute_age,
+                   has_aborted_predecessor)
 };
 
 // The bit width of the number of requests per second that compete for a row.

@@ -250,6 +250,14 @@ void RevokeClaims(Attempt& attempt, WaitContext& context) {
   context.progress.NotifyAll();
 }
 
+void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
+  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
+      !attempt.HasOutstandingLockingRequest())
+    return;
+  attempt.fatal_status = MakeError(sql_state::kSerializationFailure, "could not serialize access due to the abort of an earlier holder of a row lock");
+  context.progress.NotifyAll();
+}
+
 void PassContendedLocksOn(Attempt& attempt) {
   if (attempt.keeps_locks) return;
   for (Participant& participant : attempt.participants) {

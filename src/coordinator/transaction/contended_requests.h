@@ -32,6 +32,9 @@ Status MakeDryRunError();
 
 // Fails a first attempt if one of its trials waits for a lock. It has then passed no lock on.
 void RevokeClaims(Attempt& attempt, WaitContext& context);
+// Ends the waits of an attempt that can no longer commit. Its chains stay closed until it aborts,
+// so if it kept waiting for another closed chain, the chains would drain one after the other.
+void HandlePredecessorAbort(Attempt& attempt, WaitContext& context);
 
 // Lets every group on which the attempt has met contention pass its locks on.
 // Requires: all its requests have succeeded.

@@ -55,6 +55,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // The locks of an earlier attempt are about to be released.
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
   if (probe.revokes_claim) return RevokeClaims(attempt_, context_);
+  if (probe.has_aborted_predecessor) return HandlePredecessorAbort(attempt_, context_);
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);
