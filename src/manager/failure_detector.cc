@@ -11,6 +11,8 @@ constexpr int64_t kSilentSessionTicks = 2s / kTickInterval;
 constexpr int64_t kDisconnectedSessionTicks = 500ms / kTickInterval;
 // After a silent failure of the old primary, a proxy needs some timeouts to find the new one.
 constexpr int64_t kInheritedSessionTicks = 3s / kTickInterval;
+// Once most sessions have found it, those timeouts have ended, or end within a second.
+constexpr int64_t kLateSessionTicks = 1200ms / kTickInterval;
 // A coordinator that reaches a standby is alive, and this primary may be the one that is cut off.
 // Its sessions last long enough for a handover.
 constexpr int64_t kRedirectedSessionExtraTicks = 4s / kTickInterval;
@@ -30,7 +32,7 @@ constexpr int64_t kReconnectTicks = 2500ms / kTickInterval;
 constexpr auto kLateTickDelay = 500ms;
 constexpr int64_t kThrottledTickCount = 3;
 // After this long, proxies may have left to search for another primary.
-constexpr auto kLongPauseDelay = 1400ms;
+constexpr auto kLongPauseDelay = 900ms;
 
 // The members of a data group count as one node, because the standbys also probe the manager.
 NodeId GetCountedNode(NodeId node) {
@@ -102,6 +104,7 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
     standby.better_connected_tick_count = is_better ? standby.better_connected_tick_count + 1 : 0;
   }
 
+  ShortenInheritedTimeouts(state);
   std::vector<Command> commands;
   for (const auto& [session_id, session] : state.GetSessions()) {
     SessionHealth& health = GetSessionHealth(session_id);
@@ -123,6 +126,20 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
     }
   }
   return commands;
+}
+
+// The locks of coordinators that have failed together with the old primary block others meanwhile.
+void FailureDetector::ShortenInheritedTimeouts(const ManagerState& state) {
+  if (tick_ > kInheritedSessionTicks) return;
+  int balance = 0;
+  for (const auto& [session_id, session] : state.GetSessions()) {
+    balance += GetSessionHealth(session_id).last_activity_tick ? 1 : -1;
+  }
+  if (balance <= 0) return;
+  for (auto& [session_id, health] : sessions_) {
+    if (!health.last_activity_tick)
+      health.expiry_tick = std::min(health.expiry_tick, tick_ + kLateSessionTicks);
+  }
 }
 
 bool FailureDetector::IsBetterConnected(const StandbyHealth& standby, NodeRole role) const {

@@ -67,6 +67,7 @@ class FailureDetector {
   };
 
   SessionHealth& GetSessionHealth(SessionId session_id);
+  void ShortenInheritedTimeouts(const ManagerState& state);
   bool IsBetterConnected(const StandbyHealth& standby, NodeRole role) const;
 
   TickCount tick_ = 0;

@@ -63,6 +63,8 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
   if (message.receiver_incarnation != incarnation_) return;
   if (message.sender_incarnation != peer.incarnation) return;
   if (!HasLearnedTerms()) return;
+  // Also from a deposed primary, whose silence was then only a stall.
+  if (std::holds_alternative<AppendRequest>(message.body)) peer.append_timeout.RecordMessage(now_);
   if (message.term < state_.term) return SendHello(peer, /*needs_reply=*/false);
   AdoptTerm(message.term);
   std::visit(Overloaded{

@@ -14,11 +14,12 @@
 #include "replication/raft_log.h"
 #include "replication/standby_lag.h"
 #include "runtime/event_loop.h"
+#include "runtime/silence_timeout.h"
 
 namespace snapshard::replication {
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
-// A standby campaigns, and a primary steps down, after hearing nothing for this long.
+// A standby campaigns, and a primary steps down, after hearing nothing for at most this long.
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
 // Progress within one message counts as contact for this long. Writes wait meanwhile.
 inline constexpr Duration kMaxTransferDuration = std::chrono::seconds(4);
@@ -202,6 +203,7 @@ class Raft {
     Vote vote = Vote::kNone;
     Progress progress;
     StandbyLag lag;
+    SilenceTimeout append_timeout{kElectionTimeout};  // For its silence as the primary.
   };
 
   struct Transfer {

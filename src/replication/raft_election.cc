@@ -10,8 +10,6 @@ using std::chrono::milliseconds;
 constexpr Duration kDelayPerRank = milliseconds(25);
 // A failed campaign is repeated after one to two times this delay.
 constexpr Duration kCampaignRetryDelay = milliseconds(80);
-// A standby that has heard from its primary this recently refuses pre-votes.
-constexpr Duration kPrimaryContactTimeout = kElectionTimeout - kHeartbeatInterval;
 
 Duration GenerateRetryDelay(RaftHost& host) {
   return kCampaignRetryDelay + Duration(host.GenerateRandom() % kCampaignRetryDelay.count());
@@ -80,8 +78,9 @@ Status Raft::CheckForDataLoss() const {
 void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
   bool is_granted = IsElectable(request.last);
   if (request.is_pre_vote) {
+    // The primary's last message to the sender can be one heartbeat older than that to this member.
     const bool has_primary =
-        IsPrimary() || (primary_index_ && now_ - contact_time_ < kPrimaryContactTimeout);
+        IsPrimary() || (primary_index_ && now_ - contact_time_ < GetPeer(*primary_index_).append_timeout.GetDuration() - kHeartbeatInterval);
     is_granted = is_granted && !has_primary;
     // Of two simultaneous pre-candidates one yields, so that the vote is not split.
     if (is_granted && role_ == Role::kPreCandidate && GetRank(peer.index) < GetRank(member_index_))

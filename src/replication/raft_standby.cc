@@ -43,7 +43,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   // An older request does not show that its sender is still the primary.
   if (append_delay_ < kElectionTimeout) {
     contact_time_ = now_;
-    ScheduleElection(kElectionTimeout);
+    ScheduleElection(peer.append_timeout.GetDuration());
   }
   // An earlier incarnation can have acknowledged entries that are not committed yet, but none
   // beyond the primary's last index.

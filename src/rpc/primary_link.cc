@@ -18,12 +18,14 @@ constexpr Duration kEstablishedReplyTimeout = std::chrono::milliseconds(1500);
 
 PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member, Service service,
                          PrimaryLinkHandler& handler)
-    : network_(network),
+    : loop_(loop),
+      network_(network),
       peer_(first_member),
       service_(service),
       handler_(handler),
       connect_timer_(loop.CreateTimer([this] { Connect(); })),
-      reply_timer_(loop.CreateTimer([this] { HandleReplyTimer(); })) {
+      reply_timer_(loop.CreateTimer([this] { HandleReplyTimer(); })),
+      established_timeout_(kEstablishedReplyTimeout) {
   connect_timer_->Start(Duration::zero());
 }
 
@@ -42,6 +44,7 @@ void PrimaryLink::Reconnect() {
 
 void PrimaryLink::Connect() {
   has_received_message_ = false;
+  established_timeout_ = SilenceTimeout(kEstablishedReplyTimeout);
   link_ = network_.Connect(peer_, service_, *this);
   handler_.HandleOpen();
 }
@@ -58,7 +61,7 @@ void PrimaryLink::ExpectReply() {
   if (!link_ || std::exchange(is_reply_expected_, true)) return;
   transfer_monitor_.PollProgress(*link_);  // Earlier progress does not count.
   reply_timer_->Start(has_received_message_
-                          ? kEstablishedReplyTimeout
+                          ? established_timeout_.GetDuration()
                           : std::min(kInitialReplyTimeout * (1 << std::min(timeout_count_ / 4, 3)),
                                      kEstablishedReplyTimeout));
 }
@@ -67,6 +70,7 @@ void PrimaryLink::HandleMessage(std::string_view message) {
   failure_count_ = 0;
   timeout_count_ = 0;
   has_received_message_ = true;
+  established_timeout_.RecordMessage(loop_.GetTime().time_since_epoch());
   reply_timer_->Cancel();
   is_reply_expected_ = false;
   handler_.HandleMessage(message);

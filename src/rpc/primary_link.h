@@ -8,6 +8,7 @@
 #include "rpc/network.h"
 #include "rpc/transfer_monitor.h"
 #include "runtime/event_loop.h"
+#include "runtime/silence_timeout.h"
 
 namespace snapshard {
 
@@ -64,6 +65,7 @@ class PrimaryLink final : private LinkHandler {
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
 
+  EventLoop& loop_;
   Network& network_;
   NodeId peer_;
   Service service_;
@@ -72,6 +74,7 @@ class PrimaryLink final : private LinkHandler {
   std::unique_ptr<Timer> reply_timer_;
   std::unique_ptr<Link> link_;
   TransferMonitor transfer_monitor_;
+  SilenceTimeout established_timeout_;
   bool has_received_message_ = false;  // On the current connection.
   bool is_reply_expected_ = false;
   int timeout_count_ = 0;       // Since the last message.

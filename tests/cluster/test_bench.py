@@ -270,6 +270,24 @@ def test_unsettled_outcomes_count_as_failed_and_not_as_wrong(postgresql_url):
     assert result["checks"]["acknowledged_writes"]["checked"] < count_written_rows(postgresql_url)
 
 
+def test_clients_return_to_their_preferred_server(postgresql_url):
+    run_wallet([postgresql_url], "--load --duration 0")
+    commit_times = []
+
+    def drop_first_commit(data):
+        if BIND_COMMIT not in data:
+            return data
+        commit_times.append(time.monotonic())
+        return InterceptingProxy.DROP_REQUEST if len(commit_times) == 1 else data
+
+    with InterceptingProxy(postgresql_url, drop_first_commit) as proxy:
+        options = "--prefer-url 1 --connections 1 --rate 50 --report none --duration 11"
+        result = run_wallet([postgresql_url, proxy.url], options)
+    assert_passed(result)
+    assert result["reconnects"] == 1
+    assert commit_times[1] - commit_times[0] >= 5
+
+
 def test_clients_leave_a_silent_server(postgresql_url):
     run_wallet([postgresql_url], "--load --duration 0")
     with InterceptingProxy(postgresql_url, lambda data: b"" if data[:1] == b"B" else data) as proxy:

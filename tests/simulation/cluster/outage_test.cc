@@ -97,14 +97,14 @@ struct OutageMeter {
 };
 
 Task<Status> WriteRepeatedly(Client client, RowKey key, Simulation& simulation,
-                             OutageMeter& meter) {
+                             OutageMeter& meter, Duration interval = milliseconds(20)) {
   while (true) {
     RecordedTransaction transaction(client);
     Status status = co_await transaction.Begin();
     if (status.IsOk()) status = co_await transaction.Execute({{OperationType::kAdd, key}}, true);
     if (status.IsOk()) status = co_await transaction.Commit();
     if (status.IsOk()) meter.RecordWrite(simulation.GetTime());
-    co_await Sleep(client.loop, milliseconds(20));
+    co_await Sleep(client.loop, interval);
   }
 }
 
@@ -166,6 +166,33 @@ void MeasureOutages(std::span<const OutageCase> test_cases, size_t host_count) {
       longest = std::max(longest, MeasureOutage(test_case, host_count, seed));
     });
     fmt::print("{:6} ms  {}\n", longest / milliseconds(1), test_case.name);
+  }
+}
+
+TEST(OutageTest, BusyPrimaryIsReplacedSoonerButNotAfterAShortStall) {
+  for (const NodeId node_id : {GetDataNodeId(0, 0), GetManagerId(0)}) {
+    SCOPED_TRACE(node_id.GetName());
+    SimulatedCluster cluster({.simulation = {.group_count = 1, .host_count = kHostPerNode}});
+    Simulation& simulation = cluster.simulation;
+    simulation.RunFor(seconds(2));
+    OutageMeter meter{.last_write = simulation.GetTime()};
+    Coordinator& coordinator = cluster.GetCoordinator(0);
+    for (uint8_t index = 0; index < 2; ++index) {
+      coordinator.Start(WriteRepeatedly(coordinator.GetClient(), {0, index}, simulation, meter, milliseconds(1)));
+    }
+    SimulatedNode& primary = cluster.GetNode(node_id);
+    const auto pause_primary = [&](Duration duration) {
+      simulation.RunFor(seconds(3));
+      primary.Pause();
+      simulation.RunFor(duration);
+      primary.Resume();
+      simulation.RunFor(seconds(1));
+    };
+    pause_primary(milliseconds(350));
+    EXPECT_EQ(cluster.deployment.FindPrimary(node_id), &primary);
+    pause_primary(seconds(3));
+    EXPECT_LE(meter.longest / milliseconds(1), 1150);
+    fmt::print("{:6} ms  {}\n", meter.longest / milliseconds(1), node_id.GetName());
   }
 }
 

@@ -11,6 +11,14 @@
 namespace snapshard::bench {
 namespace {
 
+TEST(HistogramTest, CountAboveIncludesEveryLargerValue) {
+  Histogram histogram;
+  for (const uint64_t value : {5, 900'000, 1'000'001, 2'000'000}) histogram.Record(value);
+  EXPECT_EQ(histogram.CountAbove(5), 3);
+  EXPECT_EQ(histogram.CountAbove(1'000'000), 2);
+  EXPECT_EQ(histogram.CountAbove(2'000'000), 0);
+}
+
 TEST(HistogramTest, MergedQuantilesBoundTheExactOnes) {
   for (const int bit_count : {1, 7, 8, 20, 63}) {
     SCOPED_TRACE(bit_count);

@@ -48,6 +48,20 @@ TEST_F(FailureDetectorTest, FirstReportOfATermIsNoMajority) {
   EXPECT_FALSE(RunTicks(5s, [&] { ReportRoutes(session_id, {kRoute}); }));
 }
 
+TEST_F(FailureDetectorTest, InheritedSessionExpiresSoonerOnceMostOthersHaveReturned) {
+  const std::vector session_ids = {OpenProxySession(0), OpenProxySession(1), OpenProxySession(2)};
+  const auto measure_expiry_time = [&](size_t returned_count) {
+    FailureDetector detector;
+    for (auto time = 0ms;; time += kTickInterval) {
+      for (size_t index = 0; index < returned_count; ++index)
+        detector.RecordSessionActivity(session_ids[index]);
+      if (!detector.Tick(state_).empty()) return time;
+    }
+  };
+  EXPECT_GE(measure_expiry_time(1), 3s);
+  EXPECT_EQ(measure_expiry_time(2), 1300ms);
+}
+
 TEST_F(FailureDetectorTest, ReportAfterAnIsolationCountsOnlyIfItPersists) {
   const SessionId session_id = OpenProxySession(0);
   EXPECT_FALSE(RunTicks(5s, [&] { ReportRoutes(session_id, {}); }));
