@@ -26,6 +26,8 @@ class EarlyPrepares {
   // Called after a locking request was sent to `participant`. Returns whether a prepare has
   // followed it.
   bool HandleLockingRequest(const Participant& participant, uint64_t fragment_id);
+  // Called after a locking request was queued, because the link of `client` is not open.
+  void HandleQueuedRequest(GroupClient& client) { latest_requests_.push_back({.client = &client}); }
   // Prepares every group that has no prepare yet, because the final request has been sent.
   void PrepareAll();
   // Returns the prepare that covers all requests to the group of `client`, or null.

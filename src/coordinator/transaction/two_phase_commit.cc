@@ -29,12 +29,14 @@ Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare a
 void TwoPhaseCommit::StartAttempt() {
   CHECK(state_ == State::kFinished);
   early_prepares_.Clear();
+  are_prepares_due_ = false;
   state_ = State::kActive;
 }
 
-void TwoPhaseCommit::PrepareEarly(const GroupClient& client, uint64_t fragment_id) {
+void TwoPhaseCommit::PrepareEarly(GroupClient& client, uint64_t fragment_id) {
   const Participant* participant = attempt_.FindParticipant(client);
-  if (participant == nullptr || participant->HasLostState() || !attempt_.fatal_status.IsOk())
+  if (participant == nullptr) return early_prepares_.HandleQueuedRequest(client);
+  if (participant->HasLostState() || !attempt_.fatal_status.IsOk())
     return;
   if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
   if (early_prepare_timer_ != nullptr) return;
@@ -61,9 +63,13 @@ void TwoPhaseCommit::PrepareAfterFinalRequest() {
       std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
     attempt_.has_sent_final_request = true;
     early_prepare_timer_.reset();
-    early_prepares_.PrepareAll();
-    RequestEarlyProposals(attempt_);
+    are_prepares_due_ = true;
   }
+  // A request that is queued for a new primary needs its prepare too. Without one it would hold its
+  // row for a round trip, and so would each one of the backlog behind it.
+  if (attempt_.unsent_request_count > 0 || !std::exchange(are_prepares_due_, false)) return;
+  early_prepares_.PrepareAll();
+  RequestEarlyProposals(attempt_);
 }
 
 Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog_change) {

@@ -33,7 +33,7 @@ class TwoPhaseCommit {
   // Precedes a partial rollback.
   void WithdrawEarlyPrepares() { early_prepares_.WithdrawAll(); }
   // Follows each request that acquires locks, and prepares its group if no other is predicted.
-  void PrepareEarly(const GroupClient& client, uint64_t fragment_id);
+  void PrepareEarly(GroupClient& client, uint64_t fragment_id);
   // Once a final request has been sent, prepares the other groups too.
   void PrepareAfterFinalRequest();
 
@@ -72,6 +72,7 @@ class TwoPhaseCommit {
   TransactionLocks& locks_;
   State state_ = State::kFinished;
   EarlyPrepares early_prepares_{cluster_.predictor, attempt_, context_};
+  bool are_prepares_due_ = false;  // Those that follow the final request.
   std::unique_ptr<Timer> early_prepare_timer_;    // From the first early prepare until the commit.
   std::map<GroupId, TransactionId> aborted_ids_;  // The last aborted attempt on each group.
 };

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr int kClientCount = 2000;
 constexpr int kRatePerMillisecond = 4;
 
-class HotRowFailoverTest : public testing::Test {
+class HotRowFailoverTest : public testing::TestWithParam<GroupId> {
  protected:
   HotRowFailoverTest() {
     RunSuccessfully(*cluster_.LogIn(),
@@ -56,14 +56,16 @@ class HotRowFailoverTest : public testing::Test {
   int unsent_count_ = 0;
 };
 
-TEST_F(HotRowFailoverTest, FullRateReturnsWithinHalfASecond) {
+TEST_P(HotRowFailoverTest, FullRateReturnsWithinHalfASecond) {
   RunTraffic(750ms);
   const uint64_t initial_abort_count = GetCounterValue("data_dependent_aborts_total");
-  cluster_.deployment.FindPrimary(GetDataNodeId(1, 0))->Kill();
+  cluster_.deployment.FindPrimary(GetDataNodeId(GetParam(), 0))->Kill();
   RunTraffic(500ms);
   EXPECT_GT(GetCounterValue("data_dependent_aborts_total"), initial_abort_count + 100);
   EXPECT_GT(RunTraffic(250ms), 200 * kRatePerMillisecond);
 }
+
+INSTANTIATE_TEST_SUITE_P(, HotRowFailoverTest, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace snapshard::simulation
