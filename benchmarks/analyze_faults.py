@@ -17,6 +17,7 @@ BASELINE_S = 8
 MARGIN_S = 5
 STABLE_S = 3
 RECOVERY_FACTOR = 1.5
+COUNT_KEYS = ("over_1_s", "over_2_s", "failed")
 HEADER = (
     "Fault", "p99 before, ms", "Median p99 during, ms", "Worst p99, ms", "p99 recovered after, s",
     "Slowest, ms", "Over 1 s", "Over 2 s", "Failed",
@@ -50,7 +51,7 @@ def summarize_fault(series: list[Sample], start_s: float, duration_s: int) -> li
         f"{max(sample['transfer_p99_ms'] or 0 for sample in window):,.0f}",
         "never" if recovery_index is None else f"{max(recovery_index - start_s % 1, 0):.1f}",
         f"{max(sample['max_ms'] or 0 for sample in window):,.0f}",
-        *(f"{sum(sample[key] for sample in window):,}" for key in ("over_1_s", "over_2_s", "failed")),
+        *(f"{sum(sample[key] for sample in window):,}" for key in COUNT_KEYS),
     ]
 
 

@@ -80,7 +80,10 @@ void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {
   if (request.is_pre_vote) {
     // The primary's last message to the sender can be one heartbeat older than that to this member.
     const bool has_primary =
-        IsPrimary() || (primary_index_ && now_ - contact_time_ < GetPeer(*primary_index_).append_timeout.GetDuration() - kHeartbeatInterval);
+        IsPrimary() ||
+        (primary_index_ &&
+         now_ - contact_time_ <
+             GetPeer(*primary_index_).append_timeout.GetDuration() - kHeartbeatInterval);
     is_granted = is_granted && !has_primary;
     // Of two simultaneous pre-candidates one yields, so that the vote is not split.
     if (is_granted && role_ == Role::kPreCandidate && GetRank(peer.index) < GetRank(member_index_))

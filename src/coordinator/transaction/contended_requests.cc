@@ -254,7 +254,9 @@ void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
   if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
       !attempt.HasOutstandingLockingRequest())
     return;
-  attempt.fatal_status = MakeError(sql_state::kSerializationFailure, "could not serialize access due to the abort of an earlier holder of a row lock");
+  attempt.fatal_status =
+      MakeError(sql_state::kSerializationFailure,
+                "could not serialize access due to the abort of an earlier holder of a row lock");
   context.progress.NotifyAll();
 }
 

@@ -49,7 +49,8 @@ bool EarlyPrepares::HandleLockingRequest(const Participant& participant, uint64_
 void EarlyPrepares::PrepareAll() {
   for (LatestRequest& latest : latest_requests_) {
     const Participant* participant = attempt_.FindParticipant(*latest.client);
-    if (latest.prepare != nullptr || participant == nullptr || participant->is_prepare_requested || participant->HasLostState())
+    if (latest.prepare != nullptr || participant == nullptr || participant->is_prepare_requested ||
+        participant->HasLostState())
       continue;
     SendPrepare(*participant, latest);
   }

@@ -36,8 +36,7 @@ void TwoPhaseCommit::StartAttempt() {
 void TwoPhaseCommit::PrepareEarly(GroupClient& client, uint64_t fragment_id) {
   const Participant* participant = attempt_.FindParticipant(client);
   if (participant == nullptr) return early_prepares_.HandleQueuedRequest(client);
-  if (participant->HasLostState() || !attempt_.fatal_status.IsOk())
-    return;
+  if (participant->HasLostState() || !attempt_.fatal_status.IsOk()) return;
   if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
   if (early_prepare_timer_ != nullptr) return;
   early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });

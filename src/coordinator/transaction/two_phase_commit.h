@@ -72,7 +72,7 @@ class TwoPhaseCommit {
   TransactionLocks& locks_;
   State state_ = State::kFinished;
   EarlyPrepares early_prepares_{cluster_.predictor, attempt_, context_};
-  bool are_prepares_due_ = false;  // Those that follow the final request.
+  bool are_prepares_due_ = false;                 // Those that follow the final request.
   std::unique_ptr<Timer> early_prepare_timer_;    // From the first early prepare until the commit.
   std::map<GroupId, TransactionId> aborted_ids_;  // The last aborted attempt on each group.
 };

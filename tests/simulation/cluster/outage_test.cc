@@ -96,8 +96,8 @@ struct OutageMeter {
   Duration longest{};
 };
 
-Task<Status> WriteRepeatedly(Client client, RowKey key, Simulation& simulation,
-                             OutageMeter& meter, Duration interval = milliseconds(20)) {
+Task<Status> WriteRepeatedly(Client client, RowKey key, Simulation& simulation, OutageMeter& meter,
+                             Duration interval = milliseconds(20)) {
   while (true) {
     RecordedTransaction transaction(client);
     Status status = co_await transaction.Begin();
@@ -178,7 +178,8 @@ TEST(OutageTest, BusyPrimaryIsReplacedSoonerButNotAfterAShortStall) {
     OutageMeter meter{.last_write = simulation.GetTime()};
     Coordinator& coordinator = cluster.GetCoordinator(0);
     for (uint8_t index = 0; index < 2; ++index) {
-      coordinator.Start(WriteRepeatedly(coordinator.GetClient(), {0, index}, simulation, meter, milliseconds(1)));
+      coordinator.Start(
+          WriteRepeatedly(coordinator.GetClient(), {0, index}, simulation, meter, milliseconds(1)));
     }
     SimulatedNode& primary = cluster.GetNode(node_id);
     const auto pause_primary = [&](Duration duration) {

@@ -22,7 +22,9 @@ class HotRowFailoverTest : public testing::TestWithParam<GroupId> {
 
   std::string GenerateTransfer() {
     const auto generate_update = [&](int first_id, int id_count, int amount) {
-      return FormatAddition(first_id + cluster_.simulation.GetRandom().GenerateBelow(id_count), amount) + ";";
+      return FormatAddition(first_id + cluster_.simulation.GetRandom().GenerateBelow(id_count),
+                            amount) +
+             ";";
     };
     std::string query = generate_update(20, 50'000, -2);
     query += generate_update(0, 10, 1);
