@@ -23,9 +23,10 @@ def load_script(url, script):
                    text=True)
 
 
-def run_checks(url):
+def run_checks(url, isolation_level=None):
     outcomes = []
     with psycopg.connect(url, autocommit=True) as client:
+        client.isolation_level = isolation_level
         for _, checks in SCRIPTS:
             with client.transaction(force_rollback=True):
                 for statement in checks.splitlines():
@@ -49,6 +50,44 @@ def expected_outcomes(cluster, postgresql_url):
 
 def test_original_behaves_as_in_postgresql(cluster, expected_outcomes):
     assert run_checks(cluster.get_urls()[1]) == expected_outcomes
+
+
+def test_outcomes_at_read_committed(cluster, expected_outcomes):
+    level = psycopg.IsolationLevel.READ_COMMITTED
+    assert run_checks(cluster.get_urls()[0], level) == expected_outcomes
+
+
+@pytest.mark.parametrize("trigger", [
+    "TRIGGER counting BEFORE INSERT ON counted FOR EACH ROW",
+    "TRIGGER counting AFTER INSERT ON counted FOR EACH ROW",
+    "TRIGGER counting BEFORE INSERT ON counted",
+    "TRIGGER counting AFTER INSERT ON counted",
+    "CONSTRAINT TRIGGER counting AFTER INSERT ON counted INITIALLY DEFERRED FOR EACH ROW",
+])
+def test_concurrent_triggers_at_read_committed(cluster, connection, trigger):
+    connection.execute(f"""
+        SET search_path = public;
+        CREATE TABLE counted (id serial PRIMARY KEY);
+        CREATE TABLE counters (id int PRIMARY KEY, row_count int);
+        INSERT INTO counters VALUES (1, 0);
+        CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE counters SET row_count = row_count + 1 WHERE id = 1; RETURN new; END $$;
+        CREATE {trigger} EXECUTE FUNCTION count_row()""")
+
+    def insert_rows(client_index):
+        with cluster.connect(client_index % 2) as client:
+            client.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+            for _ in range(10):
+                with client.transaction():
+                    client.execute("INSERT INTO counted DEFAULT VALUES")
+                    client.execute("INSERT INTO counted DEFAULT VALUES")
+
+    try:
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(insert_rows, range(4)))
+        assert connection.execute("SELECT row_count FROM counters").fetchone() == (80,)
+    finally:
+        connection.execute("DROP TABLE counted, counters; DROP FUNCTION count_row")
 
 
 def test_restored_backup_survives_failovers(cluster, expected_outcomes, start_cluster, tmp_path):
@@ -114,3 +153,37 @@ def test_lock_covers_the_tables_behind_a_name(cluster, connection, locked_name, 
         with pytest.raises(psycopg.errors.LockNotAvailable):
             other.execute(f"INSERT INTO {blocked_name} VALUES (1)")
     connection.execute("DROP TABLE log CASCADE")
+
+
+@pytest.mark.parametrize("change", ["tenant = 0", "balance = 0"])
+@pytest.mark.parametrize("condition", ["balance > 0", "balance + 1 > 1"])
+@pytest.mark.parametrize("statement", [
+    "SELECT FROM guarded WHERE id = 1 AND {} FOR UPDATE",
+    "UPDATE guarded SET balance = balance - 1 WHERE id = 1 AND {}",
+    "DELETE FROM guarded WHERE id + 0 = 1 AND {}",
+])
+def test_policy_is_rechecked_after_lock_wait(cluster, statement, condition, change):
+    url = cluster.get_urls()[0]
+    with psycopg.connect(url, autocommit=True) as owner:
+        owner.execute("""
+            DROP TABLE IF EXISTS guarded; DROP ROLE IF EXISTS guarded_role;
+            CREATE ROLE guarded_role;
+            CREATE TABLE guarded (id int PRIMARY KEY, tenant int, balance int NOT NULL);
+            INSERT INTO guarded VALUES (1, 1, 1), (2, 1, 1);
+            ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own_rows ON guarded USING (tenant = 1);
+            GRANT ALL ON guarded TO PUBLIC""")
+        with psycopg.connect(url) as tenant, ThreadPoolExecutor() as pool:
+            tenant.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+            tenant.execute("SET ROLE guarded_role")
+            with owner.transaction():
+                owner.execute(f"UPDATE guarded SET {change} WHERE id = 1")
+                waiter = pool.submit(tenant.execute, statement.format(condition))
+                with pytest.raises(TimeoutError):
+                    waiter.result(timeout=0.2)
+            assert waiter.result().rowcount == 0
+            owner.execute("SELECT FROM guarded WHERE id = 2 FOR UPDATE NOWAIT")
+            with pytest.raises(psycopg.errors.NotNullViolation) as violation:
+                tenant.execute("UPDATE guarded SET balance = NULL")
+            assert violation.value.diag.message_detail is None
+        owner.execute("DROP TABLE guarded; DROP ROLE guarded_role")
