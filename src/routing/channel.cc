@@ -31,12 +31,20 @@ constexpr size_t kDirectWindowSize = size_t{4} << 20;
 Counter route_change_counter("node_route_changes_total",
                              "Moves of an outgoing link to another route.");
 
+// The number of these channels is the product of the numbers of event loops and groups.
+bool IsSparseChannel(const RoutingEnvironment& environment, NodeId peer) {
+  const NodeRole role = environment.node_id.role;
+  return role != peer.role && role != NodeRole::kManager && peer.role != NodeRole::kManager &&
+         environment.get_topology()->IsLarge();
+}
+
 }  // namespace
 
 Channel::Channel(RoutingNetwork& network, uint64_t id, NodeId peer)
     : network_(network),
       id_(id),
       peer_(peer),
+      delays_acknowledgements_(IsSparseChannel(network.environment_, peer)),
       send_call_(network.environment_.loop, TurnPhase::kOutput, [this] { SendSegments(); }) {
   network_.Register(id, *this);
 }
@@ -63,8 +71,16 @@ void Channel::AcceptCircuit(const Select& select, std::unique_ptr<Circuit> circu
   UseCircuit(select.route, std::move(circuit));
 }
 
+Channel::StreamSizes Channel::AdvanceDueSizes() {
+  const StreamSizes sizes{window_.GetAcknowledgedSize() + window_.GetUnacknowledgedSize(),
+                          window_.GetReceivedSize()};
+  if (!delays_acknowledgements_) return sizes;
+  return std::exchange(sizes_at_ticks_, {sizes, sizes_at_ticks_.front()}).back();
+}
+
 void Channel::Tick() {
-  window_.RequestAcknowledgement();
+  const StreamSizes due_sizes = AdvanceDueSizes();
+  window_.RequestAcknowledgement(due_sizes.received_size);
   SendSegments();
   window_sizer_.Tick(window_);
   for (Probe& probe : probes_) ++probe.tick_count;
@@ -79,7 +95,7 @@ void Channel::Tick() {
   remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
                                    ? kBulkTickCount
                                    : std::max(remaining_bulk_tick_count_ - 1, 0);
-  const bool is_stalled = acknowledged_size == 0 && window_.GetUnacknowledgedSize() > 0;
+  const bool is_stalled = acknowledged_size == 0 && window_.GetAcknowledgedSize() < due_sizes.written_size;
   const bool was_progressing = IsProgressing();
   stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
   if (!was_progressing && IsProgressing()) {

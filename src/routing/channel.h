@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
 #include <optional>
@@ -48,6 +49,13 @@ class Channel final : public LinkStream, private CircuitHandler {
     bool is_confirmation = false;
   };
 
+  struct StreamSizes {
+    uint64_t written_size = 0;
+    uint64_t received_size = 0;
+  };
+
+  // Returns the prefixes of both directions whose acknowledgements are due at this tick.
+  StreamSizes AdvanceDueSizes();
   void HandlePayload(Circuit& circuit, std::string_view payload) override;
   void HandleReset(Circuit& circuit) override;
   // These four may destroy the channel.
@@ -78,6 +86,8 @@ class Channel final : public LinkStream, private CircuitHandler {
   RoutingNetwork& network_;
   const uint64_t id_;
   const NodeId peer_;
+  const bool delays_acknowledgements_;
+  std::array<StreamSizes, 2> sizes_at_ticks_;  // The latest first.
   ByteStreamHandler* handler_ = nullptr;
   SlidingWindow window_;
   WindowSizer window_sizer_;

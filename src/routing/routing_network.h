@@ -22,6 +22,9 @@ class RoutingNetwork final : public Network, private CircuitHandler {
   std::unique_ptr<Link> Connect(NodeId peer, Service service, LinkHandler& handler) override;
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept) override;
   std::optional<NodeId> FindForwarder(NodeId peer) const override;
+  size_t GetCoordinatorHostCount() const override {
+    return environment_.get_topology()->GetCoordinatorHostCount();
+  }
   uint64_t GetLargeMessageSize() const override {
     return channel_links_.GetLargeMessageSize() + environment_.direct_network.GetLargeMessageSize();
   }

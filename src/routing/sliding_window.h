@@ -26,8 +26,8 @@ class SlidingWindow {
 
   // Makes TakeSegment() repeat all that is unacknowledged.
   void Rewind();
-  // Makes TakeSegment() acknowledge all input, even if there is no output.
-  void RequestAcknowledgement() { must_acknowledge_ |= received_size_ > reported_size_; }
+  // Makes TakeSegment() acknowledge at least `size` bytes of input, even if there is no output.
+  void RequestAcknowledgement(uint64_t size) { must_acknowledge_ |= size > reported_size_; }
 
   bool HasUnsentBytes() const { return sent_size_ < output_offset_ + output_.size(); }
   uint64_t GetSentSize() const { return sent_size_; }

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <string_view>
 
 namespace snapshard::routing {
 namespace {
 
 constexpr std::array kRelayKinds = {RouteKind::kFirstRelays, RouteKind::kSecondRelays};
+constexpr size_t kCoordinatorCandidateCount = 6;
+constexpr size_t kSpreadCandidateCount = 6;
 
 }  // namespace
 
@@ -18,6 +21,10 @@ Topology::Topology(const std::map<NodeId, std::string>& hosts) {
     nodes_by_host_.resize(indexes.size());
     nodes_by_host_[index].push_back(node_id);
     host_indexes_[node_id] = index;
+  }
+  for (size_t index = 0; index < nodes_by_host_.size(); ++index) {
+    if (std::ranges::count(nodes_by_host_[index], NodeRole::kCoordinator, &NodeId::role) > 0)
+      coordinator_host_indexes_.push_back(index);
   }
 }
 
@@ -75,9 +82,12 @@ std::vector<NodeId> Topology::ChooseForwarders(NodeId source, NodeId destination
     for (member.index = 0; member.index < kMemberCount; ++member.index) add_forwarder(member);
   }
   const size_t max_count = forwarders.size() + kRandomForwarderCount;
-  const size_t host_count = nodes_by_host_.size();
+  const std::vector<size_t> candidates =
+      includes_members ? ListSpreadCandidates(destination) : ListSourceCandidates(source);
+  const size_t host_count = candidates.size();
   for (size_t offset = 0; offset < host_count && forwarders.size() < max_count; ++offset) {
-    const std::vector<NodeId>& nodes = nodes_by_host_[(random % host_count + offset) % host_count];
+    const std::vector<NodeId>& nodes =
+        nodes_by_host_[candidates[(random % host_count + offset) % host_count]];
     add_forwarder(nodes[random / host_count % nodes.size()]);
   }
   return forwarders;
@@ -85,10 +95,34 @@ std::vector<NodeId> Topology::ChooseForwarders(NodeId source, NodeId destination
 
 std::vector<NodeId> Topology::ListThirdHosts(NodeId source, NodeId destination) const {
   std::vector<NodeId> first_nodes;
-  for (const std::vector<NodeId>& nodes : nodes_by_host_) {
-    if (IsOnThirdHost(nodes.front(), source, destination)) first_nodes.push_back(nodes.front());
+  for (const size_t index : ListSourceCandidates(source)) {
+    const NodeId node = nodes_by_host_[index].front();
+    if (IsOnThirdHost(node, source, destination)) first_nodes.push_back(node);
   }
   return first_nodes;
+}
+
+// A coordinator's host already has a connection to each primary.
+std::vector<size_t> Topology::ListSourceCandidates(NodeId source) const {
+  const size_t count = coordinator_host_indexes_.size();
+  if (!IsLarge() || count < kCoordinatorCandidateCount || !host_indexes_.contains(source))
+    return ListSpreadCandidates(source);
+  std::vector<size_t> candidates(kCoordinatorCandidateCount);
+  for (size_t offset = 0; offset < candidates.size(); ++offset)
+    candidates[offset] = coordinator_host_indexes_[(host_indexes_.at(source) + offset) % count];
+  return candidates;
+}
+
+// Hosts with adjacent indexes are more likely to fail together.
+std::vector<size_t> Topology::ListSpreadCandidates(NodeId node) const {
+  const size_t host_count = nodes_by_host_.size();
+  std::vector<size_t> candidates(IsLarge() ? kSpreadCandidateCount : host_count);
+  std::iota(candidates.begin(), candidates.end(), 0);
+  if (!IsLarge() || !host_indexes_.contains(node)) return candidates;
+  const size_t stride = host_count / (kSpreadCandidateCount + 1);
+  for (size_t& index : candidates)
+    index = (host_indexes_.at(node) + (index + 1) * stride) % host_count;
+  return candidates;
 }
 
 NodeId Topology::GetNextNodeOfHost(NodeId node) const {

@@ -32,8 +32,14 @@ struct Route {
 class Topology {
  public:
   static constexpr size_t kRandomForwarderCount = 3;
+  static constexpr size_t kMaxSmallHostCount = 64;
 
   explicit Topology(const std::map<NodeId, std::string>& hosts);
+
+  // In a large cluster, most pairs of hosts have no connection, and most connections carry too few
+  // messages to share packets.
+  bool IsLarge() const { return nodes_by_host_.size() > kMaxSmallHostCount; }
+  size_t GetCoordinatorHostCount() const { return coordinator_host_indexes_.size(); }
 
   // False also if one of the nodes is unknown.
   bool AreOnDifferentHosts(NodeId left, NodeId right) const;
@@ -49,11 +55,12 @@ class Topology {
 
   // Returns distinct routes in the order of preference; the last one is direct.
   std::vector<Route> GetRoutes(NodeId source, NodeId destination) const;
-  // Returns one node of each of kRandomForwarderCount consecutive third hosts, from the index
-  // `random`. With `includes_members`, the other members of both nodes' groups come first.
+  // Returns one node of each of kRandomForwarderCount consecutive candidate hosts, from the index
+  // `random`. With `includes_members`, the other members of both nodes' groups come first, and the
+  // candidates of a large cluster are those of `destination` instead of `source`.
   std::vector<NodeId> ChooseForwarders(NodeId source, NodeId destination, uint64_t random,
                                        bool includes_members) const;
-  // Returns the first node of each third host.
+  // Returns the first node of each third host that is a candidate of `source`.
   std::vector<NodeId> ListThirdHosts(NodeId source, NodeId destination) const;
   // Returns the routes through the hosts of `forwarders`: along the first relays of all three
   // hosts, and along their second relays.
@@ -68,8 +75,12 @@ class Topology {
   // `kind` selects the first or the second relay of the node's host.
   NodeId GetRelay(NodeId node, RouteKind kind) const;
   void AppendRelay(NodeId end, RouteKind kind, Route& route) const;
+  // These return the indexes of the hosts that may forward: all hosts, unless IsLarge().
+  std::vector<size_t> ListSourceCandidates(NodeId source) const;
+  std::vector<size_t> ListSpreadCandidates(NodeId node) const;
 
   std::map<NodeId, size_t> host_indexes_;
+  std::vector<size_t> coordinator_host_indexes_;
   std::vector<std::vector<NodeId>> nodes_by_host_;
 };
 

@@ -29,6 +29,10 @@ using Frame = std::variant<Payload, Open, Reset, Ping, Pong>;
 // This much output fills its packets, so it is written without pacing.
 constexpr size_t kMaxOutputSize = size_t{32} << 10;
 constexpr Duration kPingInterval = std::chrono::milliseconds(500);
+// A pong is a packet of its own, and pacing hardly affects a trunk with few writes. So after the
+// first samples, a trunk also needs this many writes between two pings.
+constexpr uint64_t kMinWritesPerPing = 200;
+constexpr uint64_t kInitialPingCount = 20;
 
 Counter remote_write_counter("node_remote_writes_total",
                              "Writes to the shared connections with other hosts.");
@@ -62,6 +66,7 @@ Trunk::~Trunk() {
 
 void Trunk::Connect(Network& network, NodeId peer, Service service) {
   link_ = network.Connect(peer, service, *this);
+  is_to_fallback_forwarder_ = is_remote_ && service == Service::kRelay;
 }
 
 void Trunk::Accept(std::unique_ptr<Link> link) {
@@ -141,7 +146,12 @@ void Trunk::WriteWhenAllowed() {
       return write_timer_->Start(delay);
     }
     pacer_.RecordWrite(now);
-    if (!ping_time_ && now >= next_ping_time_) {
+    ++write_count_since_ping_;
+    if (!ping_time_ && now >= next_ping_time_ &&
+        (ping_count_ < kInitialPingCount || write_count_since_ping_ >= kMinWritesPerPing ||
+         is_to_fallback_forwarder_)) {
+      ++ping_count_;
+      write_count_since_ping_ = 0;
       next_ping_time_ = now + kPingInterval;
       SendPing();
     }

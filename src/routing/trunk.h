@@ -111,6 +111,9 @@ class Trunk final : private LinkHandler {
   WritePacer pacer_;
   std::optional<TimePoint> ping_time_;  // Set while a ping is unanswered.
   TimePoint next_ping_time_;
+  uint64_t ping_count_ = 0;
+  uint64_t write_count_since_ping_ = 0;
+  bool is_to_fallback_forwarder_ = false;  // Its pings also show whether the forwarder responds.
 };
 
 }  // namespace snapshard::routing

@@ -88,6 +88,8 @@ class Network {
   // Returns the node on a third host through which a link with `peer` runs, if there is one. That
   // is the case only while the two nodes do not reach each other.
   virtual std::optional<NodeId> FindForwarder(NodeId /*peer*/) const { return std::nullopt; }
+  // Returns 0 if the network does not know the hosts.
+  virtual size_t GetCoordinatorHostCount() const { return 0; }
   // The total size of the sent and received messages that had kMinLargeMessageSize or more.
   virtual uint64_t GetLargeMessageSize() const { return 0; }
 };

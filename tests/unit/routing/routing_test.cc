@@ -373,6 +373,67 @@ TEST(RoutingTest, DeliversAPrefixUnderRandomFaults) {
   EXPECT_GT(received_count, 0);
 }
 
+// A link from a coordinator to a data node. Each node has its own host.
+struct LargeClusterTest : testing::Test {
+  LargeClusterTest() {
+    for (uint16_t index = 1; index < Topology::kMaxSmallHostCount; ++index)
+      AddServer({NodeRole::kCoordinator, 0, index});
+    for (SimulatedNode& node : simulation.GetNodes()) CHECK_OK(node.Start());
+    connector = &coordinator.Get<Server>()->outgoing.emplace_back();
+    connector->link =
+        coordinator.GetEnvironment().network.Connect(member.GetId(), Service::kData, *connector);
+    simulation.RunFor(1s);
+    acceptor = &member.Get<Server>()->incoming.back();
+  }
+
+  SimulatedNode& AddServer(NodeId node_id) {
+    return simulation.AddNode(
+        node_id, [](NodeEnvironment& environment) { return std::make_unique<Server>(environment); });
+  }
+
+  Simulation simulation{{.host_count = 1000}};
+  SimulatedNode& coordinator = AddServer({NodeRole::kCoordinator});
+  SimulatedNode& member = AddServer({NodeRole::kData});
+  Endpoint* connector = nullptr;
+  Endpoint* acceptor = nullptr;
+};
+
+TEST_F(LargeClusterTest, SparseMessagesCarryTheAcknowledgements) {
+  constexpr int kMessageCount = 200;
+  const auto exchange_messages = [&] {
+    for (int index = 0; index < kMessageCount; ++index) {
+      (index % 2 == 0 ? connector : acceptor)->Send();
+      simulation.RunFor(90ms);
+    }
+  };
+  exchange_messages();
+  int packet_count = 0;
+  simulation.GetNetwork().SetPacketObserver([&](const simulation::ObservedPacket& packet) {
+    packet_count += packet.sender == packet.receiver || packet.extends_previous_packet ? 0 : 1;
+  });
+  exchange_messages();
+  simulation.GetNetwork().SetPacketObserver(nullptr);
+  EXPECT_GE(packet_count, kMessageCount);
+  EXPECT_LE(packet_count, kMessageCount + 4);
+}
+
+TEST_F(LargeClusterTest, LinkSurvivesAPartition) {
+  simulation.Partition(coordinator, member);
+  connector->Send();
+  EXPECT_TRUE(simulation.RunUntil([&] { return acceptor->received_count == 1; }, 900ms));
+}
+
+TEST_F(LargeClusterTest, IdleLinkSurvivesAPartition) {
+  simulation.Partition(coordinator, member);
+  simulation.RunFor(10s);
+  EXPECT_TRUE(connector->link && acceptor->link);
+}
+
+TEST_F(LargeClusterTest, CrashClosesTheLinkAtOnce) {
+  member.Kill();
+  EXPECT_TRUE(simulation.RunUntil([&] { return !connector->link; }, 30ms));
+}
+
 TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
   const struct {
     std::vector<Duration> round_trips;
