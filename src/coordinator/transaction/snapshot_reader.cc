@@ -35,7 +35,7 @@ SnapshotReader::SnapshotReader(NodeEnvironment& environment, PrimaryLink& primar
     : environment_(environment),
       primary_link_(primary_link),
       snapshots_(snapshots),
-      start_round_(environment.loop, TurnPhase::kBatch, [this] { StartRound(); }),
+      start_round_(environment, [this] { StartRound(); }),
       late_witness_timer_(environment.loop.CreateTimer([this] { SwitchWitness(); })),
       timeout_timer_(environment.loop.CreateTimer([this] { FailRounds(); })) {
   for (Witness& witness : witnesses_) witness.reader = this;

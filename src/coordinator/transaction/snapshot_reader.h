@@ -6,6 +6,7 @@
 
 #include "common/member_epoch.h"
 #include "common/task.h"
+#include "coordinator/transaction/paced_manager_call.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
@@ -80,7 +81,7 @@ class SnapshotReader final {
   MemberReply primary_reply_;
   std::deque<std::shared_ptr<Round>> outstanding_rounds_;
   std::shared_ptr<Round> next_round_;
-  DeferredCall start_round_;
+  PacedManagerCall start_round_;
   std::unique_ptr<Timer> late_witness_timer_;
   std::unique_ptr<Timer> timeout_timer_;
 };

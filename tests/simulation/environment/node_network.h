@@ -22,6 +22,9 @@ class NodeNetwork final : public Network {
   std::optional<NodeId> FindForwarder(NodeId peer) const override {
     return routing_network_.FindForwarder(peer);
   }
+  size_t GetCoordinatorHostCount() const override {
+    return routing_network_.GetCoordinatorHostCount();
+  }
 
  private:
   class ObservedLink;
