@@ -26,7 +26,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("load", choices=LOADS)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the load generator")
-    parser.add_argument("--url", required=True, help="this machine's coordinator")
+    parser.add_argument("--url", required=True, help="of all coordinators, in the machines' order")
     parser.add_argument("--start-at", required=True, help="Unix time")
     parser.add_argument("--output", required=True, help="the result file")
     parser.add_argument("--machine-index", type=int, required=True, help="0 also runs the report")
@@ -36,6 +36,8 @@ def main() -> None:
         ("--rate", 60_000, "transactions/s of all machines"),
         ("--merchant-rate", 10_000, "further transfers/s into one account, for the load merchant"),
         ("--accounts", 4_000_000, "as loaded"),
+        ("--connections", None, "of this machine; None is the load's default"),
+        ("--response-timeout", 10, "seconds after which a client leaves a silent coordinator"),
         ("--threads", 2, "on this machine"),
         ("--duration", 30, "seconds"),
     )
@@ -46,7 +48,9 @@ def main() -> None:
         "url": arguments.url,
         "accounts": arguments.accounts,
         "rate": rate,
-        "connections": rate * connection_factor // 1000,
+        "prefer-url": arguments.machine_index % len(arguments.url.split()),
+        "response-timeout": arguments.response_timeout,
+        "connections": arguments.connections or rate * connection_factor // 1000,
         "threads": arguments.threads,
         "warmup": 3,
         "duration": arguments.duration,

@@ -129,6 +129,8 @@ void AddRunOptions(CLI::App& command, Arguments& arguments) {
             "Seconds of load before the measurement");
   AddNumber(command, "--connections", options.connection_count, 1, 1'000'000,
             "Client connections in total");
+  command.add_option("--prefer-url", options.preferred_url_index,
+                     "Index of the URL for all clients, from 0; the others serve while it fails");
   AddNumber(command, "--threads", options.thread_count, 1, 64, "Client threads per process");
   AddNumber(command, "--processes", options.process_count, 1, 64,
             "Client processes (default: as many as the limit on open files requires)");
@@ -147,6 +149,11 @@ Status ResolveUrls(Arguments& arguments) {
       ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(text));
       arguments.options.urls.push_back(std::move(url));
     }
+  }
+  if (arguments.options.preferred_url_index >= arguments.options.urls.size()) {
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "--prefer-url must be less than the number of URLs, {}",
+                     arguments.options.urls.size());
   }
   if (!arguments.options.urls.empty()) return CheckClusterIdentity(arguments.options);
   return MakeError(sql_state::kInvalidParameterValue, "--url is empty");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 namespace snapshard::bench {
 namespace {
@@ -47,6 +48,12 @@ uint64_t Histogram::GetQuantile(double fraction) const {
     if (cumulative_count >= rank) return std::min(GetUpperBound(index), maximum_);
   }
   return maximum_;
+}
+
+uint64_t Histogram::CountAbove(uint64_t threshold) const {
+  if (maximum_ <= threshold) return 0;
+  const size_t first_index = std::min(GetBucketIndex(threshold + 1), bucket_counts_.size());
+  return std::reduce(bucket_counts_.begin() + first_index, bucket_counts_.end());
 }
 
 }  // namespace snapshard::bench

@@ -18,6 +18,8 @@ class Histogram {
   // Returns a value that is never below the nearest-rank quantile and at most 1/64 above it, or 0
   // if the histogram is empty. Requires: 0 <= fraction <= 1.
   uint64_t GetQuantile(double fraction) const;
+  // Also counts values that are up to 1/64 below `threshold`, if any value exceeds it.
+  uint64_t CountAbove(uint64_t threshold) const;
 
   SNAPSHARD_FIELDS(bucket_counts_, count_, maximum_)
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "bench/dataset.h"
@@ -41,6 +42,8 @@ struct Scenario {
 // command.cc describes each member.
 struct Options {
   std::vector<pgclient::ConnectionUrl> urls;
+  // If set, the clients use the other URLs only after a failure of this one.
+  std::optional<uint32_t> preferred_url_index;
   Scenario scenario;
   double rate = 0;
   uint32_t hot_account_count = 1000;

@@ -220,6 +220,10 @@ json::array ConvertSeries(const RunResult& result) {
                       {"write_tps", sample.write_commit_count},
                       {"p99_ms", ConvertMilliseconds(sample.mix.latency_us, 0.99)},
                       {"transfer_p99_ms", ConvertMilliseconds(sample.transfer_latency_us, 0.99)},
+                      {"transfer_p50_ms", ConvertMilliseconds(sample.transfer_latency_us, 0.5)},
+                      {"max_ms", ConvertMilliseconds(sample.mix.latency_us, 1)},
+                      {"over_1_s", sample.mix.latency_us.CountAbove(1'000'000)},
+                      {"over_2_s", sample.mix.latency_us.CountAbove(2'000'000)},
                       {"retries", sample.mix.retry_count},
                       {"failed", sample.mix.failed_count}});
   }

@@ -10,9 +10,12 @@ using pgclient::Connection;
 constexpr size_t kMaxConcurrentConnectCount = 16;
 // How long after the end of the run a backlog is still sent.
 constexpr Duration kBacklogGracePeriod = std::chrono::seconds(1);
+// A client tries its preferred server again after one to two times this delay.
+constexpr Duration kMinFailbackDelay = std::chrono::seconds(5);
 
 struct Client {
   size_t server_index = 0;
+  TimePoint failback_time = TimePoint::max();
   std::unique_ptr<Connection> connection;
   Transaction transaction;
 };
@@ -63,23 +66,36 @@ class TransactionDriver final : public Driver {
 
   Task<Status> ConnectClients(size_t first_index) {
     for (size_t index = first_index; index < clients_.size(); index += kMaxConcurrentConnectCount) {
-      clients_[index].server_index = share_.first_connection_index + index;
-      CO_RETURN_IF_ERROR(co_await ConnectClient(clients_[index]));
+      const size_t server_index =
+          options_.preferred_url_index.value_or(share_.first_connection_index + index);
+      CO_RETURN_IF_ERROR(co_await ConnectClient(clients_[index], server_index));
     }
     co_return Status();
   }
 
-  Task<Status> ConnectClient(Client& client) {
+  // After an error, `client` keeps its connection.
+  Task<Status> ConnectClient(Client& client, size_t server_index) {
     CO_ASSIGN_OR_RETURN(auto connection,
                         co_await context_.servers.Connect(
-                            client.server_index, ConvertSeconds(options_.response_timeout_s)));
+                            server_index, ConvertSeconds(options_.response_timeout_s)));
     for (const Statement* statement : GetStatements()) {
       connection->SendPrepare(statement->name, statement->sql);
     }
     connection->SendSync();
     CO_RETURN_IF_ERROR((co_await connection->ReadResponse()).GetStatus());
     client.connection = std::move(connection);
+    client.server_index = server_index % options_.urls.size();
+    ScheduleFailback(client);
     co_return Status();
+  }
+
+  void ScheduleFailback(Client& client) {
+    if (options_.preferred_url_index.value_or(client.server_index) == client.server_index) {
+      client.failback_time = TimePoint::max();
+      return;
+    }
+    const Duration jitter(context_.loop.GenerateRandom() % kMinFailbackDelay.count());
+    client.failback_time = Clock::now() + kMinFailbackDelay + jitter;
   }
 
   // The backlog is the part of the Poisson process between next_arrival_ and now, so it takes no
@@ -93,6 +109,11 @@ class TransactionDriver final : public Driver {
       const TimePoint now = Clock::now();
       if ((IsOpenLoop() ? next_arrival_ : now) >= period_.end) break;
       if (now >= period_.end + kBacklogGracePeriod) break;
+      if (now >= client.failback_time) {
+        const Status status = co_await ConnectClient(client, *options_.preferred_url_index);
+        if (!status.IsOk()) ScheduleFailback(client);
+        continue;
+      }
       const TimePoint scheduled_time = IsOpenLoop() ? TakeArrival() : now;
       if (scheduled_time > now) co_await SleepUntil(context_.loop, scheduled_time);
       generator_.Generate(scheduled_time - period_.start, client.transaction);
@@ -132,7 +153,7 @@ class TransactionDriver final : public Driver {
   Task<Status> RunAttempt(Client& client, AttemptHistory& history) {
     if (!client.connection->IsOpen()) {
       client.server_index = context_.servers.ChooseOtherServer(client.server_index);
-      CO_RETURN_IF_ERROR(co_await ConnectClient(client));
+      CO_RETURN_IF_ERROR(co_await ConnectClient(client, client.server_index));
       ++context_.verification.reconnect_count;
     }
     Connection& connection = *client.connection;
