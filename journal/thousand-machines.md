@@ -10,3 +10,5 @@ The simulator has free CPU time and bandwidth, and one machine has neither the c
 4. How much headroom does the manager have, and what breaks first?
 
 256 groups of three are the largest power of two within 1,000 machines, so one cluster of that size answers all four, together with one of 64 groups.
+
+**868 machines were refused: at most 500 were available.** So the large cluster has 484, with two data nodes on each machine of two cores.

@@ -16,6 +16,7 @@ SAMPLE_INTERVAL_S = 2
 GAUGE_NAMES = {"time", "node_is_primary", "manager_in_flight_transactions", "sockets", "rss_mib"}
 METRIC_PATTERN = re.compile(
     r"^snapshard_(node_is_primary|node_route_changes_total|replication_elections_total"
+    r"|data_snapshot_misses_total|data_deadlock_probes_total"
     r"|manager_in_flight_transactions|replication_flush_seconds_(?:sum|count)"
     r"|coordinator_(?:begin|commit|copy_wait)_seconds_(?:sum|count)) (\S+)$",
     re.MULTILINE,

@@ -28,7 +28,7 @@ WARMUP_S = 3
 LOGIN_TIME_S = 12
 # How much later than another host one may start the command, or finish a step.
 SKEW_TIMEOUT_S = 60
-MAX_LOG_SIZE = 256 << 10
+MAX_LOG_SIZE = 128 << 10
 
 
 class FileServer(http.server.ThreadingHTTPServer):

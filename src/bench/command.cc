@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "bench/loader.h"
+#include "bench/merger.h"
 #include "bench/runner.h"
 #include "bench/server_list.h"
 #include "bench/summary.h"
@@ -26,6 +27,7 @@ struct Arguments {
   double start_time_s = 0;
   bool should_load = false;
   bool is_json = false;
+  bool separates_runs = false;
 };
 
 // Adds a number that must lie between `minimum` and `maximum`, and shows its default in the help.
@@ -60,7 +62,6 @@ void AddCommonOptions(CLI::App& command, Arguments& arguments) {
       .add_option("--url", arguments.url_texts,
                   "postgresql://user@host:port/database; repeat it, or separate several "
                   "by white space, to spread the connections")
-      ->required()
       ->allow_extra_args(false);
   command.add_flag("--json", arguments.is_json, "Print the result as JSON");
   AddNumber(command, "--response-timeout", arguments.options.response_timeout_s, 0.001, 3600,
@@ -181,7 +182,7 @@ Status CheckSharedAccountCount(const Scenario& scenario) {
                    count, scenario.dataset.account_count);
 }
 
-Result<RunResult> RunWallet(Arguments& arguments) {
+Result<std::vector<RunResult>> RunWallet(Arguments& arguments) {
   Options& options = arguments.options;
   options.scenario.start_time_ms = std::llround(arguments.start_time_s * 1000);
   RETURN_IF_ERROR(ResolveUrls(arguments));
@@ -198,36 +199,31 @@ Result<RunResult> RunWallet(Arguments& arguments) {
   } else {
     RETURN_IF_ERROR(WriteResultFile(arguments.output_file, result));
   }
-  return result;
+  return std::vector{std::move(result)};
 }
 
-Result<RunResult> RunMerge(Arguments& arguments) {
-  RETURN_IF_ERROR(ResolveUrls(arguments));
-  ASSIGN_OR_RETURN(RunResult merged, ReadResultFile(arguments.input_files.front()));
-  for (const std::string& path : std::span(arguments.input_files).subspan(1)) {
-    ASSIGN_OR_RETURN(const RunResult result, ReadResultFile(path));
-    if (const Status status = merged.Merge(result); !status.IsOk()) {
-      return MakeError(status.GetError().code, "cannot merge {}: {}", path,
-                       status.GetError().message);
-    }
-  }
-  VerifyStoredData(arguments.options, merged);
-  return merged;
+Result<std::vector<RunResult>> RunMerge(Arguments& arguments) {
+  if (!arguments.url_texts.empty()) RETURN_IF_ERROR(ResolveUrls(arguments));
+  return MergeResultFiles(arguments.options, arguments.input_files, arguments.separates_runs);
 }
 
-// Prints `result`, and sets the exit status: 1 for a failed check, 2 if there is no result.
-void PrintResult(const Arguments& arguments, const Result<RunResult>& result) {
-  if (!result.IsOk()) {
-    const Status& status = result.GetStatus();
+// Prints `results`, and sets the exit status: 1 for a failed check, 2 if there is no result.
+void PrintResults(const Arguments& arguments, const Result<std::vector<RunResult>>& results) {
+  if (!results.IsOk()) {
+    const Status& status = results.GetStatus();
     fmt::print(stderr, "error: {}\n", status.GetError().message);
     if (status.HasCode(sql_state::kUndefinedTable)) {
       fmt::print(stderr, "hint: --load creates the tables\n");
     }
     throw CLI::RuntimeError(2);
   }
-  if (arguments.is_json) fmt::print(stderr, "{}", FormatWarnings(*result));
-  fmt::print("{}\n", arguments.is_json ? FormatJson(*result) : FormatText(*result));
-  if (result->verification.HasFailure()) throw CLI::RuntimeError(1);
+  bool has_failure = false;
+  for (const RunResult& result : *results) {
+    if (arguments.is_json) fmt::print(stderr, "{}", FormatWarnings(result));
+    fmt::print("{}\n", arguments.is_json ? FormatJson(result) : FormatText(result));
+    has_failure |= result.verification.HasFailure();
+  }
+  if (has_failure) throw CLI::RuntimeError(1);
 }
 
 }  // namespace
@@ -241,17 +237,20 @@ void AddBenchCommand(CLI::App& app) {
   CLI::App& wallet =
       *bench.add_subcommand("wallet", "Run the wallet workload and check its results");
   AddCommonOptions(wallet, *arguments);
+  wallet.get_option("--url")->required();
   AddDatasetOptions(wallet, *arguments);
   AddWorkloadOptions(wallet, arguments->options);
   AddRunOptions(wallet, *arguments);
-  wallet.callback([arguments] { PrintResult(*arguments, RunWallet(*arguments)); });
+  wallet.callback([arguments] { PrintResults(*arguments, RunWallet(*arguments)); });
 
   CLI::App& merge =
-      *bench.add_subcommand("merge", "Merge simultaneous runs and check the stored data");
+      *bench.add_subcommand("merge", "Merge simultaneous runs; with --url, check the stored data");
   AddCommonOptions(merge, *arguments);
+  merge.add_flag("--separate-runs", arguments->separates_runs,
+                 "Print one result per start time, and check the stored data once for all");
   merge.add_option("files", arguments->input_files, "Files from `bench wallet --output`")
       ->required();
-  merge.callback([arguments] { PrintResult(*arguments, RunMerge(*arguments)); });
+  merge.callback([arguments] { PrintResults(*arguments, RunMerge(*arguments)); });
 }
 
 }  // namespace snapshard::bench

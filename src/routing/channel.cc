@@ -95,7 +95,8 @@ void Channel::Tick() {
   remaining_bulk_tick_count_ = acknowledged_size + received_size >= kBulkSizePerTick
                                    ? kBulkTickCount
                                    : std::max(remaining_bulk_tick_count_ - 1, 0);
-  const bool is_stalled = acknowledged_size == 0 && window_.GetAcknowledgedSize() < due_sizes.written_size;
+  const bool is_stalled =
+      acknowledged_size == 0 && window_.GetAcknowledgedSize() < due_sizes.written_size;
   const bool was_progressing = IsProgressing();
   stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
   if (!was_progressing && IsProgressing()) {

@@ -387,8 +387,9 @@ struct LargeClusterTest : testing::Test {
   }
 
   SimulatedNode& AddServer(NodeId node_id) {
-    return simulation.AddNode(
-        node_id, [](NodeEnvironment& environment) { return std::make_unique<Server>(environment); });
+    return simulation.AddNode(node_id, [](NodeEnvironment& environment) {
+      return std::make_unique<Server>(environment);
+    });
   }
 
   Simulation simulation{{.host_count = 1000}};
