@@ -63,9 +63,10 @@ class ProxyDriver final : private coordinator::ProxyObserver {
         continue;
       }
       if (!held_.empty()) std::swap(start, held_[loop_->GenerateRandom() % held_.size()]);
-      CHECK_OK(co_await proxy_.Commit({.transaction_id = start.id,
-                                       .base_version = start.shared_snapshot->snapshot.GetVersion(),
-                                       .used_table_ids = {1, 2}}));
+      CHECK_OK(
+          *co_await proxy_.Commit({.transaction_id = start.id,
+                                   .base_version = start.shared_snapshot->snapshot.GetVersion(),
+                                   .used_table_ids = {1, 2}}));
       ++measurement_.commit_count;
     }
   }
@@ -80,6 +81,8 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   void HandleRoute(const session_protocol::Route& /*route*/) override {}
   std::vector<session_protocol::Route> ListUnreachableRoutes() const override { return {}; }
   void HandleLockView(session_protocol::LockView /*view*/) override {}
+  void HandleLayout() override {}
+  void PauseBegins(Duration /*timeout*/) override {}
   void HandleSessionExpiry() override {}
 
   const Options& options_;
@@ -87,7 +90,7 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   StreamNetwork network_;
   NodeEnvironment environment_;
-  coordinator::SnapshotCache snapshots_;
+  coordinator::SnapshotCache snapshots_{/*initial_group_count=*/1};
   coordinator::ManagerProxy proxy_;
   std::vector<TransactionStart> held_;
   Measurement measurement_;

@@ -88,6 +88,7 @@ class GroupArchive {
   // Of the BackupNumber that the cluster was last asked for.
   std::string GetRequestKey() const { return fmt::format("{:016x}/request", cluster_id_); }
   std::string GetHeadKey() const { return GetPrefix() + "head"; }
+  std::string GetProbeKey() const { return GetPrefix() + "probe"; }
   std::string GetLogKey(IndexRange range) const;
   std::string GetManifestKey(BackupNumber number) const;
   std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;
@@ -95,7 +96,8 @@ class GroupArchive {
   // Ordered by last_index. They may overlap.
   Result<std::vector<IndexRange>> ListLogRanges() const;
   // Ordered by number. Those of the managers stand for the complete base backups.
-  Result<std::vector<Manifest>> ListManifests() const;
+  // Damaged ones are omitted, and are added to `defects` unless that is null.
+  Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
   // Removes the base backups below `number`, and the log objects that end below `index`.
   Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
 

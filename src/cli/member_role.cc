@@ -13,6 +13,7 @@
 #include "datanode/data_node.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
+#include "sql/executor/catalog_bucket_resolver.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
 #include "storage/row_cache.h"
@@ -26,12 +27,6 @@ constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kRecoveryPollInterval = std::chrono::seconds(1);
-
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
   const std::string& host = config.nodes.at({node_id.role, node_id.group, 0}).host;
@@ -53,7 +48,7 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
           .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
           .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
-          .get_cpu_time = GetThreadCpuTime};
+          .get_cpu_time = GetThreadWorkTime};
 }
 
 class MemberRole final : public Role {
@@ -61,16 +56,19 @@ class MemberRole final : public Role {
   MemberRole(NodeEnvironment& environment, size_t cache_size)
       : environment_(environment), store_factory_(CreateStoreFactory(environment, cache_size)) {}
 
-  Status Open(const ReplicationOptions& options) {
+  Status Open(const ReplicationOptions& options, const cluster::Config& config) {
     RETURN_IF_ERROR(ReplicatedLog::RemoveTransfers(environment_));
     if (environment_.node_id.role == NodeRole::kManager) {
       ASSIGN_OR_RETURN(manager_, Manager::Open(environment_, options, store_factory_));
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
-      ASSIGN_OR_RETURN(data_node_,
-                       DataNode::Open(environment_, options, store_factory_, sql::DecodeFragment));
+      const DataNodeOptions node_options{
+          .create_bucket_resolver = sql::CreateBucketResolver,
+          .scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
+      ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,
+                                                  sql::DecodeFragment, node_options));
     }
-    administration_server_.emplace(environment_, GetLog(), data_node_.get());
+    administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();
     store_removal_.Start();
     return {};
@@ -191,7 +189,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
       options.max_batch_interval = {};
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
-  RETURN_IF_ERROR(role->Open(options));
+  RETURN_IF_ERROR(role->Open(options, config));
   if (!config.archive_location.empty()) RETURN_IF_ERROR(role->StartArchiver(config));
   return role;
 }

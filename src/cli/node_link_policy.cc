@@ -10,7 +10,7 @@ NodeLinkPolicy::NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
     : config_(config), node_id_(node_id), stop_node_(std::move(stop_node)) {
   const cluster::NodeConfig node = GetPeerConfig(node_id);
   process_ = {.incarnation = GenerateSecureInteger(),
-              .group_count = config.Get()->GetGroupCount(),
+              .group_count = config.Get()->GetInitialGroupCount(),
               .generation = node.generation,
               .host = node.host,
               .port = node.port,
@@ -31,6 +31,16 @@ cluster::NodeConfig NodeLinkPolicy::GetPeerConfig(NodeId peer) const {
     return node;
   }
   return newer->second;
+}
+
+void NodeLinkPolicy::SetClusterKeys(std::vector<std::string> keys) {
+  const std::lock_guard lock(mutex_);
+  cluster_keys_ = std::move(keys);
+}
+
+std::vector<std::string> NodeLinkPolicy::GetClusterKeys() const {
+  const std::lock_guard lock(mutex_);
+  return cluster_keys_;
 }
 
 ProcessDescription NodeLinkPolicy::DescribeProcess(NodeId peer) const {

@@ -4,12 +4,15 @@
 #include "datanode/group_state.h"
 #include "datanode/history_guard.h"
 #include "datanode/open_cursors.h"
+#include "datanode/task_throttle.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot_mirror.h"
 
 namespace snapshard::datanode {
+
+class GroupResizer;
 
 // The parts of a primary that its links and requests share. Off the loop's thread, a request may
 // use only the row store. A demotion destroys the other parts while the request may still be there.
@@ -24,8 +27,10 @@ struct PrimaryContext {
   FragmentDecoder& fragment_decoder;
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
+  GroupResizer& resizer;
   OpenCursors open_cursors;
   HistoryGuard history_guard;
+  std::shared_ptr<TaskThrottle> task_throttle = std::make_shared<TaskThrottle>(environment.loop);
   TransactionId max_xmin = kInvalidTransactionId;  // Of the requests so far.
 };
 

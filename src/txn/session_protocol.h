@@ -18,6 +18,7 @@
 #include "common/fields.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
+#include "txn/bucket_layout.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/history_position.h"
@@ -80,10 +81,11 @@ struct Commit {
   boost::container::small_vector<WritePosition, 2> write_positions;
   // Of the BucketMap that routed its locking requests, if it has sent any.
   std::optional<SnapshotVersion> map_version;
+  bool survives_predecessors = false;  // The abort of one only drops this request.
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
   SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions,
-                         map_version)
+                         map_version, survives_predecessors)
 };
 
 // Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
@@ -174,6 +176,7 @@ enum class RejectionReason : uint8_t {
   kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
   kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
   kBucketsMoved,   // Aborted: the BucketMap of its map_version has been replaced.
+  kDropped,        // Still in flight: a predecessor has aborted, and it has survives_predecessors.
 };
 
 struct Rejection {
@@ -219,8 +222,9 @@ struct StateUpdate {
   std::shared_ptr<const CatalogDelta> catalog;
   std::vector<TableUse> table_uses;
   std::optional<HistoryTransition> history;  // As in SessionOpened, in the first update of a link.
+  std::shared_ptr<const BucketLayout> layout;
 
-  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history)
+  SNAPSHARD_FIELDS(snapshot, routes, catalog, table_uses, history, layout)
 };
 
 struct BatchApplied {
@@ -257,7 +261,14 @@ struct ReplyPart {
   SNAPSHARD_FIELDS(bytes, is_last)
 };
 
+// Unsolicited: the BucketMap is about to change, which aborts the running writers. No transaction
+// should begin until it has, or for this long.
+struct PauseBegins {
+  uint32_t timeout_ms = 0;
+  SNAPSHARD_FIELDS(timeout_ms)
+};
+
 using Reply = std::variant<SessionOpened, SessionExpired, BatchApplied, StateChanged, SnapshotRead,
-                           HistoryMismatch, ReplyPart>;
+                           HistoryMismatch, ReplyPart, PauseBegins>;
 
 }  // namespace snapshard::session_protocol

@@ -191,9 +191,12 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
           {column.is_dropped ? "" : column.name, MakeColumn(table.columns[position], column.type)});
       output.columns.back().collation = {FindCollationId(column.collation)};
     }
-    output.lock_info.tables = {{table, false, true}};
+    output.lock_info.tables = {
+        {table, false, true,
+         BuildPolicyCondition(table, kUpdatePrivilege, /*reads_columns=*/false)}};
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
+    RETURN_IF_ERROR(HideRows(kSelectPrivilege, /*reads_columns=*/false, output.plan));
   } else if (relation.virtual_table == nullptr || !relation.virtual_table->query_text.empty()) {
     RETURN_IF_ERROR(ExpandView(scope, relation, output));
   } else {
@@ -278,6 +281,8 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
     return error;
   }
   RETURN_IF_ERROR(Materialize(scope, output));
+  if (view != nullptr && view->is_security_barrier)
+    AddParent(output.plan, Limit{.is_security_barrier = true});
   if (relation.sequence != nullptr) return {};
   const auto& columns = view != nullptr ? view->columns : relation.virtual_table->columns;
   for (size_t index = 0; index < std::min(columns.size(), output.columns.size()); ++index) {
@@ -405,7 +410,9 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
       added.columns.push_back(columns.back().expression->index);
     }
-    if (added.columns.size() == 1)
+    const bool is_expanded =
+        name == "unnest" && ExpandArrayElement(scope, *call.arguments[0], fields, columns);
+    if (!is_expanded && added.columns.size() == 1)
       columns.back().collation =
           DeriveCollation(columns.back().expression->type, operand_collations);
     added.function = std::move(call.function);

@@ -106,11 +106,13 @@ Status StatementBinder::BindDelete(Scope& scope, const ast::Delete& node, BoundQ
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   AddParent(output.plan, Delete{target});
   RETURN_IF_ERROR(BindReturning(scope, node, output));
+  RETURN_IF_ERROR(HideRows(
+      kDeletePrivilege, target.table->has_row_security && IsAnyUsed(target.columns), output.plan));
   return CheckTargetReads(*target.table, target.columns);
 }
 
 Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQuery& output) {
-  ASSIGN_OR_RETURN(const TableReference target, BindTarget(scope, node, kUpdatePrivilege));
+  ASSIGN_OR_RETURN(TableReference target, BindTarget(scope, node, kUpdatePrivilege));
   const TableDefinition& table = *target.table;
   RETURN_IF_ERROR(BindTargetRows(scope, target, node.from, node.where, output.plan));
   // As in PostgreSQL, RETURNING comes before SET in determining the type of a parameter.
@@ -120,6 +122,10 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   RETURN_IF_ERROR(BindReturning(scope, node, output));
   scope.ranges[0].columns = std::move(old_columns);
   ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, node.assignments));
+  const bool reads_columns =
+      table.has_row_security && (IsAnyUsed(target.columns) || IsAnyUsed(new_columns));
+  RETURN_IF_ERROR(HideRows(kUpdatePrivilege, reads_columns, output.plan));
+  AddPolicyChecks(reads_columns, target, /*conflict=*/nullptr);
   AddParent(output.plan, Update{target, std::move(assignments), new_columns});
   RETURN_IF_ERROR(CheckTargetReads(table, target.columns));
   return CheckTargetReads(table, new_columns);

@@ -34,6 +34,7 @@ class StatementBinder {
   Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
                                              const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
+  void InlineRoutines() { inlines_routines_ = true; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 
  private:
@@ -214,6 +215,25 @@ class StatementBinder {
   ExpressionResult FindVariable(const Scope& scope, const ast::NameList& names) const;
   bool ExpandVariable(const Scope& scope, const ast::NameList& names,
                       NamedExpressions& output) const;
+
+  // row_security.cc. With `reads_columns`, the policies for SELECT apply too.
+  bool IsSubjectToRowSecurity(const TableDefinition& table) const;
+  // Returns null if row-level security does not apply.
+  ExpressionPtr BuildPolicyCondition(const TableReference& source, Privilege command,
+                                     bool reads_columns) const;
+  // Filters the leftmost leaf of `plan`, which is a TableScan.
+  Status HideRows(Privilege command, bool reads_columns, PlanNode& plan) const;
+  void AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const;
+
+  // bind_composite.cc
+  ExpressionResult CastToComposite(const ExpressionPtr& operand,
+                                   const UserTypeDefinition& definition, Type type);
+  // If the fields of the elements of `array` are known, they replace the last of `columns`.
+  bool ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields,
+                          NamedExpressions& columns);
+
+  // inline_routine.cc
+  ExpressionResult InlineRoutineCall(const RoutineCall& call);
 
   // bind_trigger.cc
   // Returns false if `name` denotes none.
@@ -409,6 +429,7 @@ class StatementBinder {
   std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
+  bool inlines_routines_ = false;    // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;

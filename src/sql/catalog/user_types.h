@@ -54,7 +54,7 @@ ExpressionPtr ExpandDomainCasts(const Catalog& catalog, const ExpressionPtr& exp
 
 // Whether `expression`, which may be null, has a value of that enum or names that type.
 bool UsesType(const ExpressionPtr& expression, ObjectId type_id);
-// The enums and domains in the columns and expressions of `object`.
+// The enums, domains and inlined functions in the columns and expressions of `object`.
 std::vector<ObjectId> ListUsedTypeIds(const CatalogObject& object);
 
 // Calls `visit` on each stored expression of `table` that is not derived. Some are null.
@@ -62,6 +62,10 @@ template <typename Table, typename Visitor>
 void VisitStoredExpressions(Table& table, Visitor visit) {
   for (auto& column : table.columns) visit(column.default_value);
   for (auto& check : table.checks) visit(check.condition);
+  for (auto& policy : table.policies) {
+    visit(policy.condition);
+    visit(policy.check);
+  }
   for (auto& trigger : table.triggers) visit(trigger.condition);
   for (auto& index : table.indexes) {
     visit(index.predicate);

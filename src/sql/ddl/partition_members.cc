@@ -113,7 +113,8 @@ ColumnDefinition DdlEditor::CopyForPartition(ColumnDefinition column) {
 bool DdlEditor::IsSameIndex(const IndexDefinition& left, const IndexDefinition& right) {
   const auto describe_index = [](const IndexDefinition& index) {
     return Encode(std::tie(index.keys, index.included_columns, index.predicate, index.is_unique,
-                           index.is_nulls_not_distinct, index.constraint));
+                           index.is_nulls_not_distinct, index.constraint, index.method,
+                           index.operator_classes));
   };
   return describe_index(left) == describe_index(right);
 }
@@ -163,10 +164,10 @@ void DdlEditor::InheritColumns(const TableDefinition& old_parent, const TableDef
       return partition.OwnsKey(key) && std::ranges::count(key.columns, position) > 0;
     };
     if ((column.is_dropped != own.is_dropped || column.type != own.type) &&
-        (!ListDependentViews(partition.id, position).empty() ||
+        (!ListDependentViews(partition.id, position).empty() || !partition.policies.empty() ||
          std::ranges::any_of(partition.foreign_keys, uses_column)))
       inheritance_status_ = MakeUnsupportedError(
-          partition, "changing a column that its own view or foreign key uses");
+          partition, "changing a column that its own view, policy or foreign key may use");
     if (column.is_dropped) {
       std::erase_if(partition.checks,
                     [&](const auto& check) { return UsesColumn(check.condition, position); });

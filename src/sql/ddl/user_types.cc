@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/functions/registry.h"
@@ -101,7 +102,7 @@ Status DdlEditor::Apply(const ast::CreateEnum& statement) {
 Status DdlEditor::Apply(const ast::AlterEnum& statement) {
   ASSIGN_OR_RETURN(const UserTypeDefinition definition,
                    OpenType(statement.name, ast::ObjectKind::kType));
-  if (definition.is_domain)
+  if (definition.is_domain || definition.IsComposite())
     return MakeError(sql_state::kWrongObjectType, "{} is not an enum", definition.name);
   EnumType type = *definition.type.enum_type;
   size_t index = type.labels.size();
@@ -144,6 +145,10 @@ Status DdlEditor::RenameType(const ast::ObjectName& object, const std::string& s
     if (std::exchange(definition.schema_id, target->id) == target->id) return {};
   }
   RETURN_IF_ERROR(CheckTypeNameIsFree(definition.schema_id, definition.name));
+  if (definition.IsComposite()) {
+    Store(definition.id, definition);
+    return {};
+  }
   if (definition.is_domain) {
     StoreDomain(definition, /*validates_rows=*/false);
   } else {
@@ -215,6 +220,9 @@ void DdlEditor::RemoveTypeUses(ObjectId table_id, ObjectId type_id) {
   const auto uses_type = [&](const ExpressionPtr& expression) {
     return UsesType(expression, type_id);
   };
+  RemovePoliciesIf(table_id, [&](const ExpressionPtr& expression) {
+    return uses_type(expression) || std::ranges::count(ListCalledRoutines(expression), type_id) > 0;
+  });
   RemoveTriggersIf(table_id, [&](const auto& trigger) { return uses_type(trigger.condition); });
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition position = 0; position < original->columns.size(); ++position) {

@@ -139,6 +139,7 @@ struct CreateIndex {
   bool is_unique = false;
   bool is_nulls_not_distinct = false;
   bool is_concurrent = false;
+  std::string method;
   std::vector<IndexElement> elements;
   NameList included_columns;
   ExpressionPointer predicate;
@@ -151,6 +152,7 @@ struct CreateView {
   QueryPointer query;
   // WITH (legacy_syntax): an earlier release may have accepted the query. See binder/text_views.h.
   bool has_legacy_syntax = false;
+  bool is_security_barrier = false;
   bool has_legacy_nullif = false;  // WITH (legacy_nullif), which implies the former.
 };
 
@@ -202,6 +204,10 @@ struct AlterTableAction {
     kDistributeByHash,
     kDistributeByReplication,
     kSetTriggerMode,
+    kEnableRowSecurity,
+    kDisableRowSecurity,
+    kForceRowSecurity,
+    kExemptOwnerFromRowSecurity,
     kAttachPartition,
     kDetachPartition,
     kSetOwner
@@ -328,6 +334,43 @@ struct SetSchemaOwner {
   std::string owner;
 };
 
+struct CreateCompositeType {
+  QualifiedName name;
+  std::vector<ColumnDefinition> fields;
+};
+
+struct ExtensionCommand {
+  enum class Kind : uint8_t { kCreate, kDrop, kComment };
+  Kind kind = Kind::kCreate;
+  NameList names;
+  bool is_conditional = false;  // IF EXISTS or IF NOT EXISTS.
+  std::string schema;
+};
+
+struct EventTriggerCommand {
+  std::string name;
+  std::optional<QualifiedName> function;  // Nothing for DROP.
+  bool has_if_exists = false;
+  std::optional<std::string> new_owner;  // Makes it an ALTER.
+};
+
+struct PolicyCommand {
+  enum class Kind : uint8_t { kCreate, kAlter, kDrop };
+  Kind kind = Kind::kCreate;
+  std::string name;
+  QualifiedName table;
+  bool has_if_exists = false;
+  NameList roles;
+  ExpressionPointer condition;
+  ExpressionPointer check;
+  std::string command;
+  bool is_permissive = true;
+};
+
+struct Reindex {
+  ObjectName object;
+};
+
 struct Ddl;
 
 // DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END'.
@@ -340,7 +383,8 @@ struct Ddl {
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
-               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, AlterSetting>
+               GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType,
+               ExtensionCommand, Reindex, EventTriggerCommand, PolicyCommand, AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

@@ -210,6 +210,16 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
 }  // namespace
 
 void WriteClasses(RowWriter& writer) {
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
+    if (!type->IsComposite()) continue;
+    writer.AddRow({{"oid", type->id},
+                   {"relname", type->name},
+                   {"relnamespace", type->schema_id},
+                   {"reltype", type->id},
+                   {"relowner", GetRoleId(writer.GetCatalog(), type->owner)},
+                   {"relkind", "c"},
+                   {"relnatts", type->fields.size()}});
+  }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     const OwnedObject& object = relation.GetOwnedObject();
     const TableDefinition* table = relation.IsTable() ? relation.table : nullptr;
@@ -220,11 +230,16 @@ void WriteClasses(RowWriter& writer) {
          {"relname", relation.GetName()},
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-         {"relam", relation.index != nullptr ? kBtreeMethodId
+         {"relam", relation.index != nullptr ? kIndexMethodIds.at(relation.index->method)
                    : kind == "r"             ? kHeapMethodId
                                              : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
+         {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
+                            ? Value::FromArray({Value::FromString("security_barrier=true")})
+                            : Value()},
+         {"relrowsecurity", table != nullptr && table->has_row_security},
+         {"relforcerowsecurity", table != nullptr && table->forces_row_security},
          {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
          {"relispartition",
           is_partition || (relation.index != nullptr && relation.index->parent_id != 0)},
@@ -249,6 +264,17 @@ void WriteClasses(RowWriter& writer) {
 }
 
 void WriteAttributes(RowWriter& writer) {
+  for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {
+    for (int number = 0; const NamedColumn& field : type->fields) {
+      writer.AddRow({{"attrelid", type->id},
+                     {"attname", field.name},
+                     {"atttypid", field.type.GetOid()},
+                     {"attlen", field.type.GetSize()},
+                     {"attnum", ++number},
+                     {"atttypmod", field.type.modifier},
+                     {"attcollation", GetCollationId(field.type)}});
+    }
+  }
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     int number = 0;
     std::vector<ColumnDefinition> columns = ListColumns(relation);
@@ -328,6 +354,27 @@ void WriteConstraints(RowWriter& writer) {
     for (const CheckDefinition& check : table->checks) WriteCheck(writer, *table, check);
     for (const ForeignKeyDefinition& key : table->foreign_keys)
       WriteForeignKey(writer, *table, key);
+  }
+}
+
+void WritePolicies(RowWriter& writer) {
+  static const std::map<std::string, std::string> kLetters = {
+      {"all", "*"}, {"select", "r"}, {"insert", "a"}, {"update", "w"}, {"delete", "d"}};
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    for (const PolicyDefinition& policy : table->policies) {
+      Row role_ids;
+      for (const std::string& role : policy.roles)
+        role_ids.push_back(
+            Value::FromInteger(role == kPublicRole ? 0 : GetRoleId(writer.GetCatalog(), role)));
+      writer.AddRow({{"oid", policy.id},
+                     {"polname", policy.name},
+                     {"polrelid", table->id},
+                     {"polcmd", kLetters.at(policy.command)},
+                     {"polpermissive", policy.is_permissive},
+                     {"polroles", Value::FromArray(role_ids)},
+                     {"polqual", FormatTree(writer, *table, policy.condition)},
+                     {"polwithcheck", FormatTree(writer, *table, policy.check)}});
+    }
   }
 }
 

@@ -60,9 +60,9 @@ std::span<const SystemTable> GetSystemTables() {
        "objoid:oid classoid:oid objsubid:int4 description:text"},
       {3501, "pg_enum", WriteEnumLabels,
        "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
-      {3466, "pg_event_trigger", nullptr,
+      {3466, "pg_event_trigger", WriteEventTriggers,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text"},
-      {3079, "pg_extension", nullptr,
+      {3079, "pg_extension", WriteExtensions,
        "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
        "extconfig:_oid extcondition:_text"},
       {2328, "pg_foreign_data_wrapper", nullptr,
@@ -102,7 +102,7 @@ std::span<const SystemTable> GetSystemTables() {
       {3350, "pg_partitioned_table", WritePartitionedTables,
        "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector "
        "partclass:oidvector partcollation:oidvector partexprs:pg_node_tree"},
-      {3256, "pg_policy", nullptr,
+      {3256, "pg_policy", WritePolicies,
        "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
        "polqual:pg_node_tree polwithcheck:pg_node_tree"},
       {1255, "pg_proc", WriteRoutines,

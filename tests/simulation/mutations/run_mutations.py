@@ -34,6 +34,7 @@ SUITES = [
     Suite("scripted", "simulation_test", "-*Random*"),
     Suite("scripted", "schema_change_test", "*"),
     Suite("scripted", "session_test", "*"),
+    Suite("scripted", "sql_simulation_test", "ResizeTest.*"),
     Suite("unit", "manager_test", "*"),
     Suite("unit", "datanode_test", "*"),
     Suite("random Raft", "replication_test", "RaftRandom*"),
@@ -42,6 +43,7 @@ SUITES = [
     Suite("random cluster", "simulation_test", "RandomFaultTest.KeepsThePromises"),
     Suite("random archive", "simulation_test", "RandomArchiveTest.*"),
     Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
+    Suite("random SQL", "sql_simulation_test", "RandomParallelReportTest.*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})
 

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "common/codec.h"
+#include "simulation/base_cluster/random_resizes.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/sql/sql_workload.h"
 
@@ -21,19 +22,43 @@ struct RunSummary {
   SNAPSHARD_FIELDS(violation, trace_hash, counts)
 };
 
-RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels) {
+// Delays the commits of one coordinator at a time, so that the successors of handovers prepare
+// before their predecessors time out.
+void DelayCommits(SqlCluster& cluster) {
+  using namespace std::chrono_literals;
+  Simulation& simulation = cluster.simulation;
+  Random& random = simulation.GetRandom();
+  for (const Duration end_time = simulation.GetTime() + 4s; simulation.GetTime() < end_time;) {
+    SimulatedNode& coordinator = cluster.GetNode(
+        GetCoordinatorId(random.GenerateBelow(cluster.GetOptions().coordinator_count)));
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      simulation.Block(coordinator, cluster.GetNode(GetManagerId(index)));
+    simulation.RunFor(random.GenerateDuration(5ms, 80ms));
+    simulation.HealNetwork();
+    simulation.RunFor(random.GenerateDuration(5ms, 40ms));
+  }
+}
+
+RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_levels,
+                       bool has_resizes) {
   RunSummary summary;
-  SqlCluster cluster(GenerateClusterOptions(seed));
+  SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed)
+                                 : GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, mixes_isolation_levels);
+  std::optional<RandomResizes> resizes;
+  if (has_resizes) resizes.emplace(cluster, faults, summary.counts);
   if (has_faults) {
+    if (workload.HasHandoverClients()) DelayCommits(cluster);
     // Most statements need every group, so frequent faults would leave few of them to meet.
     InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
     summary.violation = workload.CheckRecovery();
   } else {
     cluster.simulation.RunFor(std::chrono::seconds(8));
   }
+  if (resizes) resizes->Stop();
   if (summary.violation.IsOk()) summary.violation = workload.Finish();
+  if (summary.violation.IsOk() && resizes) summary.violation = resizes->CheckCompletion();
   summary.trace_hash = cluster.simulation.GetScheduler().GetTraceHash();
   workload.CountResults(summary.counts);
   CopyContentionCounters(summary.counts);
@@ -43,7 +68,8 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
 
 // Messages contain fragment IDs, which come from a counter of the process. In a child process, a
 // seed has the same trace whichever seeds precede it. A crash also ends only that seed.
-RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false) {
+RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolation_levels = false,
+                             bool has_resizes = false) {
   std::array<int, 2> descriptors{};
   CHECK_EQ(pipe(descriptors.data()), 0);
   const auto [read_descriptor, write_descriptor] = descriptors;
@@ -51,7 +77,8 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
   const pid_t child_id = fork();
   CHECK_GE(child_id, 0);
   if (child_id == 0) {
-    const std::string bytes = Encode(RunWorkload(seed, has_faults, mixes_isolation_levels));
+    const std::string bytes =
+        Encode(RunWorkload(seed, has_faults, mixes_isolation_levels, has_resizes));
     CHECK_EQ(write(write_descriptor, bytes.data(), bytes.size()), std::ssize(bytes));
     std::exit(0);
   }
@@ -68,10 +95,11 @@ RunSummary RunInChildProcess(uint64_t seed, bool has_faults, bool mixes_isolatio
 }
 
 EventCounts ExpectNoViolations(uint64_t seed_count, bool has_faults,
-                               bool mixes_isolation_levels = false) {
+                               bool mixes_isolation_levels = false, bool has_resizes = false) {
   EventCounts totals;
   ForEachSeed(seed_count, [&](uint64_t seed) {
-    const RunSummary summary = RunInChildProcess(seed, has_faults, mixes_isolation_levels);
+    const RunSummary summary =
+        RunInChildProcess(seed, has_faults, mixes_isolation_levels, has_resizes);
     EXPECT_TRUE(summary.violation.IsOk())
         << "seed " << seed << ": " << summary.violation.GetError().message;
     for (const auto& [name, count] : summary.counts) totals[name] += count;
@@ -96,6 +124,18 @@ TEST(RandomReadCommittedTest, KeepsThePromises) {
 TEST(RandomReadCommittedTest, HealthyClusterHasNoDeadlockOrOutage) {
   EXPECT_THAT(
       ExpectNoViolations(10, /*has_faults=*/false, /*mixes_isolation_levels=*/true),
+      testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
+}
+
+TEST(RandomSqlTest, KeepsThePromisesDuringResizes) {
+  ExpectNoViolations(12, /*has_faults=*/true, /*mixes_isolation_levels=*/true,
+                     /*has_resizes=*/true);
+}
+
+TEST(RandomSqlTest, ResizesCauseNoOutage) {
+  EXPECT_THAT(
+      ExpectNoViolations(6, /*has_faults=*/false, /*mixes_isolation_levels=*/true,
+                         /*has_resizes=*/true),
       testing::Not(testing::Contains(testing::Key(testing::ContainsRegex("error (08|57P)")))));
 }
 

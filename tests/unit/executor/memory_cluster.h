@@ -40,6 +40,7 @@ class MemoryCluster final : public TransactionService {
   }
   std::unique_ptr<Transaction> BeginProvisionally() override { Panic("unexpected call"); }
   const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const override { return catalog_; }
+  GroupId GetCachedGroupCount() const override { return groups.size(); }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Status> SkipIds(TransactionId /*end_id*/) override { Panic("unexpected call"); }
   TransactionId GetSkippedEndId() const override { return kInvalidTransactionId; }
@@ -78,6 +79,7 @@ class MemoryShard final : public ShardAccess {
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  Task<Result<std::vector<std::string>>> SampleKeys(KeyRange range, size_t range_count) override;
   Task<Result<LockedRow>> Lock(std::string_view key, LockMode mode, LockWaitPolicy policy) override;
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
