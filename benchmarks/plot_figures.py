@@ -3,6 +3,7 @@
 
   latency against load       series,offered_tps,committed_tps,transfer_p50_ms,transfer_p99_ms
   throughput against groups  series,groups,committed_tps
+  or against machines        series,machines,committed_tps
 
 Each value of `series` is one line. Further columns are ignored. Rows that repeat a series and an
 x value are repeated runs: each is drawn as a point, and the line passes through their median.
@@ -63,11 +64,12 @@ def draw_latency_against_load(figure: Figure, rows: list[Row]) -> None:
     figure.set_size_inches(12, 3.8)
 
 
-def draw_throughput_against_groups(figure: Figure, rows: list[Row]) -> None:
+def draw_throughput_against_size(figure: Figure, rows: list[Row]) -> None:
     axes = figure.subplots()
-    draw_series(axes, rows, "groups", "committed_tps")
-    axes.set(xlabel="Data groups", ylabel="Committed transactions/s")
-    axes.set(xticks=sorted({int(row["groups"]) for row in rows}), xlim=(0, None), ylim=(0, None))
+    column, label = ("machines", "Machines") if "machines" in rows[0] else ("groups", "Data groups")
+    draw_series(axes, rows, column, "committed_tps")
+    axes.set(xlabel=label, ylabel="Committed transactions/s")
+    axes.set(xticks=sorted({int(row[column]) for row in rows}), xlim=(0, None), ylim=(0, None))
     axes.yaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
     axes.legend()
     figure.set_size_inches(7, 3.8)
@@ -78,7 +80,7 @@ def plot_file(path: Path) -> None:
         rows = list(csv.DictReader(file))
     if not rows:
         raise SystemExit(f"error: {path} has no rows")
-    draw = draw_latency_against_load if "offered_tps" in rows[0] else draw_throughput_against_groups
+    draw = draw_latency_against_load if "offered_tps" in rows[0] else draw_throughput_against_size
     figure = Figure(layout="constrained")
     try:
         draw(figure, rows)

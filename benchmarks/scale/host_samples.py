@@ -36,8 +36,8 @@ def read_host_counters() -> Sample:
         sample[f"{interface}_packets"] = int(fields[1]) + int(fields[9])
         sample[f"{interface}_mb"] = (int(fields[0]) + int(fields[8])) / 1e6
     names, values = re.findall(r"Tcp: (.*)", Path("/proc/net/snmp").read_text())
-    tcp_counters = dict(zip(names.split(), map(int, values.split()), strict=True))
-    return sample | {"retransmits": tcp_counters["RetransSegs"], "sockets": tcp_counters["CurrEstab"]}
+    tcp_counts = dict(zip(names.split(), map(int, values.split()), strict=True))
+    return sample | {"retransmits": tcp_counts["RetransSegs"], "sockets": tcp_counts["CurrEstab"]}
 
 
 def read_node_counters(node: Node) -> Sample:
@@ -47,7 +47,8 @@ def read_node_counters(node: Node) -> Sample:
             return str(reply.read().decode())
 
     sample: Sample = defaultdict(float)
-    sample.update((name, float(text)) for name, text in METRIC_PATTERN.findall(fetch_text("metrics")))
+    for name, text in METRIC_PATTERN.findall(fetch_text("metrics")):
+        sample[name] = float(text)
     process_directory = Path("/proc", str(json.loads(fetch_text("status"))["pid"]))
     page_count = int((process_directory / "statm").read_text().split()[1])
     sample["rss_mib"] = page_count * os.sysconf("SC_PAGESIZE") >> 20
@@ -69,7 +70,8 @@ def record_samples(nodes: list[Node], output_file: Path) -> None:
             with contextlib.suppress(OSError):
                 for node in nodes:
                     sample.update(read_node_counters(node))
-                print(json.dumps({key: round(value, 3) for key, value in sample.items()}), file=output)
+                rounded_sample = {name: round(value, 3) for name, value in sample.items()}
+                print(json.dumps(rounded_sample), file=output)
 
 
 def compute_rates(first: Sample, last: Sample) -> Sample:

@@ -42,7 +42,8 @@ class Host:
         self.log_directory.mkdir(mode=0o700, exist_ok=True)
         self.nodes_by_host: dict[str, list[Node]] = defaultdict(list)
         coordinator_hosts: dict[int, str] = {}
-        for name, node in tomllib.loads((options.dir / "cluster.toml").read_text())["nodes"].items():
+        config = tomllib.loads((options.dir / "cluster.toml").read_text())
+        for name, node in config["nodes"].items():
             role, _, suffix = name.partition("-")
             self.nodes_by_host[node["host"]].append({**node, "name": name, "role": role})
             if role == "coordinator":
@@ -74,7 +75,9 @@ class Host:
                     return None
                 time.sleep(0.3)
 
-    def download_files(self, hosts_by_name: dict[str, str], timeout_s: float = 0) -> dict[str, bytes]:
+    def download_files(
+        self, hosts_by_name: dict[str, str], timeout_s: float = 0
+    ) -> dict[str, bytes]:
         with ThreadPoolExecutor(128) as pool:
             contents = pool.map(
                 lambda name: self.download_file(hosts_by_name[name], name, timeout_s), hosts_by_name
@@ -96,8 +99,11 @@ class Host:
             self.run_snapshard("cluster", "up", "--create", dir=options.dir, host=options.host)
             arguments = (nodes, self.log_directory / f"{options.host}.samples")
             threading.Thread(target=record_samples, args=arguments, daemon=True).start()
-        handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=str(self.log_directory))
-        FileServer((options.listen_host or options.host, options.http_port), handler).serve_forever()
+        handler = functools.partial(
+            http.server.SimpleHTTPRequestHandler, directory=str(self.log_directory)
+        )
+        address = (options.listen_host or options.host, options.http_port)
+        FileServer(address, handler).serve_forever()
 
     def load_accounts(self) -> None:
         """On the control host: waits for all nodes, then loads and verifies the accounts."""
@@ -173,7 +179,8 @@ class Host:
             hosts.append((role, [json.loads(line) for line in content.split(b"\n")[:-1]]))
         result["hosts"] = summarize_hosts(hosts, start_time + WARMUP_S, end_time)
         (self.options.output_dir / f"{step}.json").write_text(json.dumps(result))
-        print(f"{step}: {len(result_files)} of {len(self.client_hosts)} clients, {format_result(result)}", flush=True)
+        print(f"{step}: {len(result_files)} of {len(self.client_hosts)} clients", end=", ")
+        print(format_result(result), flush=True)
 
     def download_samples(self) -> dict[str, bytes]:
         return self.download_files({f"{host}.samples": host for host in self.nodes_by_host})
@@ -192,12 +199,17 @@ class Host:
     def collect_logs(self) -> None:
         """On the control host: saves all samples, and the end of each node's log."""
         logs = self.download_files(
-            {f"{node['name']}.log": host for host, nodes in self.nodes_by_host.items() for node in nodes}
+            {
+                f"{node['name']}.log": host
+                for host, nodes in self.nodes_by_host.items()
+                for node in nodes
+            }
         )
         files = {name: log[-MAX_LOG_SIZE:] for name, log in logs.items()} | self.download_samples()
         self.options.output_dir.mkdir(parents=True, exist_ok=True)
         with gzip.open(self.options.output_dir / "logs.json.gz", "wt", compresslevel=3) as output:
-            json.dump({name: content.decode(errors="replace") for name, content in files.items()}, output)
+            texts = {name: content.decode(errors="replace") for name, content in files.items()}
+            json.dump(texts, output)
 
 
 def format_result(result: dict[str, Any]) -> str:
@@ -236,7 +248,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=15, help="measured seconds of each step")
     parser.add_argument("--bench-options", default="--pipeline", help="for `bench wallet`")
     parser.add_argument(
-        "--steps", nargs="+", default=[], help="distinct NAME-RATE; the total rate 0 is a closed loop"
+        "--steps", nargs="+", default=[], help="distinct NAME-TOTAL_RATE; 0 is a closed loop"
     )
     options = parser.parse_args()
     commands[options.command](Host(options))

@@ -11,6 +11,7 @@ namespace snapshard::bench {
 namespace {
 
 constexpr uint64_t kMaxRowsPerTransaction = 50'000;
+constexpr uint32_t kMaxChunkRetryCount = 10;
 constexpr size_t kCopyMessageSize = 64 << 10;
 constexpr uint64_t kRegionCount = 16;
 constexpr Duration kLoadTimeout = std::chrono::minutes(30);
@@ -56,21 +57,32 @@ class Loader {
   Task<Status> CopyChunks(size_t connection_index) {
     CO_ASSIGN_OR_RETURN(const auto connection, co_await Connect(connection_index));
     while (assigned_count_ < dataset_.account_count) {
-      uint64_t next_account = assigned_count_ + 1;
+      const uint64_t first_account = assigned_count_ + 1;
       assigned_count_ = std::min(assigned_count_ + kMaxRowsPerTransaction, dataset_.account_count);
-      const auto produce_rows = [&, last_account = assigned_count_](std::string& data) {
+      CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                          co_await CopyChunk(*connection, first_account, assigned_count_));
+      loaded_count_ += row_count;
+      if (!options_.is_quiet) PrintProgress();
+    }
+    co_return Status();
+  }
+
+  // A chunk writes to every group, so the handover of any primary aborts it.
+  Task<Result<uint64_t>> CopyChunk(pgclient::Connection& connection, uint64_t first_account,
+                                   uint64_t last_account) {
+    for (uint32_t attempt = 0;; ++attempt) {
+      uint64_t next_account = first_account;
+      const auto produce_rows = [&](std::string& data) {
         while (next_account <= last_account && data.size() < kCopyMessageSize) {
           AppendRow(data, next_account++);
         }
         return Status();
       };
-      CO_ASSIGN_OR_RETURN(const uint64_t row_count,
-                          co_await connection->Query("COPY accounts FROM STDIN",
-                                                     {.produce_copy_data = produce_rows}));
-      loaded_count_ += row_count;
-      if (!options_.is_quiet) PrintProgress();
+      Result<uint64_t> row_count = co_await connection.Query("COPY accounts FROM STDIN",
+                                                             {.produce_copy_data = produce_rows});
+      if (!IsConflict(row_count.GetStatus()) || attempt == kMaxChunkRetryCount) co_return row_count;
+      co_await servers_.BackOff(attempt);
     }
-    co_return Status();
   }
 
   void AppendRow(std::string& data, uint64_t account_number) const {

@@ -146,6 +146,41 @@ def test_simultaneous_and_repeated_runs_merge(urls, tmp_path):
     assert checked_count == count_written_rows(urls[0]) - earlier_row_count
 
 
+def test_separate_runs_are_verified_in_one_pass(urls, tmp_path):
+    run_wallet(urls, "--load --duration 0")
+    files = [tmp_path / "first", tmp_path / "second"]
+    parts = [run_wallet(urls, f"--output {file}") for file in files]
+    assert run_bench_json("merge", files[0])["verdict"] == "unverified"
+
+    def merge_separately():
+        process = run_bench("merge", "--json", "--separate-runs", "--url", urls[0], *files[::-1])
+        return process.returncode, [json.loads(line) for line in process.stdout.splitlines()]
+
+    exit_status, runs = merge_separately()
+    assert exit_status == 0
+    for run, part in zip(runs, parts, strict=True):
+        assert_passed(run)
+        assert run["commits"] == part["commits"]
+        assert run["checks"]["acknowledged_writes"]["checked"] == count_written_rows(urls[0])
+    run_sql(urls[0], f"DELETE FROM holds WHERE {select_one_hold(urls[0])}")
+    exit_status, runs = merge_separately()
+    assert (exit_status, [run["verdict"] for run in runs]) == (1, ["fail", "fail"])
+
+
+def test_loading_repeats_a_chunk_after_a_serialization_failure(urls):
+    replacements = [b"DO $$ BEGIN RAISE EXCEPTION 'test' USING ERRCODE = '40001'; END $$\0"]
+
+    def fail_first_copy(data):
+        if b"COPY accounts FROM" not in data or not replacements:
+            return data
+        sql = replacements.pop()
+        return b"Q" + (len(sql) + 4).to_bytes(4, "big") + sql
+
+    with InterceptingProxy(urls[0], fail_first_copy) as proxy:
+        assert run_wallet([proxy.url], "--load --duration 0")["verdict"] == "pass"
+    assert not replacements
+
+
 def add_to_balance(account_id, amount):
     return f"UPDATE accounts SET balance = balance + ({amount}) WHERE id = {account_id};"
 
