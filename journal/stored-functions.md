@@ -41,11 +41,24 @@ The `DO` block that only ignores `duplicate_object` is still parsed as DDL, beca
 |---|--:|--:|
 | `IF` on the returned value, later statements started early, the last with the prepare | 660 | 3.6 s |
 | The same without that prepare | 599 | 0.41 s |
-| Later statements wait for the `IF` (chosen) | 1,415 | 0.25 s |
+| Later statements wait for the `IF` | 1,415 | 0.25 s |
 | A `CHECK` constraint | 9,915 | 0.09 s |
 
 The likely cause of the first row is that a RAISE after the locks were passed on aborts all later holders. A data node can predict only a failure that it evaluates itself.
-The next step is to send such a condition with the write.
+
+So each loop predicts from a routine's history: after 48 calls without RAISE, later statements start early. A wrong prediction repeats about as many calls as are queued,
+so it costs no more than the slow calls that follow it. Calls/s in three alternating runs of 1.5 s, with the same clients and accounts, at snapshot isolation:
+
+| Declined calls | Always waiting | Predicting after 48 calls (chosen) | After 128, in another series |
+|---|---|---|---|
+| None, with `CHECK` in place of `IF` | 1,736; 1,573; 1,654 | 1,769; 1,283; 1,426 | 1,593; 1,613; 1,728 |
+| None | 144; 157; 157 | 1,631; 1,208; 1,149 | 685; 1,084; 930 |
+| 0.2% | 135; 149; 161 | 1,514; 864; 1,275 | 548; 1,712; 1,645 |
+| 1% | 148; 149; 179 | 156; 210; 481 | 139; 191; 193 |
+| 5% | 146; 157; 160 | 197; 172; 143 | |
+| 20% | 157; 170; 169 | 192; 182; 183 | |
+
+Frequent declines still need the condition to be sent with the write. That was not built: the failed request must also return the row, which the arguments of RAISE read.
 
 ## Triggers
 
