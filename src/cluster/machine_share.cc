@@ -51,7 +51,7 @@ size_t CountCores() {
 uint16_t ChooseEventLoopCount(const Config& config, NodeId coordinator) {
   if (config.event_loop_count != 0) return config.event_loop_count;
   size_t core_count = CountCores();
-  if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count = core_count * 2 / 5;
+  if (CountNodesOnHost(config, coordinator, NodeRole::kData) > 0) core_count /= 2;
   const size_t share = core_count / CountNodesOnHost(config, coordinator, NodeRole::kCoordinator);
   return std::clamp<size_t>(share, 1, kMaxDefaultLoopCount);
 }
