@@ -11,6 +11,7 @@
 #include "cluster/machine_share.h"
 #include "common/logging.h"
 #include "datanode/data_node.h"
+#include "datanode/replica_reader.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
 #include "sql/executor/catalog_bucket_resolver.h"
@@ -27,12 +28,6 @@ constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(10);
 // Without a standby that can take over, waiting longer would only delay the restart.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kRecoveryPollInterval = std::chrono::seconds(1);
-
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
   const std::string& host = config.nodes.at({node_id.role, node_id.group, 0}).host;
@@ -54,7 +49,7 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
           .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
           .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
-          .get_cpu_time = GetThreadCpuTime};
+          .get_cpu_time = GetThreadWorkTime};
 }
 
 class MemberRole final : public Role {
@@ -82,8 +77,14 @@ class MemberRole final : public Role {
 
   Status StartArchiver(const cluster::Config& config) {
     ASSIGN_OR_RETURN(object_store_, CreateObjectStore(config));
-    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_,
-                      BuildArchiveOptions(config));
+    archive::ArchiveOptions options = BuildArchiveOptions(config);
+    if (data_node_ != nullptr) {
+      options.group_incarnation = config.nodes.at(environment_.node_id).group_incarnation;
+      options.get_map_version = [this] {
+        return data_node_->GetReplicaReader().GetBucketMap().version;
+      };
+    }
+    archiver_.emplace(environment_, GetLog(), manager_.get(), *object_store_, options);
     return {};
   }
 
