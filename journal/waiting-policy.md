@@ -90,6 +90,25 @@ Each by itself, in the same closed loop, with standard errors of 1 to 1.4%. Thes
 
 The first four together gave 4 to 6%.
 
+## Result, and the number of loops
+
+[The manual](../docs/performance.md#the-wallet-with-tls) has all three changes against b25c58cb. The measured program was 02906edf before its last rebase, and also had the other changes since b25c58cb.
+The same alternation had the earlier default of 6 loops per coordinator. Transfer p50/p99 in ms:
+
+| | b25c58cb, 6 loops | 6 loops | **8 loops** |
+|---|---|---|---|
+| Interactive, 80,000/s | 122/348, 17/60, 17/48 | 26/57, 170/244, 23/54 | 22/52, 20/39, 21/41 |
+| Pipelined, 100,000/s | 12/82, 11/160, 14/127 | 11/41, 12/147, 11/102 | 11/91, 12/116, 11/41 |
+| Pipelined, 110,000/s | | 12/40, 17/46, 13/32 | 15/51, 14/38, 14/32 |
+| One client, p50 | 2.46, 2.14, 2.24 | 1.68, 1.65, 1.46 | 1.44, 1.42, 1.47 |
+| Fee and shared accounts, 1,000 pipelined clients, thousand/s | 55.7, 56.2, 58.3 | 54.5, 51.6, 53.6 | 57.6, 51.3, 56.4 |
+
+Pacing pays only with more loops, so coordinators now get half of a shared host's cores. **It adds about 4 ms to an interactive transfer's median** at these rates. One client uses one loop, so the
+difference between the last two columns shows the noise: the ratio to PostgreSQL is 1.1 to 1.3. Separate machines were not measured.
+
+**A second stall remains.** 100,000/s was worse than 110,000/s, which ran next, by a factor of about two or three in four of six runs. It ran after about 30 s of load, which is about when the data nodes
+[first write table files](one-machine-tail.md#compactions-in-the-same-second). That cause is a guess.
+
 ## What bounds the rate
 
 At 85,000 interactive transactions/s, one takes 84 us in the load generator, 135 in the coordinators, 37 in the data primaries' loops, 15 in the report's scans, and 25 in all other threads.
