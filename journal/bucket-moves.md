@@ -154,11 +154,25 @@ A wrong guess: holding back the cleanup horizon looked sufficient to keep the co
 Random resizes and cancellations run under all faults of the simulator, which also interrupts a primary after one change of phase in five. 1,000 seeds of the transaction simulation (1,747 switches) passed.
 200 seeds of the SQL simulation with READ COMMITTED (over 600 switches) found one defect: a `COPY` across the switch reported its 40001 as a concurrent change of a row.
 
+Of 17 mutations, the first tests detected 12. Scripted tests now detect the others; the one that omits the seal was first rewritten, because it took effect only beside a further commit.
+No mutation covers a group's refusal of the old map's locks (C11), the abort of old transactions before a purge, or a deposed source's wait for `source_index`.
+
 ### Measurements
 
 One run: 12 million accounts, 4 groups to 8 and back, all nodes and the wallet's clients on 4 cores of a machine with a load average near 100, data in `/dev/shm`, the default limit of 250,000 rows/s.
 Each source copied about 230,000 rows/s to an empty group and 200,000 between existing rows, and purged 235,000. Of 105,034 commits, 131 were retried, ordinary conflicts included, and none failed. The wallet's checks and `verify` passed.
 That machine did not sustain the 3,000 transactions/s, so the run says nothing about latency.
+
+A second run had 4 million accounts and 500 transactions/s. No transaction was retried or failed. It misses the target of 1.5 times the p99; a lower rate limit was not tried.
+
+| Interval | p99 | Maximum |
+|---|---|---|
+| 10 s on 4 groups | 8.8 ms | 20 ms |
+| 14 s around the step to 8 | 31 ms | 79 ms |
+| 10 s on 8 groups | 15 ms | 45 ms |
+| 14 s around the step to 4 | 22 ms | 68 ms |
+
+Not measured: the CPU cost of the tags, 100 million rows, half of the peak load, and the throughput after a resize.
 
 ### Open
 
