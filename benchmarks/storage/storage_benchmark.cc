@@ -121,6 +121,7 @@ class Benchmark {
 
   void ReadRows() {
     const Snapshot snapshot(1, last_transaction_id_ + 1, {});
+    const BucketSet buckets = BucketSet().set();
     std::string buffer;
     StoredSlice run;
     MeasureReads("read of an account", 100'000, [&](uint64_t account, ReadMode mode) {
@@ -131,12 +132,13 @@ class Benchmark {
     });
     MeasureReads("last 10 ledger rows", 10'000, [&](uint64_t account, ReadMode mode) {
       KeyRange range{EncodeKey(kLedger, {account}), EncodeKey(kLedger, {account + 1}), true};
-      return rows_.ScanNewest(range, {snapshot}, {10}, mode, run).GetStatus();
+      return rows_.ScanNewest(range, {snapshot, buckets}, {10}, mode, run).GetStatus();
     });
     Measure("scanned row", account_count_, [&] {
       for (KeyRange remaining = GetStorageRange(kAccounts); !IsEmpty(remaining);) {
         KeyRange slice = remaining;
-        CHECK(rows_.ScanNewest(slice, {snapshot}, {1024}, ReadMode::kSequential, run).IsOk());
+        CHECK(rows_.ScanNewest(slice, {snapshot, buckets}, {1024}, ReadMode::kSequential, run)
+                  .IsOk());
         RemovePrefix(remaining, slice);
       }
     });

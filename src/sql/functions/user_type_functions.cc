@@ -51,7 +51,7 @@ Result<Value> CheckDomain(const FunctionCall& call) {
 
 void AddUserTypeFunctions(FunctionSet& set) {
   using enum TypeId;
-  set.Add(kInlinedRoutineFunctionName, {kAny, kAny}, kAny,
+  set.Add(kInlinedRoutineFunctionName, {kAny, kAnyElement}, kAnyElement,
           [](const Value& /*routine*/, const Value& body) { return body; })
       .AcceptNulls()
       .MarkVariadic();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "sql/types/string_codecs.h"
+#include "sql/types/value_io.h"
 
 namespace snapshard::sql {
 namespace {
@@ -73,27 +74,58 @@ class LexemeParser {
   std::string_view text_;
 };
 
-Result<std::string> ParseTsvectorText(std::string_view text) {
-  if (text.size() > kMaxTextSize)
-    return MakeError(sql_state::kProgramLimitExceeded,
-                     "the input of a tsvector exceeds the limit of {} bytes", kMaxTextSize);
-  const std::optional<Lexemes> lexemes = LexemeParser(text).ParseLexemes();
-  if (!lexemes)
-    return MakeError(sql_state::kSyntaxError, R"(syntax error in tsvector: "{}")", text);
+Error MakeSizeError() {
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   "the text of a tsvector exceeds the limit of {} bytes", kMaxTextSize);
+}
+
+Result<std::string> FormatLexemes(const Lexemes& lexemes) {
   std::string value;
-  for (const auto& [word, positions] : *lexemes) {
+  for (const auto& [word, positions] : lexemes) {
     value += fmt::format("{}'{}'", value.empty() ? "" : " ",
                          absl::StrReplaceAll(word, {{"'", "''"}, {"\\", "\\\\"}}));
     for (char separator = ':'; const auto& [position, weight] : positions)
       value += fmt::format("{}{}{}", std::exchange(separator, ','), position,
                            kWeights.substr(weight, weight == 0 ? 0 : 1));
   }
-  return value.size() > kMaxTextSize ? ParseTsvectorText(value)
-                                     : value;  // A restore must accept it.
+  if (value.size() > kMaxTextSize) return MakeSizeError();  // A restore must accept it.
+  return value;
 }
 
-Result<std::string> RefuseTsvectorBinary(std::string_view /*bytes*/) {
-  return MakeError(sql_state::kFeatureNotSupported, "binary input of a tsvector is not supported");
+Result<std::string> ParseTsvectorText(std::string_view text) {
+  if (text.size() > kMaxTextSize) return MakeSizeError();
+  const std::optional<Lexemes> lexemes = LexemeParser(text).ParseLexemes();
+  if (lexemes) return FormatLexemes(*lexemes);
+  return MakeError(sql_state::kSyntaxError, R"(syntax error in tsvector: "{}")", text);
+}
+
+Result<std::string> ParseTsvectorBinary(std::string_view bytes) {
+  if (bytes.size() > 2 * kMaxTextSize) return MakeSizeError();
+  bool is_valid = true;
+  const auto take_bytes = [&](size_t size) {
+    is_valid &= size <= bytes.size();
+    return std::exchange(bytes, bytes.substr(std::min(size, bytes.size()))).substr(0, size);
+  };
+  const auto take_number = [&](size_t size) {
+    size_t number = 0;
+    for (const uint8_t byte : take_bytes(size)) number = number << 8 | byte;
+    return number;
+  };
+  Lexemes lexemes;
+  for (size_t lexeme_count = take_number(4); is_valid && lexeme_count > 0; --lexeme_count) {
+    const std::string_view word = take_bytes(bytes.find('\0'));
+    take_bytes(1);
+    RETURN_IF_ERROR(ValidateUtf8(word));
+    Positions& positions = lexemes[std::string(word)];
+    for (size_t position_count = take_number(2); is_valid && position_count > 0; --position_count) {
+      const size_t entry = take_number(2);
+      positions[entry & kMaxPosition] = entry >> 14;
+    }
+    is_valid &= !word.empty() && word.size() <= kMaxLexemeSize && !positions.contains(0) &&
+                positions.size() <= kMaxPositionCount;
+  }
+  if (is_valid && bytes.empty()) return FormatLexemes(lexemes);
+  return MakeError(sql_state::kInvalidBinaryRepresentation, "invalid external tsvector value");
 }
 
 std::string FormatTsvectorBinary(std::string_view value) {
@@ -109,7 +141,7 @@ std::string FormatTsvectorBinary(std::string_view value) {
 
 }  // namespace
 
-const StringCodec kTsvectorCodec = {ParseTsvectorText, RefuseTsvectorBinary, CopyString,
+const StringCodec kTsvectorCodec = {ParseTsvectorText, ParseTsvectorBinary, CopyString,
                                     FormatTsvectorBinary};
 
 }  // namespace snapshard::sql
