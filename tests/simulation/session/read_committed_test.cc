@@ -396,6 +396,21 @@ TEST_F(ReadCommittedTest, HolderOfATableLockPassesTheQueueOfItsRow) {
   EXPECT_EQ(migrator->TakeReplies(), "111;UPDATE 1;Z;");
 }
 
+TEST_F(ReadCommittedTest, BlockerOfATableLockHolderPassesTheQueueOfItsRow) {
+  RunSuccessfully(*client_, FormatAddition(1, 1));
+  StartQuery(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  const auto blocker = cluster_.LogIn();
+  RunSuccessfully(*blocker, fmt::format("{}; {}", kBegin, FormatAddition(2, 1)));
+  StartQuery(*blocker, FormatAddition(1, 10));
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
+  RunSuccessfully(*migrator, fmt::format("{}; LOCK entries", kBegin));
+  StartQuery(*migrator, FormatAddition(2, 1));
+  simulation_.RunFor(kStepTime);
+  StartQuery(*client_, "COMMIT");
+  EXPECT_EQ(blocker->TakeReplies(), "111;UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
   RunSuccessfully(*client_, "SELECT 1");  // It is now the oldest.
   const auto holder = cluster_.LogIn();
