@@ -67,3 +67,13 @@ query that waits for a table takes a new snapshot. All of T41's rows came from o
 | Its own snapshot only before the first query, and only if further DDL or a lock follows, or another transaction with a table lock overlaps that query | Chosen. It also precedes the DDL's response, which was not checked before, and the queries' snapshot |
 
 Four pairs of an accepted and a rejected history cover these conditions.
+
+## Fourth review
+
+A model-labelled review, by a reviewer who wrote none of these changes.
+
+| Change | Verdict | Fails without |
+|---|---|---|
+| The snapshot of DDL (c11ac4c7) | The checker was wrong: the manual of 67159d07 allows that renewal. All rows still come from one snapshot, and only a `DROP` before the first query gets another. It accepts slightly more than the manual does, because any overlapping DDL counts as a possible wait, on any table. Four of its pairs of histories reject the other cases | Read, and its histories were run |
+| The last assertion of `WaitBehindTheClaimsOfAPausedCoordinator…` (e4df82e2) | Stricter in time: every trial needs its reply before the coordinator resumes. It newly accepts 55P03 without a group's timeout, which is the changed rule. It does not check that this comes no earlier than `lock_timeout`, and neither does `LockTimeoutEndsTheWaitForAPredecessor` | `lock_timeout` in the wait for a predecessor: 6 of 20 trials |
+| `MayPrecedeItsSnapshot`, which came with the [handovers](lock-handovers.md) | **It was weaker**: it accepted a `DELETE ... RETURNING` of an undecided row, and any late snapshot of a locking read. The reviewer restricted it to an `UPDATE` of one row. The statements after that one keep a late snapshot, but each commit that they reveal precedes their response | Two new rejected histories |

@@ -46,4 +46,4 @@ On four overloaded cores with 100,000 accounts and 64 clients: 1,516 and 1,334 b
 
 The new clients of the simulation exposed an older fault in about 1.5% of the seeds. DDL waited for a writer in a hot row's queue, and each READ COMMITTED transaction ahead of that one got the row,
 waited 1 s for the table and was aborted. Such writers now go to the head of the queue. That left 5 failures in 1,200 seeds, so the holders of table locks go there too.
-One seed in 1,120 [still fails](bugs/row_locks/ddl_behind_hot_row_queue_stalls_writers.md).
+The rest needed [priority inheritance](bugs/row_locks/ddl_behind_hot_row_queue_stalls_writers.md).

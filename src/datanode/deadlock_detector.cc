@@ -82,11 +82,13 @@ void DeadlockDetector::Watch::StartProbes() {
   for (const LockOwner* blocker : SelectBlockers()) {
     const Probe::Wait wait = DescribeWait(*blocker);
     ForwardProbe({.initiator = wait, .probe_id = probe_id, .victim = wait}, *blocker);
+    if (request_.owner->has_priority) ForwardProbe({.passes_priority = true}, *blocker);
   }
 }
 
 void DeadlockDetector::Watch::HandleProbe(Probe probe) {
   if (!ConfirmWait()) return;
+  if (probe.passes_priority) return LockTable::PrioritizeOwner(request_);
   const std::vector<const LockOwner*> blockers = SelectBlockers();
   const auto has_wait = [&](const Probe::Wait& wait) {
     return std::ranges::any_of(

@@ -21,6 +21,8 @@ namespace snapshard::datanode {
 //
 // A probe follows the earliest holder of a shared lock, and all of them once the wait has lasted.
 //
+// A waiter with priority passes it to its blockers, of any age, with each probe.
+//
 // Claims would form many cycles at once while the chains of two rows drain. So a waiter also ends
 // the younger transactions that hold a claim on its row and wait for another lock.
 class DeadlockDetector {

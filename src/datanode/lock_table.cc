@@ -339,6 +339,7 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
 void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
 
 void LockTable::PrioritizeOwner(LockRequest& request) {
+  if (request.owner->has_priority) return;  // It keeps its position among those with priority.
   const bool is_waiting = request.is_linked();
   request.unlink();
   request.owner->has_priority = true;

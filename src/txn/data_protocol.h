@@ -143,9 +143,12 @@ struct Probe {
   TransactionId substitute_age = kInvalidTransactionId;
   // A predecessor of the target has aborted. It has no initiator, and is not forwarded.
   bool has_aborted_predecessor = false;
+  // The target blocks a request with the priority of PrioritizeLocks, which its own waits inherit.
+  // It has no initiator, and goes no further than those waits.
+  bool passes_priority = false;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
                    has_reordered_locks, revokes_claim, is_victim_protected, substitute_age,
-                   has_aborted_predecessor)
+                   has_aborted_predecessor, passes_priority)
 };
 
 // The bit width of the number of requests per second that compete for a row.

@@ -122,6 +122,7 @@ struct WaitContext {
   std::chrono::milliseconds lock_timeout{0};
   WaitTimes wait_times;
   GroupClient* reserving_client = nullptr;  // The group on which it waits for a reservation.
+  bool blocks_prioritized_request = false;  // Set by each probe with `passes_priority`.
   PrimaryLosses primary_losses;
   RetryPolicy retry_policy;
 };

@@ -73,7 +73,7 @@ void GlobalLockClient::HandleView(session_protocol::LockView view) {
   std::erase_if(pending_release_ids_,
                 [&](const auto& entry) { return entry.second <= last_applied_id_; });
   statuses_ = std::move(view.statuses);
-  implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version);
+  implicit_locks_.SetTableLocks(std::move(view.table_locks), view.version, loop_.GetTime());
   DetectIdleHolders();
   view_changed_.NotifyAll();
   for (const Waiter& waiter : waiters_) waiter.progress->NotifyAll();

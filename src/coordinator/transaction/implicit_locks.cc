@@ -28,14 +28,17 @@ void ImplicitLocks::RecordRelease(const KnownLock& lock, SnapshotVersion version
 }
 
 void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLock> locks,
-                                  SnapshotVersion version) {
+                                  SnapshotVersion version, TimePoint now) {
   for (const auto& [serial, lock] : locks_) {
     if (!locks.contains(serial)) RecordRelease(lock, version);
   }
   std::erase_if(locks_, [&](const auto& entry) { return !locks.contains(entry.first); });
   for (auto& [serial, new_lock] : locks) {
     if (locks_.contains(serial) && locks_.at(serial).state == new_lock.state) continue;
-    KnownLock& lock = locks_[serial] = {std::move(new_lock)};
+    const bool was_draining =
+        locks_.contains(serial) && locks_.at(serial).state == LockState::kDraining;
+    const TimePoint block_start_time = was_draining ? locks_.at(serial).block_start_time : now;
+    KnownLock& lock = locks_[serial] = {std::move(new_lock), {}, block_start_time};
     for (Holder& holder : holders_) {
       if (!lock.Excludes(holder, holder.accesses)) continue;
       lock.awaited_holders.insert(&holder);
@@ -48,11 +51,12 @@ void ImplicitLocks::SetTableLocks(std::map<LockSerial, session_protocol::TableLo
   }
 }
 
-bool ImplicitLocks::IsBlocked(const Holder& holder, const TableAccessSet& accesses) const {
+bool ImplicitLocks::IsBlocked(const Holder& holder, const TableAccessSet& accesses,
+                              TimePoint block_start_limit) const {
   return std::ranges::any_of(locks_, [&](const auto& entry) {
     const KnownLock& lock = entry.second;
     return lock.state != LockState::kAnnounced && !lock.awaited_holders.contains(&holder) &&
-           lock.Excludes(holder, accesses);
+           lock.block_start_time <= block_start_limit && lock.Excludes(holder, accesses);
   });
 }
 

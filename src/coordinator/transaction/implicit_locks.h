@@ -32,10 +32,12 @@ class ImplicitLocks {
 
   // Replaces the known table locks by those of `version`.
   void SetTableLocks(std::map<session_protocol::LockSerial, session_protocol::TableLock> locks,
-                     SnapshotVersion version);
+                     SnapshotVersion version, TimePoint now);
 
-  // Whether a table lock of another transaction excludes one of `accesses` for `holder`.
-  bool IsBlocked(const Holder& holder, const TableAccessSet& accesses) const;
+  // Whether a table lock of another transaction excludes one of `accesses` for `holder`, and has
+  // blocked new writers since `block_start_limit` or earlier.
+  bool IsBlocked(const Holder& holder, const TableAccessSet& accesses,
+                 TimePoint block_start_limit = TimePoint::max()) const;
   // Whether a table lock waits for `holder`.
   bool IsAwaited(const Holder& holder) const;
   // Whether a known table lock, in any state, conflicts with `request`.
@@ -65,6 +67,7 @@ class ImplicitLocks {
   struct KnownLock : session_protocol::TableLock {
     // The holders that delay the acknowledgement of `state`. They may go on using the tables.
     std::set<const Holder*> awaited_holders;
+    TimePoint block_start_time;  // The end of the state kAnnounced.
 
     bool Excludes(const Holder& holder, const TableAccessSet& accesses) const;
   };

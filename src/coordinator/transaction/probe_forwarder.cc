@@ -56,6 +56,11 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
   if (probe.revokes_claim) return RevokeClaims(attempt_, context_);
   if (probe.has_aborted_predecessor) return HandlePredecessorAbort(attempt_, context_);
+  if (probe.passes_priority) {
+    context_.blocks_prioritized_request = true;
+    context_.progress.NotifyAll();
+    return SendToAwaitedGroups(probe);
+  }
   if (now >= expiry_time_) {
     forwarded_probes_.clear();
     expiry_time_ = now + std::chrono::seconds(1);
@@ -74,6 +79,10 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
     if (!has_reordered_locks) return;  // It has released them since the first lap.
     if (probe.initiator.age == age_) ++initiator_substitution_count_;
   }
+  SendToAwaitedGroups(probe);
+}
+
+void ProbeForwarder::SendToAwaitedGroups(const data_protocol::Probe& probe) const {
   if (context_.reserving_client != nullptr) return context_.reserving_client->Send(probe);
   for (const Participant& participant : attempt_.participants) {
     if (participant.outstanding_request_count > 0) participant.client->Send(probe);

@@ -27,6 +27,7 @@ class ProbeForwarder {
   bool CanBeSubstitute(const data_protocol::Probe& probe) const;
   // For the first lap of `probe`. Chooses the victim if the probe has returned to its initiator.
   void RecordMember(data_protocol::Probe& probe, bool has_reordered_locks) const;
+  void SendToAwaitedGroups(const data_protocol::Probe& probe) const;
 
   ProbeForwarders& forwarders_;
   const TransactionId age_;

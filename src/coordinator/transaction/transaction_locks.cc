@@ -17,6 +17,8 @@ constexpr Duration kBackoffPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
 // It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
 constexpr Duration kFirstDrainTimeout = std::chrono::seconds(2);
+// A table lock's request with a shorter lock_timeout fails no READ COMMITTED writer.
+constexpr Duration kDeadlockTimeout = std::chrono::seconds(1);
 // A table lock that is not granted in this time may await a writer that waits for a reserved row.
 constexpr Duration kRowReservationTimeout = std::chrono::milliseconds(250);
 constexpr Duration kMinLockReservationTimeout = std::chrono::milliseconds(50);
@@ -133,9 +135,17 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
         accesses, HasExplicitLocks() ? explicit_->locks.back().parameters.client_id
                                      : *session_lock_client_id_));
   }
+  // The timeout counts from the start of the table lock, which may need many rows in turn.
+  context_.blocks_prioritized_request = false;
+  const auto is_deadlocked = [&] {
+    return implicit_locks_.IsAwaited(holder_) ||
+           (std::exchange(context_.blocks_prioritized_request, false) &&
+            implicit_locks_.IsBlocked(holder_, accesses,
+                                      cluster_.loop.GetTime() - kDeadlockTimeout));
+  };
   Status status = co_await WaitUntil(
-      ListImplicitLocks(accesses, 0),
-      [&] { return !is_blocked() || implicit_locks_.IsAwaited(holder_); }, WaitKind::kImplicitLock);
+      ListImplicitLocks(accesses, 0), [&] { return !is_blocked() || is_deadlocked(); },
+      WaitKind::kImplicitLock);
   if (status.IsOk() && is_blocked()) status = attempt_.fatal_status = MakePossibleDeadlockError();
   if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
   if (status.IsOk()) status = CheckLocksAreHeld();

@@ -1,6 +1,5 @@
 """DDL that indirectly awaits a hot row's last waiter fails the READ COMMITTED waiters, one per second.
 
-Open: see docs/known-issues.md.
 Severity: promise
 Trigger: plain use
 Promise: P5

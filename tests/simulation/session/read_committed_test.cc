@@ -397,18 +397,32 @@ TEST_F(ReadCommittedTest, HolderOfATableLockPassesTheQueueOfItsRow) {
 }
 
 TEST_F(ReadCommittedTest, BlockerOfATableLockHolderPassesTheQueueOfItsRow) {
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
   RunSuccessfully(*client_, FormatAddition(1, 1));
   StartQuery(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
   const auto blocker = cluster_.LogIn();
   RunSuccessfully(*blocker, fmt::format("{}; {}", kBegin, FormatAddition(2, 1)));
   StartQuery(*blocker, FormatAddition(1, 10));
-  const auto migrator = cluster_.LogIn();
-  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
   RunSuccessfully(*migrator, fmt::format("{}; LOCK entries", kBegin));
   StartQuery(*migrator, FormatAddition(2, 1));
   simulation_.RunFor(kStepTime);
   StartQuery(*client_, "COMMIT");
   EXPECT_EQ(blocker->TakeReplies(), "111;UPDATE 1;Z;");
+}
+
+TEST_F(ReadCommittedTest, DeadlocksOfATableLockHolderShareOneTimeout) {
+  const auto migrator = cluster_.LogIn();
+  RunSuccessfully(*migrator, "CREATE TABLE entries (id int PRIMARY KEY)");
+  RunSuccessfully(*migrator, fmt::format("{}; LOCK entries", kBegin));
+  StartQuery(*client_, FormatAddition(1, 1) + "; INSERT INTO entries VALUES (1)");
+  StartQuery(*migrator, FormatAddition(1, 10));
+  simulation_.RunFor(500ms);
+  EXPECT_EQ(migrator->TakeReplies(), "");
+  EXPECT_EQ(migrator->AwaitReplies(), "110;UPDATE 1;Z;");
+  StartQuery(*other_client_, FormatAddition(2, 1) + "; INSERT INTO entries VALUES (2)");
+  StartQuery(*migrator, FormatAddition(2, 10));
+  EXPECT_EQ(migrator->TakeReplies(), "110;UPDATE 1;Z;");
 }
 
 TEST_F(ReadCommittedTest, DeadlockReleasesTheLocksOfEveryRun) {
