@@ -34,6 +34,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Data primaries without deltas](restricted-snapshots.md)
 - [The round trips of ordinary payments](payment-round-trips.md)
 - [Handing a hot row over at COMMIT](lock-handovers.md)
+- [Conditional commits are not ported](conditional-commits.md)
 
 ## Replication and storage
 
@@ -91,6 +92,9 @@ promise IDs are those of the [list of promises](promises.md).
 - [Row counts, batched look-ups and spilling joins](row-counts.md)
 - [Redistributing rows between data nodes](row-redistribution.md)
 - [Functions, procedures and triggers](stored-functions.md)
+- [Range and list partitions](partitions.md)
+- [Ten public schemas](application-schemas.md)
+- [Finding a slow statement](statement-statistics.md)
 
 ## Runtime and operations
 
@@ -109,6 +113,9 @@ promise IDs are those of the [list of promises](promises.md).
 - [The cluster version](cluster-version.md)
 - [The ports on the reference layout](reference-layout.md)
 - [Continuous backup](continuous-backup.md)
+- [How a loop waits between turns](waiting-policy.md)
+- [The first run on hundreds of machines](thousand-machines.md)
+- [Failures at peak](failures-at-peak.md)
 
 ## Testing and measurement
 
