@@ -3,6 +3,8 @@
 import re
 import time
 
+from support.cluster import wait_until
+
 JOIN = "SELECT count(*) FROM first_table JOIN second_table USING (value)"
 
 
@@ -14,6 +16,11 @@ def insert_rows(connection, table, first_id, last_id):
 
 def explain_query(connection, query):
     return "\n".join(line for (line,) in connection.execute(f"EXPLAIN {query}"))
+
+
+def count_tasks(connection, query):
+    plan = explain_query(connection, f"ANALYZE {query}")
+    return max(map(int, re.findall(r"loops=(\d+)", plan)), default=0)
 
 
 def get_hashed_table(connection):
@@ -56,3 +63,23 @@ def test_latest_rows_of_one_owner_use_the_indexes(connection):
         for suffix in ["", " LIMIT 20"]:
             plan = explain_query(connection, query + suffix)
             assert re.findall(r"using (\w+)", plan)[:2] == ["by_owner", "by_account"], plan
+
+
+def test_partitioned_table_is_measured_and_divided_among_tasks(connection):
+    connection.execute(
+        "CREATE TABLE entries (id int, month int, PRIMARY KEY (id, month))"
+        " PARTITION BY LIST (month)"
+    )
+    for month in range(40):
+        connection.execute(
+            f"CREATE TABLE entries_{month} PARTITION OF entries FOR VALUES IN ({month})"
+        )
+    query = "SELECT count(*), sum(id) FROM entries"
+    connection.execute("SET min_parallel_table_rows = 20000")
+    assert "Parallel" not in explain_query(connection, query)
+    connection.execute("INSERT INTO entries SELECT g, g / 5000 FROM generate_series(0, 99999) g")
+    connection.execute("ANALYZE")
+    for condition, ids in [("true", range(100000)), ("month = 3", range(15000, 20000))]:
+        filtered_query = f"{query} WHERE {condition}"
+        wait_until(lambda: count_tasks(connection, filtered_query) >= 24)
+        assert connection.execute(filtered_query).fetchone() == (len(ids), sum(ids))

@@ -102,34 +102,51 @@ class SampleKeysOperator final : public NodeOperator<physical::SampleKeys> {
 
   Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
     batch.Reset(GetColumnCount());
-    KeyRange range;
-    StartKey(operation_.storage_id, range.begin);
-    range.end = range.begin + kKeyUpperBound;
-    CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
-                        co_await state_.shard->SampleKeys(range, operation_.range_count));
-    for (const std::string& key : keys) {
-      if (operation_.first_column.GetColumnCount() == 0) {
-        batch.AddRow()[0] = Value::FromString(key.substr(sizeof(StorageId)));
-      } else {
-        range.begin = key;
-        CO_RETURN_IF_ERROR(co_await AddFirstColumnKey(range, batch));
-      }
+    const std::vector<StorageId> storage_ids =
+        operation_.partitions ? operation_.partitions->SelectStorage(state_.context)
+                              : std::vector{operation_.storage_id};
+    const size_t sampled_count = std::min(storage_ids.size(), kMaxSampledPartitionCount);
+    std::vector<std::string> keys;
+    for (size_t index = 0; index < sampled_count; ++index) {
+      CO_RETURN_IF_ERROR(co_await AppendSampledKeys(
+          storage_ids[index * storage_ids.size() / sampled_count], keys));
     }
+    std::ranges::sort(keys);
+    const size_t range_count = std::min<size_t>(operation_.range_count, keys.size() + 1);
+    for (size_t index = 1; index < range_count; ++index)
+      batch.AddRow()[0] = Value::FromString(keys[index * keys.size() / range_count]);
     is_finished_ = true;
     co_return {};
   }
 
  private:
-  // Adds the encoded first key column of the first row of `range`, if it has one.
-  Task<Status> AddFirstColumnKey(const KeyRange& range, RowBatch& batch) {
+  static constexpr size_t kMaxSampledPartitionCount = 16;
+
+  Task<Status> AppendSampledKeys(StorageId storage_id, std::vector<std::string>& keys) {
+    KeyRange range;
+    StartKey(storage_id, range.begin);
+    range.end = range.begin + kKeyUpperBound;
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> stored_keys,
+                        co_await state_.shard->SampleKeys(range, operation_.range_count));
+    for (const std::string& key : stored_keys) {
+      if (operation_.first_column.GetColumnCount() == 0) {
+        keys.push_back(key.substr(sizeof(StorageId)));
+      } else {
+        range.begin = key;
+        CO_RETURN_IF_ERROR(co_await AppendFirstColumnKey(range, keys));
+      }
+    }
+    co_return {};
+  }
+
+  // Appends the encoded first key column of the first row of `range`, if it has one.
+  Task<Status> AppendFirstColumnKey(const KeyRange& range, std::vector<std::string>& keys) {
     const std::unique_ptr<RowCursor> cursor = state_.shard->OpenCursor(range);
     CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> rows, co_await cursor->ReadRows(1));
     if (rows.empty()) co_return {};
     Value value;
     CO_RETURN_IF_ERROR(operation_.first_column.Decode(rows[0].value, {&value, 1}));
-    std::string key;
-    AppendKey(value, operation_.first_column_order, key);
-    batch.AddRow()[0] = Value::FromString(key);
+    AppendKey(value, operation_.first_column_order, keys.emplace_back());
     co_return {};
   }
 };

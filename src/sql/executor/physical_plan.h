@@ -384,12 +384,13 @@ struct ExchangeScan {
 // Yields keys, without the StorageId, that divide a table into at most `range_count` similar
 // ranges.
 struct SampleKeys {
+  std::optional<PartitionScan> partitions;  // As in Scan. A range spans all of them.
   StorageId storage_id = 0;
   uint32_t range_count = 0;
   // Unless it has no column, each key is only a value of this one, the first of the table's key.
   ColumnReader first_column;
   SortOrder first_column_order;
-  SNAPSHARD_FIELDS(storage_id, range_count, first_column, first_column_order)
+  SNAPSHARD_FIELDS(partitions, storage_id, range_count, first_column, first_column_order)
 };
 
 // The base of the nodes that are never part of a fragment.

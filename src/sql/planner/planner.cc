@@ -105,6 +105,18 @@ bool GroupsWholeTable(BoundStatement& statement) {
           .scan);
 }
 
+// Returns 0 if a partition has not been measured.
+double SumPartitionRowCounts(const TableDefinition& table, const RowCounts& row_counts) {
+  double total = kMinTableRowCount;
+  for (const TableDefinition& partition : table.partitions) {
+    const auto entry = row_counts.find(partition.storage_id);
+    if (entry == row_counts.end() || entry->second == 0) return 0;
+    // An empty partition also has the minimum count.
+    if (entry->second > kMinTableRowCount) total += entry->second;
+  }
+  return total;
+}
+
 // While all tables are small, every plan is fast, and the guesses give one that tolerates growth.
 bool AreRowCountsUsable(const RowCounts& row_counts) {
   const auto counts = std::views::values(row_counts);
@@ -170,6 +182,8 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
     if (table.IsReplicated() && entry != stored_counts.end() && entry->second > 0)
       row_counts[table.storage_id] =
           std::max(entry->second / options.group_count, kMinTableRowCount);
+    if (!table.partitions.empty() && !stored_counts.empty())
+      row_counts[table.storage_id] = SumPartitionRowCounts(table, stored_counts);
   });
   RETURN_IF_ERROR(NormalizeStatement(statement));
   MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
@@ -191,10 +205,14 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
 RowCounts SelectRowCounts(BoundStatement& statement, const RowCounts& row_counts) {
   RowCounts selected;
   size_t scan_count = 0;
-  VisitScannedTables(statement, [&](const TableDefinition& table) {
-    ++scan_count;
+  const auto select_count = [&](const TableDefinition& table) {
     const auto entry = row_counts.find(table.storage_id);
     selected[table.storage_id] = entry == row_counts.end() ? 0 : entry->second;
+  };
+  VisitScannedTables(statement, [&](const TableDefinition& table) {
+    ++scan_count;
+    if (table.partitions.empty()) select_count(table);
+    std::ranges::for_each(table.partitions, select_count);
   });
   return scan_count == 1 && !GroupsWholeTable(statement) ? RowCounts() : selected;
 }

@@ -71,7 +71,7 @@ class ScanSplitter {
   std::optional<Split> SplitScan(physical::Scan& scan) const {
     if (!ReadsWholeTable(scan) || !row_counts_.contains(scan.storage_id)) return std::nullopt;
     scan.task_range = task_range_;
-    Split split{.sample = {.storage_id = scan.storage_id}};
+    Split split{.sample = {.partitions = scan.partitions, .storage_id = scan.storage_id}};
     const auto first_column =
         scan.index == nullptr ? std::nullopt : scan.index->keys[0].GetColumn();
     if (!first_column) return split;

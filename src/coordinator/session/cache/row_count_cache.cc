@@ -14,6 +14,8 @@ constexpr Duration kFirstCountTimeout = std::chrono::milliseconds(100);
 constexpr int kLifetimeFactor = 1000;
 constexpr Duration kMinLifetime = std::chrono::seconds(2);
 constexpr Duration kMaxLifetime = std::chrono::minutes(1);
+// A count lives kMinLifetime longer for each so many tables and partitions of a statement.
+constexpr int kTableCountPerExtension = 32;
 
 }  // namespace
 
@@ -28,13 +30,15 @@ RowCountCache::RowCountCache(EventLoop& loop, TransactionService& service)
 bool RowCountCache::CheckCounts(const sql::RowCounts& used_counts) {
   if (schedules_.size() > kMaxTableCount) ClearCounts();
   const TimePoint now = loop_.GetTime();
+  const Duration lifetime_extension =
+      kMinLifetime * (std::ssize(used_counts) / kTableCountPerExtension);
   bool is_current = true;
   for (const auto& [storage_id, used_count] : used_counts) {
     const auto entry = counts_.find(storage_id);
     is_current &= used_count == (entry == counts_.end() ? 0 : entry->second);
     Schedule& schedule =
         schedules_.try_emplace(storage_id, Schedule{now + kFirstCountTimeout, now}).first->second;
-    if (now < schedule.expiry_time) continue;
+    if ((entry == counts_.end() ? now : now - lifetime_extension) < schedule.expiry_time) continue;
     schedule.expiry_time = TimePoint::max();
     queue_.push_back(storage_id);
     changed_.NotifyAll();
