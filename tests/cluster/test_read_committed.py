@@ -96,3 +96,16 @@ def test_repeated_statement_spills_its_rows_again(cluster, connection):
     row_counts = run_clients(cluster, lambda client, _: client.execute(statement).rowcount, 1)
     assert row_counts == [20000] * CLIENT_COUNT
     assert connection.execute("SELECT count(*) FROM lines").fetchone() == (sum(row_counts),)
+
+
+@pytest.mark.parametrize("key", ["(name) WHERE NOT is_done", "(lower(name))"])
+def test_upserts_on_partial_or_expression_index_do_not_deadlock(cluster, connection, key):
+    connection.execute(f"""
+        DROP TABLE IF EXISTS unique_jobs;
+        CREATE TABLE unique_jobs (id serial PRIMARY KEY, name text, is_done bool, call_count int);
+        CREATE UNIQUE INDEX ON unique_jobs {key}""")
+    upsert = f"""INSERT INTO unique_jobs VALUES (DEFAULT, %s, false, 1) ON CONFLICT {key}
+                 DO UPDATE SET name = excluded.name, call_count = unique_jobs.call_count + 1"""
+    run_clients(cluster, lambda client, index: client.execute(upsert, [str(index // 10)]))
+    counts = connection.execute("SELECT call_count FROM unique_jobs").fetchall()
+    assert counts == [(10 * CLIENT_COUNT,)] * 4

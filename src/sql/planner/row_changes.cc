@@ -76,21 +76,40 @@ ExpressionPtr MakeGuard(Conjuncts conjuncts) {
   return SplitConjuncts(guard).empty() ? nullptr : guard;
 }
 
+// An expression can distinguish equal values of other types, such as 1.0 and 1.00.
+bool AreEqualValuesIdentical(TypeId type) {
+  using enum TypeId;
+  constexpr std::array kTypes{kBool,        kBytea,   kInt2,   kInt4, kInt8,
+                              kText,        kVarchar, kDate,   kTime, kTimestamp,
+                              kTimestampTz, kBit,     kVarbit, kUuid, kEnum};
+  return std::ranges::count(kTypes, type) > 0;
+}
+
+// Whether an update that assigns only equal values leaves the row's entry in `index` unchanged.
+// Upserts share a lock on that entry while they wait for the row, so rewriting it deadlocks them.
+bool DoEqualValuesKeepEntry(const RowChange& change, const IndexDefinition& index) {
+  if (!index.predicate &&
+      std::ranges::all_of(index.keys, [](const IndexKey& key) { return !!key.GetColumn(); }))
+    return true;
+  return !index.NeedsRebuild() &&
+         std::ranges::all_of(ListKeyPositions(index), [&](ColumnPosition position) {
+           return std::ranges::count(change.assigned_positions, position) == 0 ||
+                  AreEqualValuesIdentical(change.table->columns[position].type.id);
+         });
+}
+
 void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
                    const IndexDefinition& index, EntryAction action) {
   const TableDefinition& table = *change.table;
   const bool is_deletion = action == EntryAction::kDelete;
   const RowImage& row = is_deletion ? *change.old_row : *change.new_row;
   const std::vector<ColumnPosition> positions = ListEntryPositions(table, index);
-  // An expression can tell apart values that compare equal, such as 1.0 and 1.00.
-  const bool has_plain_keys =
-      !index.predicate &&
-      std::ranges::all_of(index.keys, [](const IndexKey& key) { return !!key.GetColumn(); });
   // Only WriteEntry tolerates an error in the old key of a stale index, so every group computes it.
   const bool is_broadcast = is_deletion && index.NeedsRebuild();
   const ExpressionPtr guard = MakeGuard(
       {is_deletion ? change.is_update : nullptr,
-       has_plain_keys ? MakeChangeCondition(builder, change, positions) : nullptr,
+       DoEqualValuesKeepEntry(change, index) ? MakeChangeCondition(builder, change, positions)
+                                             : nullptr,
        index.predicate && !is_broadcast ? BindToColumns(index.predicate, row.columns) : nullptr});
   const Route route =
       is_broadcast ? Route{RouteKind::kEveryReplica} : GetRowRoute(builder, table, row, &index);

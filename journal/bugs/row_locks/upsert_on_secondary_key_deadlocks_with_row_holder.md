@@ -1,0 +1,15 @@
+# An upsert on a secondary unique key deadlocks with the holder of its row
+
+Found by running a job queue's inserts beside its workers: 4 of about 1,280 statements failed. The bug is open, and 67159d07 has it too.
+
+- Severity: needless failure
+- Trigger: plain use. An upsert waits for a row. Its holder then deletes it, or changes a column of the arbiter's key or predicate.
+- Promise: Q1
+- Expected: both transactions commit, as in PostgreSQL.
+- Got: one fails with 40P01.
+- Cause: `FindConflict` keeps a lock on the index entry while the upsert waits for the row. Other statements lock the row first.
+
+Upserts also deadlocked with each other, because each rewrote the unchanged entry of a partial or expression index: 1,502 errors in the same workload.
+That remains only if they assign an indexed column of a type whose equal values can differ, such as `numeric`.
+
+Test: `tests/regressions/row_locks/upsert_on_secondary_key_deadlocks_with_row_holder.py`, which is expected to fail.
