@@ -71,3 +71,18 @@ def test_failure_of_publishing_coordinator_disconnects_only_listeners(start_clus
     with pytest.raises(psycopg.OperationalError):
         receive_until(listener, "second")
     bystander.execute("SELECT 1")
+
+
+def test_notification_with_unknown_outcome_disconnects_listeners(start_cluster):
+    cluster = start_cluster(groups=1)
+    listeners, sender = [cluster.connect(0), cluster.connect(1)], cluster.connect(1)
+    for listener in listeners:
+        listener.execute("LISTEN jobs")
+    sender.execute("CREATE TABLE jobs (id int PRIMARY KEY)")
+    sender.execute("BEGIN; INSERT INTO jobs VALUES (1); NOTIFY jobs, 'first'")
+    cluster.kill(*(node["name"] for node in cluster.get_nodes() if "manager" in node["name"]))
+    with pytest.raises(psycopg.errors.TransactionResolutionUnknown):
+        sender.execute("COMMIT")
+    for listener in listeners:
+        with pytest.raises(psycopg.OperationalError):
+            receive_until(listener, "first")

@@ -4,12 +4,17 @@
 
 namespace snapshard {
 
-void Session::ApplyChannelCommands() {
+void Session::ApplyChannelCommands(bool is_outcome_known) {
   using enum sql::ast::ChannelCommand::Kind;
   SessionRequest request{.kind = SessionRequest::Kind::kNotify,
                          .process_id = state_.identity.process_id};
   std::set<std::pair<std::string_view, std::string_view>> sent_notifications;
   for (const auto& [kind, channel, payload] : state_.block.GetChannelCommands().GetCommands()) {
+    if (!is_outcome_known) {
+      // A request without notifications reports a possible loss to all listeners.
+      if (kind == kNotify) return state_.host.GetDirectory().PublishNotifications(request);
+      continue;
+    }
     if (kind == kListen) channels_.insert(channel);
     if (kind == kUnlisten) channels_.erase(channel);
     if (kind == kUnlisten && channel.empty()) channels_.clear();

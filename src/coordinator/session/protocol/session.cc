@@ -52,7 +52,8 @@ Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStre
     : state_(host, process_id, std::move(stream), ReadSystemView, CallRoutine,
              std::move(on_close)) {
   state_.block.SetContextSource([this] { return state_.GetEvaluationContext(); });
-  state_.block.SetChannelCommandHandler([this] { ApplyChannelCommands(); });
+  state_.block.SetChannelCommandHandler(
+      [this](bool is_outcome_known) { ApplyChannelCommands(is_outcome_known); });
   state_.block.SetWholeTransactionTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;

@@ -58,7 +58,7 @@ class Session {
   // Passes the statement of a Query, a Parse or a Bind to TransactionBlock::RecordRequest().
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
-  void ApplyChannelCommands();
+  void ApplyChannelCommands(bool is_outcome_known);
 
   Task<> HandleQuery(std::string_view body);
   Task<Result<SimpleQuery>> ParseSimpleQuery(std::string_view body);

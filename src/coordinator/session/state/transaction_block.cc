@@ -334,10 +334,13 @@ Task<Status> TransactionBlock::Commit() {
     is_committing_ = true;
     Status status = co_await transaction_->Commit();
     is_committing_ = false;
+    if (status.HasCode(sql_state::kTransactionResolutionUnknown) &&
+        !channel_commands_.GetCommands().empty())
+      apply_channel_commands_(/*is_outcome_known=*/false);
     if (!status.IsOk()) co_return status;
   }
   portals_.HoldCursors();
-  if (!channel_commands_.GetCommands().empty()) apply_channel_commands_();
+  if (!channel_commands_.GetCommands().empty()) apply_channel_commands_(/*is_outcome_known=*/true);
   End(/*is_committed=*/true);
   co_return Status();
 }

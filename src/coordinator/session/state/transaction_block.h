@@ -166,8 +166,8 @@ class TransactionBlock {
   // Null unless the transaction has used a deferrable constraint.
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
   ChannelCommands& GetChannelCommands() { return channel_commands_; }
-  // It is called after the commit of a transaction that has such commands.
-  void SetChannelCommandHandler(Function<void()> handler) {
+  // It is called after a transaction with such commands has committed, or may have.
+  void SetChannelCommandHandler(Function<void(bool is_outcome_known)> handler) {
     apply_channel_commands_ = std::move(handler);
   }
   // For deferred triggers.
@@ -288,7 +288,7 @@ class TransactionBlock {
   Function<bool()> test_is_whole_;
   Function<sql::EvaluationContext()> get_context_;
   ChannelCommands channel_commands_;
-  Function<void()> apply_channel_commands_;
+  Function<void(bool)> apply_channel_commands_;
   Status pending_error_;
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.

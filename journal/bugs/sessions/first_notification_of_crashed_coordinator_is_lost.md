@@ -1,0 +1,14 @@
+# The first notification of a coordinator that crashes is lost silently
+
+Found by reading the code. The bug is open.
+
+- Severity: promise
+- Trigger: a coordinator that has published no notification yet crashes between sending a commit and publishing its notification.
+- Promise: Q1
+- Expected: each listener gets the notification, or is disconnected and polls.
+- Got: the transaction commits, and listeners receive nothing.
+- Cause: notifications are not part of the commit record. A coordinator learns of a possible loss only from the end of a link that has carried one.
+
+A fix would open those links, and await their answers, before the first such commit.
+
+Test: `tests/regressions/sessions/first_notification_of_crashed_coordinator_is_lost.py`, which is expected to fail.
