@@ -18,9 +18,10 @@ Only the last was built. The others' gains are estimates.
 
 The planner marks nothing: the primary runs the fragment on each of up to 64 possible versions and compares the results.
 
-`FOR UPDATE` returns the balance, so it waits for the commits of earlier updates. In order of age, two of nine handovers pay that. The lock table therefore serves up to 16 waiters of one mode in a row.
+At first, a locking read also continued at once if no earlier holder had written the row. Only a change of the lock mode then waited for a commit, so the lock table served up to 16 waiters of one mode in a row.
+Both [were removed](#locking-reads-wait).
 
-## Measurements
+## Measurements of the first version
 
 `benchmarks/skewed_accounts.py --accounts 1000000 --warmup 1 --duration 3 --isolation read-committed` at e3765e64, on 32 idle cores. Transactions/s of three runs; every check passed.
 
@@ -34,10 +35,27 @@ Neither PostgreSQL nor the previous version ran on that machine. An earlier comp
 
 On four overloaded cores with 100,000 accounts and 64 clients: 1,516 and 1,334 before, 2,209 and 1,866 after, and 2,745 and 2,084 for PostgreSQL.
 
+## Locking reads wait
+
+An application can use `SELECT ... FOR UPDATE` as a mutex, and read on another connection. In such a recorded history, 6 of 337 holders missed the previous one's commit. PostgreSQL and 67159d07 never do.
+Since e6869fc6 only an update returns early. That costs almost half of the throughput, because a third of the wallet's row locks are such reads, and each now waits for a whole commit.
+
+The same benchmark on 32 idle cores, in alternation. Transactions/s of three runs, and the range of the transfers' p99 with 64 clients; every check passed.
+
+| | 16 clients | 64 clients | p99 in ms |
+|---|---|---|---|
+| Early locking reads, with batches (aefb0898) | 3,680, 3,873, 3,757 | 10,446, 10,677, 10,858 | 46-49 |
+| Locking reads wait, with batches (e6869fc6) | 3,897, 3,857, 3,478 | 5,312, 6,165, 5,992 | 131-164 |
+| Locking reads wait, in order of age (chosen) | 3,865, 3,824, 3,850 | 5,536, 6,085, 6,023 | 108-128 |
+| PostgreSQL 15 | 7,824, 7,322, 8,496 | 7,406, 6,737, 7,775 | 236-266 |
+
+The batches no longer gain anything. Neither 1,000 clients nor a version without handovers was measured there.
+
 ## Costs and limits
 
-- A client that has got a row can miss the previous holder's commit on *another* connection. Its own transaction cannot. The SQL simulation's checker had required each READ COMMITTED statement's snapshot to precede
-  its response. It now requires that only of reads without locks, and requires each returned update of an account to have committed before the response.
+- A client that has updated a row can miss the previous holder's commit on *another* connection. Its own transaction cannot.
+- The snapshot of such an update precedes the transaction's next read without locks, but not its next locking statement. Both history checkers first assumed that it does. One recorded history then had a cycle:
+  after the update, a transaction locked a second row and rolled that back, and the row's next writer committed before the first row's earlier holder.
 - The client's remaining round trips are still serial. A client that stalls before `COMMIT` still blocks its rows.
 - A holder that has not waited hands nothing over, so a row that is only sometimes busy gains little. Snapshot isolation gains nothing.
 - With 16 clients the rate is much lower. The cause was not traced.

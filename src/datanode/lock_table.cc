@@ -19,9 +19,6 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 constexpr uint32_t kMaxChainLength = 1024;
 // The next holder runs its fragment once for each combination of their outcomes.
 constexpr size_t kMaxHandoverCount = 6;
-// This many waiters in a row can get a lock that is handed over before an older one in another
-// mode.
-constexpr uint8_t kMaxBatchSize = 16;
 constexpr size_t kMaxBlockerCandidateCount = 32;
 constexpr size_t kMaxRevokedClaimCount = 256;
 // The locks of an owner with up to this many are found without the table.
@@ -228,19 +225,7 @@ const LockOwner* FindFirstClaim(const RowLock& lock) {
   return first;
 }
 
-// FOR UPDATE must await the outcomes of earlier updates, so each change of the mode delays the row.
-bool ContinuesBatch(const LockRequest& request) {
-  const RowLock& lock = *request.lock;
-  return request.bypass == LockBypass::kHandover && request.mode == lock.batch_mode &&
-         lock.batch_size < kMaxBatchSize && CountHandovers(lock) > 0;
-}
-
-void AddToBatch(RowLock& lock, LockMode mode) {
-  if (std::exchange(lock.batch_mode, mode) != mode) lock.batch_size = 0;
-  if (lock.batch_size < kMaxBatchSize) ++lock.batch_size;
-}
-
-// Returns a waiter that conflicts with no holder, or null: the next of a batch, or else the oldest.
+// Returns the oldest waiter that conflicts with no holder, or null.
 LockRequest* FindGrantableWaiter(RowLock& lock) {
   LockRequest* oldest = nullptr;
   for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
@@ -254,7 +239,6 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
       continue;
     }
     position = FindNextQueue(head);
-    if (ContinuesBatch(head) && IsGrantable(head)) return &head;
     if (oldest != nullptr && oldest->owner->GetQueueRank() <= head.owner->GetQueueRank()) continue;
     if (IsGrantable(head)) oldest = &head;
   }
@@ -265,7 +249,6 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
 
 void LockTable::ServeWaiters(RowLock& lock) {
   while (LockRequest* request = FindGrantableWaiter(lock)) {
-    if (request->bypass == LockBypass::kHandover) AddToBatch(lock, request->mode);
     GrantLock(lock, *request->owner, request->mode);
     request->Complete(LockResult::kGranted);
   }

@@ -136,9 +136,6 @@ struct RowLock {
   uint32_t chain_length = 0;
   uint32_t claim_count = 0;
   uint32_t closing_member_count = 0;  // The chain grows only while it is 0.
-  // Of the latest consecutive waiters with LockBypass::kHandover that got the lock in one mode.
-  LockMode batch_mode = LockMode::kNoKeyUpdate;
-  uint8_t batch_size = 0;
   // Never empty. Equal holders are a transaction and its spilled batches or late requests.
   absl::btree_multiset<LockHolder> holders;
   boost::intrusive::multiset<LockRequest, boost::intrusive::constant_time_size<false>> waiters;

@@ -101,6 +101,8 @@ class AccountChecker {
       if (previous != nullptr) {
         RETURN_IF_ERROR(order_.RequireVisibility(*write.statement, *previous->transaction, true,
                                                  previous->row.token));
+        RETURN_IF_ERROR(
+            order_.RequireCommitOrder(*previous->transaction, *write.transaction, token));
       }
       previous = &write;
     }

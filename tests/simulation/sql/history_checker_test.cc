@@ -182,6 +182,17 @@ TEST_P(SqlHistoryTest, ReadCommittedDeleteAfterAnUpdateReturnsAnUndecidedRow) {
   ExpectVerdict({ReadAccount(1, "3 2 ")}, "real time");
 }
 
+TEST_P(SqlHistoryTest, ReadCommittedUpdateCommitsBeforeTheEarlierWriter) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 3), InsertRow(kHolds, kRow1)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  AddRequest(successor, {UpdateAccount(1, 4), InsertRow(kHolds, kRow2)});
+  RequestCommit(successor);
+  AddTransaction({ReadRows(kHolds, {Select(kRow1, kRow2)})});
+  End(writer);
+  End(successor);
+  ExpectVerdict({ReadAccount(1, "4 3 "), ReadRows(kHolds, {kRow1, kRow2})}, "isolation");
+}
+
 TEST_P(SqlHistoryTest, ReadCommittedReadMissesTheEarlierWriterOfAnOwnRow) {
   TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1), UpdateAccount(2, 3)}));
   TransactionRecord& successor = BeginReadCommitted();

@@ -83,19 +83,29 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
       AddDdlSnapshots(transaction, history, writes);
       continue;
     }
-    // The snapshots are ordered, so a late one delays those of the next statements.
-    bool is_snapshot_late = false;
-    for (const StatementRecord& record : transaction.statements) {
-      is_snapshot_late = MayPrecedeItsSnapshot(record) ||
-                         (is_snapshot_late && !IsCompletedReadWithoutLocks(record));
-      instants_.push_back({record.request_event, record.result.is_lost || is_snapshot_late
-                                                     ? GetEndDeadline(transaction, writes)
-                                                     : record.response_event});
-      if (!record.result.is_lost && !MayPrecedeItsSnapshot(record))
-        instants_.back().visible_commit_deadline = record.response_event;
-      if (&record != &transaction.statements.front())
-        CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
+    AddStatementSnapshots(transaction, writes);
+  }
+}
+
+void TransactionOrder::AddStatementSnapshots(const TransactionRecord& transaction,
+                                             const WriteIndex& writes) {
+  std::optional<size_t> previous_index;
+  std::vector<size_t> late_indexes;  // They precede only the next read without locks.
+  for (const StatementRecord& record : transaction.statements) {
+    const size_t index = instants_.size();
+    const bool is_late = MayPrecedeItsSnapshot(record);
+    instants_.push_back({record.request_event, record.result.is_lost || is_late
+                                                   ? GetEndDeadline(transaction, writes)
+                                                   : record.response_event});
+    if (previous_index) CHECK_OK(AddEdge({*previous_index, index}));
+    if (is_late) {
+      late_indexes.push_back(index);
+      continue;
     }
+    previous_index = index;
+    if (!IsCompletedReadWithoutLocks(record)) continue;
+    for (const size_t late_index : std::exchange(late_indexes, {}))
+      CHECK_OK(AddEdge({late_index, index}));
   }
 }
 
@@ -132,8 +142,6 @@ Status TransactionOrder::RequireVisibility(const StatementRecord& reader,
                                            Token token) {
   if (reader.transaction_number == writer.number || GetVisibility(reader, writer) == is_visible)
     return {};
-  const auto deadline = instants_[GetSnapshotIndex(reader)].visible_commit_deadline;
-  if (is_visible && deadline) RETURN_IF_ERROR(RequireCommitBefore(writer, *deadline));
   visibilities_[{GetSnapshotIndex(reader), writer.number}] = is_visible;
   return AddEdge(is_visible ? Edge{GetCommitIndex(writer), GetSnapshotIndex(reader), token}
                             : Edge{GetSnapshotIndex(reader), GetCommitIndex(writer), token});

@@ -52,8 +52,6 @@ class TransactionOrder {
     std::pair<EventNumber, uint32_t> earliest_time{request_event, 0};
     std::optional<Edge> critical_edge;  // The one that has determined earliest_time.
     std::vector<Edge> outgoing_edges;
-    // Each commit that the result of its statement reveals precedes this event.
-    std::optional<EventNumber> visible_commit_deadline;
   };
 
   size_t GetSnapshotIndex(const StatementRecord& reader) const {
@@ -62,6 +60,7 @@ class TransactionOrder {
                ? entry->second
                : commit_indexes_[reader.transaction_number] + 1 + reader.snapshot_index;
   }
+  void AddStatementSnapshots(const TransactionRecord& transaction, const WriteIndex& writes);
   void AddDdlSnapshots(const TransactionRecord& transaction, const History& history,
                        const WriteIndex& writes);
   size_t GetCommitIndex(const TransactionRecord& transaction) const {
