@@ -106,6 +106,8 @@ class GroupState {
   LogIndex GetLastWriteIndex() const { return progress_.last_write_index; }
   // Of the last RegistrationRecord, or 0 if there is none.
   Term GetLoggedTerm() const { return progress_.logged_term; }
+  // Of the last HistoryRecord, or 0 if there is none.
+  HistoryId GetHistoryId() const { return progress_.history_position.history_id; }
   // As in data_protocol::Response.
   LogIndex GetWriteIndex(TransactionId transaction_id) const;
   // As in group_protocol::Heartbeat.
