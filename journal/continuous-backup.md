@@ -49,6 +49,8 @@ One run each, by hand, with one group:
 
 - One damaged manifest failed every restore and every later base backup, because each starts with a list of manifests.
 - A reseeded primary declared a gap while the archive was full, although its standbys held the entries. It now counts only the time in which it can write a probe. The random simulation tolerates named gaps, so only reading found this.
+- Each group decided alone whether it continued the archive's history, from a head that lagged by 2.5 s. A cluster on old copies, whose source had run for one more second, overwrote the end of the archive without a warning, and `--latest` then failed.
+  The managers now decide for all groups, which costs them a read and a write of the head per upload. A list of the objects beyond the head would take 1,200 requests for a week of log, and would not stop an idle group.
 - A wrong target name in CMake linked the shared OpenSSL.
 
 ## Limits
@@ -56,6 +58,6 @@ One run each, by hand, with one group:
 - The number of groups must not change. A restore refuses a commit on a group that its base backup lacks, which no test reaches yet.
 - The simulation runs no SQL, and its store never tears or reorders a write.
 - Nothing shows an operator the ID of a past transaction, so a time is the usual target.
-- A cluster on old copies of its directories is detected only while it has the entry at the archive's head. Later it causes a gap and a new base backup. If the first history ran for only seconds after the copy, so that some heads did not advance, the archive can mix both.
+- A cluster on old copies of its directories is refused once the first history has written one managers' head after the copy. If that history ended earlier, after an upload of a group or between the managers' upload and their head, the archive can still mix both.
 - ID ranges are unique within one archive. Clusters that descend from one source through two archives can share one.
 - A forward jump of the manager primary's clock expires backups early.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/event_loop.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 
 namespace snapshard::archive {
@@ -21,6 +22,8 @@ struct ArchiveOptions {
   uint32_t group_incarnation = 0;  // Exceeds that of each removed group with the same number.
   // On a data node, returns the version of its BucketMap.
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };
+  // On a data node, returns the last HistoryId that its group has logged in this term, or 0.
+  std::function<HistoryId()> get_history_id;
 
   // Between two reads of an object that other members write.
   Duration GetPollInterval() const { return 5 * upload_interval; }

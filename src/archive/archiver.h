@@ -12,7 +12,8 @@ class Archiver {
   Archiver(NodeEnvironment& environment, ReplicatedLog& log, Manager* manager, ObjectStore& store,
            const ArchiveOptions& options)
       : archive_(store, environment.cluster_id, environment.node_id, options.group_incarnation),
-        uploader_(environment, log, archive_, options),
+        uploader_(environment, log, manager != nullptr ? &manager->GetState() : nullptr, archive_,
+                  options),
         backup_writer_(environment, log, manager != nullptr ? &manager->GetState() : nullptr,
                        uploader_, archive_, options) {
     if (manager != nullptr) manager->EnableRestoreBounds();

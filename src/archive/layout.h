@@ -9,6 +9,7 @@
 
 #include "archive/object_codec.h"
 #include "replication/replicated_log.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 
 namespace snapshard::archive {
@@ -32,9 +33,12 @@ struct LogHead {
   LogIndex last_index = 0;
   uint64_t last_checksum = 0;
   uint16_t member_index = 0;  // Of the writer.
+  // In the managers' head, the HistoryPosition of their state at the last upload.
+  HistoryId history_id = 0;
+  SnapshotVersion version = 0;
 
   bool operator==(const LogHead&) const = default;
-  SNAPSHARD_FIELDS(start_index, last_index, last_checksum, member_index)
+  SNAPSHARD_FIELDS(start_index, last_index, last_checksum, member_index, history_id, version)
 };
 
 struct LogObject {

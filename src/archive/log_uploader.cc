@@ -22,10 +22,12 @@ Counter gap_counter("archive_gaps_total",
 }  // namespace
 
 LogUploader::LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
-                         const GroupArchive& archive, const ArchiveOptions& options)
+                         const manager::ManagerState* manager_state, const GroupArchive& archive,
+                         const ArchiveOptions& options)
     : loop_(environment.loop),
       member_index_(environment.node_id.index),
       log_(log),
+      manager_state_(manager_state),
       archive_(archive),
       options_(options),
       sampler_([this] {
@@ -55,6 +57,12 @@ Task<Status> LogUploader::RunRound() {
   const LogIndex target_index = log_.GetBounds().committed_index;
   do {
     if (loop_.GetTime() >= next_poll_time_) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
+    const Result<bool> has_history = co_await CheckHistory();
+    if (!has_history.IsOk() || !*has_history) {
+      is_uploading_ = false;
+      stall_start_time_ = loop_.GetTime();
+      co_return has_history.GetStatus();
+    }
     const bool is_primary = log_.GetState() == MemberState::kPrimary;
     if (is_primary && !head_) StartLog();
     if (!head_) co_return Status();
@@ -76,6 +84,7 @@ Task<Status> LogUploader::RunRound() {
     if (head_->last_index >= bounds.committed_index) break;
     if (!is_uploading_) co_return Status();
     CO_RETURN_IF_ERROR(co_await UploadEntries());
+    if (manager_state_ != nullptr) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
   } while (head_->last_index < target_index);
   archived_time_ = start_time;
   stall_start_time_ = loop_.GetTime();
@@ -109,6 +118,25 @@ Task<Status> LogUploader::SynchronizeHead() {
   log_.HoldEntries(stored_head_ ? stored_head_->last_index : 0, options_.max_backlog_size);
   next_poll_time_ = loop_.GetTime() + options_.GetPollInterval();
   co_return Status();
+}
+
+Task<Result<bool>> LogUploader::CheckHistory() {
+  if (manager_state_ != nullptr) {
+    if (!head_ || manager_state_->MayContainPosition({head_->history_id, head_->version}))
+      co_return true;
+    if (log_.GetState() != MemberState::kPrimary) co_return false;
+    co_return MakeError(
+        sql_state::kDataCorrupted,
+        "the archive has another history of the managers; set a new archive_location");
+  }
+  if (options_.get_history_id() != archived_history_id_) {
+    const auto read_head = [this] {
+      return FindObject<LogHead>(archive_.GetStore(), archive_.GetManagerArchive().GetHeadKey());
+    };
+    CO_ASSIGN_OR_RETURN(const auto head, co_await AwaitBlockingCall(loop_, *worker_, read_head));
+    if (head) archived_history_id_ = head->history_id;
+  }
+  co_return archived_history_id_ != 0 && options_.get_history_id() == archived_history_id_;
 }
 
 Task<Status> LogUploader::CheckArchiveIsWritable() {
@@ -152,6 +180,10 @@ Task<Status> LogUploader::UploadEntries() {
                            : nullptr;
   auto read_entries = log_.PrepareRead(head_->last_index + 1, options_.object_size);
   LogHead head = *head_;
+  if (manager_state_ != nullptr) {
+    head.history_id = manager_state_->GetHistoryId();
+    head.version = manager_state_->GetVersion();
+  }
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [&]() -> Status {
     if (read_previous && head.last_checksum != 0) {
       ASSIGN_OR_RETURN(const auto previous, read_previous());

@@ -6,6 +6,7 @@
 #include "archive/archive_options.h"
 #include "archive/layout.h"
 #include "common/metrics.h"
+#include "manager/manager_state.h"
 
 namespace snapshard::archive {
 
@@ -14,7 +15,9 @@ namespace snapshard::archive {
 class LogUploader {
  public:
   // Requires: the loop has not run since `log` was opened, so that no held entry has been removed.
-  LogUploader(NodeEnvironment& environment, ReplicatedLog& log, const GroupArchive& archive,
+  // `manager_state` is null on a data node.
+  LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
+              const manager::ManagerState* manager_state, const GroupArchive& archive,
               const ArchiveOptions& options);
 
   const std::optional<LogHead>& GetHead() const { return head_; }
@@ -27,6 +30,8 @@ class LogUploader {
   Task<Status> RunRound();
   // Merges the stored head and this member's, in both directions.
   Task<Status> SynchronizeHead();
+  // Returns whether this member is known to have the history of the managers that is archived.
+  Task<Result<bool>> CheckHistory();
   // No standby can supply missing entries to a full archive, so that time is no stall.
   Task<Status> CheckArchiveIsWritable();
   void AdoptHead(const LogHead& stored_head);
@@ -38,11 +43,13 @@ class LogUploader {
   EventLoop& loop_;
   const uint16_t member_index_;
   ReplicatedLog& log_;
+  const manager::ManagerState* const manager_state_;
   const GroupArchive archive_;
   const ArchiveOptions options_;
   std::optional<LogHead> head_;
   std::optional<LogHead> stored_head_;  // As last read or written.
   uint64_t verified_checksum_ = 0;      // Of the last entry that this process has uploaded.
+  HistoryId archived_history_id_ = 0;   // On a data node, as last read from the managers' head.
   bool is_uploading_ = false;
   bool has_failed_ = false;
   TimePoint next_poll_time_ = loop_.GetTime();

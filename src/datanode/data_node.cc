@@ -48,6 +48,9 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 
   ReplicatedLog& GetLog() override { return *log_; }
   LogIndex GetAppliedIndex() const override { return state_->GetAppliedIndex(); }
+  HistoryId GetHistoryId() const override {
+    return state_->GetLoggedTerm() == log_->GetEpoch().term ? state_->GetHistoryId() : 0;
+  }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:

@@ -7,6 +7,7 @@
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "storage/key_value_store.h"
+#include "txn/history_position.h"
 #include "txn/shard_access.h"
 
 namespace snapshard {
@@ -28,6 +29,8 @@ class DataNode {
 
   virtual ReplicatedLog& GetLog() = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
+  // The last one that the group has logged in the current term, or 0.
+  virtual HistoryId GetHistoryId() const = 0;
   virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 

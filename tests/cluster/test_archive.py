@@ -259,6 +259,31 @@ def test_s3_archive_survives_a_hung_server_and_expires_backups(start_cluster, tm
         assert "SignatureDoesNotMatch" in archive.get_error("list")
 
 
+def test_old_copies_do_not_damage_the_archive(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location, archive_interval_ms=500)
+    source.connect().execute("CREATE TABLE items (id serial PRIMARY KEY, history int)")
+    archive.wait_until_archived()
+    source.run("down")
+    shutil.copytree(source.directory / "data", tmp_path / "copy")
+    insert = "INSERT INTO items (history) SELECT %s FROM generate_series(1, 10)"
+    source.run("up")
+    source.connect().execute(insert, [1])
+    archive.wait_until_archived()
+    source.destroy()
+
+    (tmp_path / "copy").rename(source.directory / "data")
+    source.run("up")
+    connection = source.connect()
+    manager_name = source.wait_for_primary()["name"]
+    wait_until(lambda: connection.execute(insert, [2])
+               and "cannot archive the log" in source.read_log(manager_name))
+    source.destroy()
+    archive.run("check")
+    with archive.restore(tmp_path / "restored", "--latest") as cluster:
+        assert cluster.connect().execute("SELECT history FROM items").fetchall() == [(1,)] * 10
+
+
 def test_restores_before_during_and_after_resizes(start_cluster, archive, tmp_path):
     source = start_cluster()
     enable_archive(source, archive.location)

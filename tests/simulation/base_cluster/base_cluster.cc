@@ -93,6 +93,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
                                                        GetFragmentDecoder(), options_.data_node));
     ClusterOptions node_options = options_;
+    node_options.archive.get_history_id =
+        std::bind_front(&DataNode::GetHistoryId, application->node.get());
     node_options.archive.get_map_version = [node = application->node.get()] {
       return node->GetReplicaReader().GetBucketMap().version;
     };

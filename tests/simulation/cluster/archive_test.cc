@@ -438,6 +438,49 @@ TEST(ArchiveTest, AReseededPrimaryCausesNoGapWhileTheArchiveIsFull) {
   EXPECT_EQ(run.ListDefects(), "");
 }
 
+// Copies all disks of a running cluster, and calls `continue_source`. Then starts a cluster on the
+// copies, which must not change the archive.
+void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
+  ClusterOptions copy_options = run.options;
+  ++copy_options.simulation.seed;
+  {
+    SimulatedCluster source(run.options);
+    WaitUntilRestorable(source, run);
+    source.simulation.RunFor(30s);
+    for (SimulatedNode& node : source.simulation.GetNodes()) {
+      const NodeId node_id = node.GetEnvironment().node_id;
+      if (node_id.role != NodeRole::kCoordinator)
+        copy_options.disk_images[node_id] = node.GetDisk().CreateImage();
+    }
+    continue_source(source);
+  }
+  auto expected_objects = run.store.objects;
+  SimulatedCluster copy(copy_options);
+  for (int count = 0; count < 200; ++count) {
+    CHECK_OK(copy.Run(0, UpdateAllRows(copy.GetCoordinator(0).GetClient(), copy.GetGroupCount())));
+    copy.simulation.RunFor(100ms);
+  }
+  for (const auto& [key, bytes] : run.store.objects)
+    ASSERT_TRUE(bytes == expected_objects[key]) << key;
+}
+
+TEST(ArchiveTest, OldCopiesDoNotContinueTheLogOfAnIdleGroup) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  CheckOldCopiesAreRefused(run, [](SimulatedCluster& source) { source.simulation.RunFor(5s); });
+}
+
+TEST(ArchiveTest, OldCopiesAreRefusedWithinAPollIntervalAndBeyondTheirBacklog) {
+  for (const Duration duration : {120ms, 170ms, 220ms, 2000ms}) {
+    ArchivedRun run(GetOptionsWithShortLogs());
+    run.options.archive.max_backlog_size = 8192;
+    CheckOldCopiesAreRefused(run, [&](SimulatedCluster& source) {
+      CHECK_OK(source.Run(
+          0, UpdateAllRows(source.GetCoordinator(0).GetClient(), source.GetGroupCount())));
+      source.simulation.RunFor(duration);
+    });
+  }
+}
+
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.
 TEST(ArchiveTest, RestoresTheRemovalOfStorageThatTheManagerHasForgotten) {
   ArchivedRun run(GetOptionsWithShortLogs());
