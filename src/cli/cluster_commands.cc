@@ -29,6 +29,18 @@ Result<FileDescriptor> LockConfig(const ClusterOptions& options) {
   return cluster::AcquireDirectoryLock(cluster::GetConfigFile(options.directory).parent_path());
 }
 
+Result<std::vector<NodeId>> SelectNodes(const ClusterOptions& options, const Config& config) {
+  ASSIGN_OR_RETURN(auto node_ids, SelectLocalNodes(config, options.host));
+  if (!options.first_group) return node_ids;
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return node_id.role != NodeRole::kData || node_id.group < *options.first_group;
+  });
+  if (!node_ids.empty()) return node_ids;
+  return MakeError(sql_state::kUndefinedObject,
+                   "{} has no member of a group from {} on for this host", config.file.string(),
+                   *options.first_group);
+}
+
 Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::string> hosts) {
   cluster::Topology topology = {.hosts = std::move(hosts),
                                 .manager_hosts = options.manager_hosts,
@@ -169,7 +181,7 @@ Status InitializeCluster(const ClusterOptions& options) {
 
 Status PrepareHost(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, options.host));
+  ASSIGN_OR_RETURN(const auto node_ids, SelectNodes(options, config));
   RETURN_IF_ERROR(PrepareNodes(config, node_ids));
   for (const NodeId node_id : node_ids) fmt::print("{}\n", node_id.GetName());
   return {};
@@ -182,7 +194,7 @@ Status StartCluster(const ClusterOptions& options) {
   }
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   RETURN_IF_ERROR(CheckCreationOptions(options, config));
-  ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, options.host));
+  ASSIGN_OR_RETURN(const auto node_ids, SelectNodes(options, config));
   if (options.is_new_cluster) RETURN_IF_ERROR(PrepareNodes(config, node_ids));
   RETURN_IF_ERROR(StartNodes(config, node_ids));
   if (options.host.empty()) return WaitAndReport(options, config);

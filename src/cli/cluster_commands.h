@@ -19,6 +19,7 @@ struct ClusterOptions {
   std::string host;
   std::optional<std::string> database_name;
   std::optional<int> group_count;
+  std::optional<int> first_group;
   int changed_group_count = 1;
   std::optional<int> max_rows_per_second;
   std::optional<int> drain_ms;

@@ -113,11 +113,16 @@ ClusterCommand AddCommand(CLI::App& parent, const std::string& name, const std::
 
 void AddLifecycleCommands(CLI::App& app) {
   const std::string host_description = "This machine's name in the configuration";
+  const std::string first_group_description =
+      "Only the members of the data groups from this one on";
+  const CLI::Range first_group_range(1, cluster::kMaxGroupCount - 1);
   AddCommand(app, "up", "Create a local cluster, or start the stopped nodes of this machine",
              StartCluster)
       .AddCreationOptions()
       .AddTimeout()
       .AddOption("--host", &ClusterOptions::host, host_description)
+      .AddOption("--first-group", &ClusterOptions::first_group, first_group_description,
+                 first_group_range)
       .AddFlag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
   AddCommand(app, "down", "Stop the nodes of this machine, and keep their data", StopCluster);
   AddCommand(app, "start", "Start one node of this machine", StartNode).AddNodeName();
@@ -134,6 +139,8 @@ void AddLifecycleCommands(CLI::App& app) {
       .AddCreationOptions();
   AddCommand(app, "prepare", "Create this machine's data directories for a new cluster",
              PrepareHost)
+      .AddOption("--first-group", &ClusterOptions::first_group, first_group_description,
+                 first_group_range)
       .AddOption("--host", &ClusterOptions::host, host_description);
 }
 

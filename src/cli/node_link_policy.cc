@@ -4,6 +4,16 @@
 #include "sql/types/time_zone_database.h"
 
 namespace snapshard::cli {
+namespace {
+
+Status CheckGeneration(NodeId node_id, uint32_t generation, uint32_t min_generation) {
+  if (generation >= min_generation) return {};
+  return MakeError(sql_state::kConfigFileError,
+                   "{} has been replaced or removed: it has generation {}; expected {}",
+                   node_id.GetName(), generation, min_generation);
+}
+
+}  // namespace
 
 NodeLinkPolicy::NodeLinkPolicy(const SharedConfig& config, NodeId node_id,
                                Function<void(const Status&)> stop_node)
@@ -56,13 +66,7 @@ Status NodeLinkPolicy::CheckPeer(NodeId peer, const ProcessDescription& process)
                      "{} is configured with {} data groups, and {} with {}", peer.GetName(),
                      process.group_count, node_id_.GetName(), process_.group_count);
   }
-  const auto check_generation = [](NodeId node_id, uint32_t generation, uint32_t min) -> Status {
-    if (generation >= min) return {};
-    return MakeError(sql_state::kConfigFileError,
-                     "{} has been replaced or removed: it has generation {}; expected {}",
-                     node_id.GetName(), generation, min);
-  };
-  if (Status status = check_generation(node_id_, process_.generation, process.peer_generation);
+  if (Status status = CheckGeneration(node_id_, process_.generation, process.peer_generation);
       !status.IsOk()) {
     stop_node_(status);
     return status;
@@ -73,7 +77,13 @@ Status NodeLinkPolicy::CheckPeer(NodeId peer, const ProcessDescription& process)
     newer_nodes_[peer] = {
         .host = process.host, .port = process.port, .generation = process.generation};
   }
-  return check_generation(peer, process.generation, node.generation);
+  return CheckGeneration(peer, process.generation, node.generation);
+}
+
+void NodeLinkPolicy::StopNodeIfRemoved() {
+  const Status status =
+      CheckGeneration(node_id_, process_.generation, GetPeerConfig(node_id_).generation);
+  if (!status.IsOk()) stop_node_(status);
 }
 
 bool NodeLinkPolicy::RequiresEncryption(NodeId peer) const {

@@ -20,6 +20,8 @@ class NodeLinkPolicy final : public LinkPolicy {
   bool IsOnSameHost(NodeId peer) const { return GetPeerConfig(peer).host == process_.host; }
 
   void SetClusterKeys(std::vector<std::string> keys);
+  // Calls `stop_node` if the configuration requires a higher generation of this node.
+  void StopNodeIfRemoved();
 
   std::vector<std::string> GetClusterKeys() const override;
   ProcessDescription DescribeProcess(NodeId peer) const override;

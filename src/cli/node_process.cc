@@ -204,6 +204,8 @@ class NodeProcess {
     RETURN_IF_ERROR(role_->ApplyConfig(config));
     link_policy_.SetClusterKeys(std::move(cluster_keys));
     config_.Set(std::move(config));
+    // The last member of a removed group has no peer left that could refuse it.
+    if (node_id_.role == NodeRole::kData) link_policy_.StopNodeIfRemoved();
     LogInfo("reloaded the configuration");
     StartResolvingHosts();
     return {};

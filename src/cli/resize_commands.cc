@@ -160,9 +160,11 @@ Status AddGroups(const ClusterOptions& options) {
   if (IsLocalCluster(config)) return RunResize(options, config, config.GetGroupCount());
   fmt::print(
       "Copy {} to every host, and run `snapshard cluster reload` there. Then run:\n"
-      "  snapshard cluster up --dir DIRECTORY --host HOST --create   on each of {}\n"
+      "  snapshard cluster up --dir DIRECTORY --host HOST --create --first-group {}   on each of "
+      "{}\n"
       "  snapshard cluster resize --dir DIRECTORY --groups {}\n",
-      config.file.string(), fmt::join(options.hosts, ", "), config.GetGroupCount());
+      config.file.string(), config.GetGroupCount() - options.changed_group_count,
+      fmt::join(options.hosts, ", "), config.GetGroupCount());
   return {};
 }
 
@@ -192,7 +194,9 @@ Status CancelResize(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ResizeClient client(config, std::chrono::seconds(options.timeout_s));
   ASSIGN_OR_RETURN(ResizeStatus status, client.SendRequest({}));
-  if (!status.layout.IsInPhase(ResizePhase::kCancelled)) {
+  const bool has_unused_groups =
+      !status.layout.resize && config.GetGroupCount() > status.layout.map.group_count;
+  if (!has_unused_groups && !status.layout.IsInPhase(ResizePhase::kCancelled)) {
     const GroupId group_count = status.layout.map.group_count;
     do {
       ASSIGN_OR_RETURN(

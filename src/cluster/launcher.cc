@@ -10,6 +10,7 @@
 #include "cluster/files.h"
 #include "cluster/node_status.h"
 #include "cluster/process.h"
+#include "files/system_file_system.h"
 #include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
@@ -156,6 +157,22 @@ Status CheckProcessesAreKnown(const Config& config) {
   return {};
 }
 
+// Sends SIGHUP to the data nodes of this machine that `config` lacks.
+Status SignalRemovedMembers(const Config& config) {
+  const Path directory = config.ResolvePath(config.data_directory);
+  if (!DoesFileExist(directory)) return {};
+  ASSIGN_OR_RETURN(const auto names, GetSystemFileSystem().ListDirectory(directory));
+  std::vector<NodeId> members;
+  for (const std::string& name : names) {
+    const Result<NodeId> node_id = ParseNodeName(name);
+    if (node_id.IsOk() && node_id->role == NodeRole::kData && !config.nodes.contains(*node_id))
+      members.push_back(*node_id);
+  }
+  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, members));
+  for (const Process& process : processes) RETURN_IF_ERROR(process.SendSignal(SIGHUP));
+  return {};
+}
+
 Status CheckReload(const Config& config, NodeId node_id, const NodeStatus& previous_status) {
   NodeStatus status;
   // A node that does not answer may be starting or paused, and handles the signal afterwards.
@@ -235,6 +252,7 @@ Status StopAllNodes(const Config& config) {
 }
 
 Result<size_t> ReloadLocalNodes(const Config& config, std::vector<NodeId> node_ids) {
+  RETURN_IF_ERROR(SignalRemovedMembers(config));
   std::erase_if(node_ids, [&](NodeId node_id) { return !FindNodeProcess(config, node_id); });
   const ClusterStatus previous_status = QueryStatus(config, node_ids);
   ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, node_ids));

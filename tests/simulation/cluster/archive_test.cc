@@ -447,6 +447,9 @@ void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)
     SimulatedCluster source(run.options);
     WaitUntilRestorable(source, run);
     source.simulation.RunFor(30s);
+    const auto read_head = [&] { return run.store.objects.at(run.archive.GetHeadKey()); };
+    const std::string previous_head = read_head();
+    CHECK(source.simulation.RunUntil([&] { return read_head() != previous_head; }, 10s));
     for (SimulatedNode& node : source.simulation.GetNodes()) {
       const NodeId node_id = node.GetEnvironment().node_id;
       if (node_id.role != NodeRole::kCoordinator)
@@ -465,20 +468,22 @@ void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)
 }
 
 TEST(ArchiveTest, OldCopiesDoNotContinueTheLogOfAnIdleGroup) {
-  ArchivedRun run(GetOptionsWithShortLogs());
-  CheckOldCopiesAreRefused(run, [](SimulatedCluster& source) { source.simulation.RunFor(5s); });
+  for (const Duration duration : {900ms, 5000ms}) {  // Below and above the poll interval.
+    ArchivedRun run(GetOptionsWithShortLogs());
+    run.options.archive.upload_interval = 500ms;
+    CheckOldCopiesAreRefused(run,
+                             [&](SimulatedCluster& source) { source.simulation.RunFor(duration); });
+  }
 }
 
-TEST(ArchiveTest, OldCopiesAreRefusedWithinAPollIntervalAndBeyondTheirBacklog) {
-  for (const Duration duration : {120ms, 170ms, 220ms, 2000ms}) {
-    ArchivedRun run(GetOptionsWithShortLogs());
-    run.options.archive.max_backlog_size = 8192;
-    CheckOldCopiesAreRefused(run, [&](SimulatedCluster& source) {
-      CHECK_OK(source.Run(
-          0, UpdateAllRows(source.GetCoordinator(0).GetClient(), source.GetGroupCount())));
-      source.simulation.RunFor(duration);
-    });
-  }
+TEST(ArchiveTest, OldCopiesCauseNoGapBeyondTheirBacklog) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  run.options.archive.max_backlog_size = 8192;
+  CheckOldCopiesAreRefused(run, [](SimulatedCluster& source) {
+    CHECK_OK(
+        source.Run(0, UpdateAllRows(source.GetCoordinator(0).GetClient(), source.GetGroupCount())));
+    source.simulation.RunFor(200ms);
+  });
 }
 
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.
