@@ -1,12 +1,11 @@
 """A coordinator that crashes during the commit of its first NOTIFY loses it, and no listener is told.
 
-Open: see docs/known-issues.md.
 Severity: promise
 Trigger: rare fault
 Promise: Q1
 Expected: the listener gets the notification or is disconnected, as in the control, where the coordinator has published before.
 Got: the transaction commits, and the listener receives nothing.
-Cause: notifications are not part of the commit record, and a listener's coordinator watches only links that have carried one.
+Cause: notifications are not part of the commit record, and a listener's coordinator watched only links that had carried one.
 """
 
 import select

@@ -123,6 +123,32 @@ void SessionDirectory::PublishNotifications(const SessionRequest& request) {
     });
 }
 
+void SessionDirectory::StartMonitoringPeers() {
+  if (monitor_timer_ != nullptr) return;
+  monitor_timer_ = GetLoop().CreateTimer([this] { ConnectPeerMonitors(); });
+  ConnectPeerMonitors();
+}
+
+void SessionDirectory::ConnectPeerMonitors() {
+  constexpr Duration kReconnectionInterval = std::chrono::milliseconds(250);
+  for (const uint16_t index : options_.get_coordinator_indexes()) {
+    if (index == environment_.node_id.index) continue;
+    PeerMonitor& peer = peer_monitors_[index];
+    if (peer.exchange != nullptr) continue;
+    peer.exchange =
+        std::make_unique<Exchange>([this, &peer](std::optional<std::string_view> reply) {
+          if (std::exchange(peer.is_reachable, reply.has_value()) == !reply)
+            handle_request_({.kind = SessionRequest::Kind::kNotify});
+          if (!reply) peer.exchange = nullptr;
+        });
+    peer.exchange->link = environment_.network.Connect(
+        {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
+    // Without a role, this request has no effect and an empty reply.
+    peer.exchange->link->Send(SessionRequest{.kind = SessionRequest::Kind::kGetSnapshot});
+  }
+  monitor_timer_->Start(kReconnectionInterval);
+}
+
 // The caller adds one empty reply after it has sent all requests.
 uint64_t SessionDirectory::StartCall(Function<void(SessionReply)> on_reply) {
   calls_.emplace(next_id_, Call{.missing_reply_count = 1, .on_reply = std::move(on_reply)});

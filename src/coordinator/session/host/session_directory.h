@@ -147,6 +147,9 @@ class SessionDirectory {
   // Every loop receives the requests of this one in order, and at most once. A coordinator that may
   // have missed some gets a kNotify request without notifications.
   void PublishNotifications(const SessionRequest& request);
+  // From now on, this loop gets such a request whenever another coordinator becomes unreachable or
+  // reachable again: it may have committed a notification without publishing it.
+  void StartMonitoringPeers();
 
  private:
   class Exchange;
@@ -163,6 +166,12 @@ class SessionDirectory {
     size_t unanswered_size = 0;  // Their sum.
   };
 
+  struct PeerMonitor {
+    std::unique_ptr<Exchange> exchange;
+    std::optional<bool> is_reachable;
+  };
+
+  void ConnectPeerMonitors();
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
   void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
   void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
@@ -178,6 +187,8 @@ class SessionDirectory {
   std::map<uint64_t, Call> calls_;
   std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
   std::map<uint16_t, NotificationLink> notification_links_;  // By coordinator index.
+  std::map<uint16_t, PeerMonitor> peer_monitors_;
+  std::unique_ptr<Timer> monitor_timer_;
   StatementStatistics statement_statistics_;
   uint64_t next_id_ = 0;
 };

@@ -21,6 +21,7 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
     if (kind == kNotify && sent_notifications.emplace(channel, payload).second)
       request.notifications.push_back({channel, payload});
   }
+  if (!channels_.empty()) state_.host.GetDirectory().StartMonitoringPeers();
   if (!request.notifications.empty()) state_.host.GetDirectory().PublishNotifications(request);
 }
 
