@@ -22,6 +22,13 @@ For the manager primary it took 1.57 and 0.82 s; some of the pauses missed the m
 It was not adopted, because the first pause of 1.1 s then causes a failover, which aborts the group's open transactions.
 `tests/regressions/links/short_pauses_disable_forwarding.py` requires that they survive it. No timeout can meet both that and the aim of 1 s.
 
+## A timeout that follows the load
+
+[At peak](failures-at-peak.md), 1.4 s left too little of the 2 s: the slowest transactions took 2.2 and 2.3 s. The longest scheduling stall on those 31 machines in 27 minutes was 141 ms.
+`SilenceTimeout` is now 0.9 s while a primary sends over 100 appends a second and has had no stall of 0.4 s for 5 minutes, and otherwise 1.4 s.
+A lightly loaded group thus survives the pauses of 1.1 s, and heartbeats cost no more. The cost is that the first pause of 0.9 to 1.4 s of a busy primary causes a failover.
+In the simulator, a busy data primary's outage fell from 1.46 to 0.94 s, and the manager primary's from 1.55 to 1.01 s.
+
 ## Successors
 
 Member 1 always campaigned first, so one neighbour took all primaries of a failed host. Member 2 is now first in every second group of a host.
@@ -34,5 +41,13 @@ The expiry of a blocking coordinator's session after 0.7 s, which had an open fa
 ## A report whose coordinator pauses
 
 A snapshot younger than 5 s is not pinned yet, so it lapses when the session expires. Holding the expired session's horizon would keep every version in memory.
-The expiry could instead pin the whole range from that horizon to the current version, with the current `xmax`. That extends the stored `PinnedSnapshot`, and makes
-every coordinator crash write history for 60 s. It has not been built.
+
+| Option | Assessment |
+|---|---|
+| Each loop pins its 8 oldest snapshots after 0.5 s | Drafted. It misses a report that has just begun |
+| **The expiry pins the range from the horizon to the current version** | Complete. Data nodes then write history for up to 60 s, as for any long report, so it is skipped if the link closed without a silence: that process has died |
+
+The first version skipped the range after any closed link, and its test failed: the manager's end of a silent link times out just before the session expires.
+
+After a crash, an importer needs the snapshot's list. An identifier that contains the list would be up to 40 KB long, and need a signature and a check of the managers' history.
+So `pg_export_snapshot()` stores a copy in its manager session, at the cost of one log entry, and an importer takes the pin over.

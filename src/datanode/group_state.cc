@@ -18,13 +18,9 @@ constexpr size_t kMaxFlushedPrepareSize = size_t{32} << 20;
 // At this count, the older half of Progress::reported_aborts is dropped.
 constexpr size_t kMaxReportedAbortCount = 8192;
 
-bool ContainsVersion(const std::vector<PinnedSnapshot>& snapshots, SnapshotVersion version) {
-  return std::ranges::binary_search(snapshots, version, {}, &PinnedSnapshot::version);
-}
-
 bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
   return std::ranges::any_of(current.pinned_snapshots, [&](const PinnedSnapshot& snapshot) {
-    return !ContainsVersion(next.pinned_snapshots, snapshot.version);
+    return !next.ContainsVersions(snapshot);
   });
 }
 
@@ -194,7 +190,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
   if (record.retention.horizon < progress_.retention.horizon) return;
   Retention retention{.horizon = record.retention.horizon};
   for (const PinnedSnapshot& snapshot : record.retention.pinned_snapshots) {
-    if (snapshot.version < retention.horizon && IsRetained(snapshot.version)) {
+    if (snapshot.version < retention.horizon && progress_.retention.ContainsVersions(snapshot)) {
       retention.pinned_snapshots.push_back(snapshot);
     }
   }

@@ -12,6 +12,28 @@ namespace snapshard::manager {
 using session_protocol::Commit;
 using session_protocol::RejectionReason;
 
+namespace {
+
+// Beyond this size, a session's latest exports are not stored.
+constexpr size_t kMaxExportedSize = size_t{1} << 20;
+constexpr size_t kMinExportedSize = 1024;  // It bounds their number.
+
+void UpdateExportedSnapshots(const Batch& batch, Session& session) {
+  auto& snapshots = session.exported_snapshots;
+  for (const ExportedSnapshot& snapshot : batch.exported_snapshots) {
+    if (std::ranges::count(snapshots, snapshot.transaction_id, &ExportedSnapshot::transaction_id) == 0)
+      snapshots.push_back(snapshot);
+  }
+  size_t size = 0;
+  std::erase_if(snapshots, [&](const ExportedSnapshot& snapshot) {
+    if (!session.retention.ContainsVersions(snapshot.pin)) return true;
+    size += kMinExportedSize + snapshot.bytes.size();
+    return size > kMaxExportedSize;
+  });
+}
+
+}  // namespace
+
 struct ManagerState::Step {
   SnapshotVersion version = 0;  // The version that the step yields, if it yields one.
   Delta delta;
@@ -55,9 +77,13 @@ void ManagerState::Apply(const OpenSession& command, Step& step) {
       continue;
     }
     // The reports of a proxy that lost its session are still running.
-    if (is_same_proxy) session.retention.pinned_snapshots = earlier.retention.pinned_snapshots;
+    if (!is_same_proxy) earlier.retention.pinned_snapshots.clear();
     Apply(ExpireSession{session_id}, step);
-    entry = sessions_.erase(entry);
+    if (is_same_proxy) {
+      session.retention.pinned_snapshots = earlier.retention.pinned_snapshots;
+      session.exported_snapshots = std::exchange(earlier.exported_snapshots, {});
+    }
+    entry = earlier.exported_snapshots.empty() ? sessions_.erase(entry) : std::next(entry);
   }
   step.result.opened_session_ids.back() = next_session_id_;
   sessions_.emplace(next_session_id_++, std::move(session));
@@ -108,12 +134,21 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
     });
   }
   if (batch.retention) UpdateRetention(*batch.retention, session.retention);
+  if (batch.retention || !batch.exported_snapshots.empty()) UpdateExportedSnapshots(batch, session);
 }
 
 void ManagerState::Apply(const ExpireSession& command, Step& step) {
   const auto entry = sessions_.find(command.session_id);
   if (entry == sessions_.end()) return;
-  entry->second.is_expired = true;
+  Session& session = entry->second;
+  Retention& retention = session.retention;
+  if (!session.is_expired && command.pins_recent_snapshots)
+    retention.AddPin({retention.horizon, xmax_, version_ - retention.horizon});
+  for (ExportedSnapshot& snapshot : session.exported_snapshots) {
+    snapshot.is_orphaned = true;
+    retention.AddPin(snapshot.pin);
+  }
+  session.is_expired = true;
   UpdateLocks(step,
               [&](const auto& context) { locks_.RemoveSession(command.session_id, context); });
   for (const TransactionId id : in_flight_.ListOwnedIds(command.session_id)) {
@@ -275,16 +310,16 @@ void ManagerState::UpdateLocks(const Step& step,
 }
 
 void ManagerState::UpdateRetention(const Retention& report, Retention& retention) const {
-  std::vector<PinnedSnapshot> pinned_snapshots;
+  Retention next{.horizon = std::clamp(report.horizon, retention.horizon, version_)};
   for (const PinnedSnapshot& snapshot : report.pinned_snapshots) {
     // Any other snapshot has lapsed: some of its row versions may be gone.
-    if (snapshot.version >= retention.horizon ||
-        std::ranges::binary_search(retention.pinned_snapshots, snapshot)) {
-      pinned_snapshots.push_back(snapshot);
-    }
+    if (retention.ContainsVersions(snapshot) || ComputeRetention().ContainsVersions(snapshot)) next.AddPin(snapshot);
   }
-  retention.pinned_snapshots = std::move(pinned_snapshots);
-  retention.horizon = std::clamp(report.horizon, retention.horizon, version_);
+  // The proxy can still use unpinned snapshots from before the expiry of its previous session.
+  for (const PinnedSnapshot& range : retention.pinned_snapshots) {
+    if (range.version < next.horizon && range.GetLastVersion() >= report.horizon) next.AddPin(range);
+  }
+  retention = std::move(next);
 }
 
 bool ManagerState::IsSkipped(TransactionId transaction_id) const {

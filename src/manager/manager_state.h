@@ -25,6 +25,7 @@ struct Session {
   uint64_t last_sequence = 0;
   std::deque<BatchResult> recent_results;  // Up to last_sequence; for batches that are resent.
   Retention retention;
+  std::vector<ExportedSnapshot> exported_snapshots;  // Oldest first. `retention` contains them.
 
   const BatchResult* FindResult(uint64_t sequence) const {
     const uint64_t age = last_sequence - sequence;
@@ -32,6 +33,7 @@ struct Session {
   }
 
   SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, recent_results, retention)
+  SNAPSHARD_ADDED_FIELDS(exported_snapshots)
 };
 
 // Positions in the log of a data group.

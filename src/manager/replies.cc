@@ -36,6 +36,14 @@ Result<session_protocol::Reply> BuildBatchReply(const session_protocol::SubmitBa
   for (const TransactionId id : request.outcome_queries) {
     ASSIGN_OR_RETURN(reply.outcomes.emplace_back(), store.FindOutcome(id));
   }
+  if (!request.export_queries.empty()) {
+    for (const auto& [session_id, exporter] : store.GetState().GetSessions()) {
+      for (const ExportedSnapshot& snapshot : exporter.exported_snapshots) {
+        if (std::ranges::count(request.export_queries, snapshot.transaction_id) > 0)
+          reply.exported_snapshots.push_back(snapshot);
+      }
+    }
+  }
   reply.update = BuildStateUpdate(store, sent_version);
   return reply;
 }

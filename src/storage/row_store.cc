@@ -321,9 +321,9 @@ Status RowStore::AddSupersededVersions(std::span<const CommittedWrite> writes,
   const std::string_view key = writes.front().write.key;
   std::string buffer;
   RowVersion previous;
-  // Later snapshots have no lower xmax.
+  const TransactionId max_xmax = std::ranges::max(pinned_snapshots, {}, &PinnedSnapshot::xmax).xmax;
   if (writes.front().write.MayReplaceRowBelow(writes.front().GetWriteSet().transaction_id,
-                                              pinned_snapshots.back().xmax)) {
+                                              max_xmax)) {
     ASSIGN_OR_RETURN(previous, ReadNewest(key, ReadMode::kBlocking, buffer));
   }
   std::string history;

@@ -22,6 +22,7 @@
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
 #include "txn/history_position.h"
+#include "txn/exported_snapshot.h"
 #include "txn/identifiers.h"
 #include "txn/lock_protocol.h"
 #include "txn/retention.h"
@@ -118,10 +119,11 @@ struct Batch {
   std::vector<LockOperation> lock_operations;  // They take effect after the commits.
   std::vector<SequenceOperation> sequence_operations;
   TransactionId min_xmax = kInvalidTransactionId;  // After the begins, all lower IDs are skipped.
+  std::vector<ExportedSnapshot> exported_snapshots;
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax)
+  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax, exported_snapshots)
 };
 
 struct Route {
@@ -138,8 +140,9 @@ struct SubmitBatch {
   SnapshotVersion known_version = 0;  // The latest version in the proxy's mirror.
   std::vector<TransactionId> outcome_queries;
   std::vector<Route> unreachable_routes;
+  std::vector<TransactionId> export_queries;
 
-  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes)
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries)
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.
@@ -234,8 +237,9 @@ struct BatchApplied {
   StateUpdate update;
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
   TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
+  std::vector<ExportedSnapshot> exported_snapshots;  // Those of `export_queries` that exist.
 
-  SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id)
+  SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id, exported_snapshots)
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.

@@ -15,6 +15,7 @@
 #include "common/task.h"
 #include "txn/bucket_map.h"
 #include "txn/catalog_image.h"
+#include "txn/exported_snapshot.h"
 #include "txn/global_lock.h"
 #include "txn/group_activity.h"
 #include "txn/identifiers.h"
@@ -180,8 +181,8 @@ class Transaction {
   // checks that must also see rows committed since the transaction began. Later requests with
   // NOWAIT or SKIP LOCKED ignore the locks of those commits.
   virtual Task<Status> TakeLatestSnapshot() = 0;
-  // Replaces the snapshot by an older one with the same catalog, which another transaction keeps
-  // from cleanup. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.
+  // Replaces the snapshot by an older one with the same catalog, which another transaction has kept
+  // from cleanup so far. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.
   virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
@@ -283,6 +284,12 @@ class TransactionService {
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual GroupId GetCachedGroupCount() const = 0;
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
+  // Stores a copy at the manager, for as long as this loop retains the snapshot, and for 60 s after
+  // its failure.
+  virtual Task<Status> StoreExportedSnapshot(ExportedSnapshot /*snapshot*/) { co_return Status(); }
+  virtual Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId /*transaction_id*/) {
+    co_return std::optional<ExportedSnapshot>();
+  }
   // Makes the manager issue no further ID below `end_id`. Those that it has issued remain usable.
   virtual Task<Status> SkipIds(TransactionId end_id) = 0;
   // The end of the last skipped range, at least as recent as every result of GetOutcome().

@@ -7,6 +7,6 @@
 - Got: "terminating connection because the coordinator was paused for over 25 s", in 2 of 2 runs. The report survives the same pause of another coordinator.
 - Cause: `SessionServer::EndSessionsAfterPauses` ends every session, so that no abandoned request runs late. It does not exempt read-only transactions.
 
-No fix was made. An exemption alone would not suffice: the report's snapshot must also stay valid while its coordinator is silent.
+Fixed: an open read-only transaction is exempt, and the session's expiry [pins its recent snapshots](../../failover-timing.md#a-report-whose-coordinator-pauses).
 
-Test: `tests/regressions/transactions/report_fails_after_pause_of_its_coordinator.py`, which is expected to fail.
+Test: `tests/regressions/transactions/report_fails_after_pause_of_its_coordinator.py`, and `ReportSurvivalTest`.

@@ -72,6 +72,7 @@ struct ManagerProxy::PendingBatch {
   bool is_answered = false;
   session_protocol::BatchResult result;
   std::vector<std::optional<TransactionOutcome>> outcomes;
+  std::vector<ExportedSnapshot> exported_snapshots;
   std::shared_ptr<const SharedSnapshot> shared_snapshot;
 };
 
@@ -317,6 +318,29 @@ Task<Status> ManagerProxy::WaitUntilFinished(TransactionId transaction_id, Prede
   co_return Status();
 }
 
+Task<Status> ManagerProxy::StoreExportedSnapshot(ExportedSnapshot snapshot) {
+  BatchAwaiter batch(loop_, AddItem(2 * kItemSize + snapshot.bytes.size()));
+  batch->request.batch.exported_snapshots.push_back(std::move(snapshot));
+  RequestBatch();
+  co_return co_await batch.Wait();
+}
+
+Task<Result<std::optional<ExportedSnapshot>>> ManagerProxy::FindExportedSnapshot(TransactionId transaction_id) {
+  BatchAwaiter batch(loop_, AddItem(kItemSize));
+  batch->request.export_queries.push_back(transaction_id);
+  RequestBatch();
+  CO_RETURN_IF_ERROR(co_await batch.Wait());
+  const auto& snapshots = batch->exported_snapshots;
+  const auto snapshot = std::ranges::find(snapshots, transaction_id, &ExportedSnapshot::transaction_id);
+  co_return snapshot == snapshots.end() ? std::nullopt : std::optional(*snapshot);
+}
+
+void ManagerProxy::PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user) {
+  snapshots_.PinImportedSnapshot(pin, std::move(user));
+  is_report_due_ = true;
+  RequestBatch();
+}
+
 Task<Status> ManagerProxy::SkipIds(TransactionId end_id) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   batch->request.batch.min_xmax = std::max(batch->request.batch.min_xmax, end_id);
@@ -512,6 +536,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.is_answered = true;
   batch.result = std::move(reply.result);
   batch.outcomes = std::move(reply.outcomes);
+  batch.exported_snapshots = std::move(reply.exported_snapshots);
   skipped_end_id_ = reply.skipped_end_id;
   outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
   if (outcome_watches_.HasUndecided()) RequestBatch();

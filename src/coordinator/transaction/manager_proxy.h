@@ -94,6 +94,10 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Status> WaitForPredecessor(TransactionId transaction_id, Duration lock_timeout);
   // Returns once the mirror shows the transaction as finished, with either outcome.
   Task<Status> WaitUntilFinished(TransactionId transaction_id, PredecessorWait wait);
+  Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot);
+  Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId transaction_id);
+  // The next batch pins the snapshot, which stays pinned while `user` exists.
+  void PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user);
   Task<Status> SkipIds(TransactionId end_id);
   TransactionId GetSkippedEndId() const { return skipped_end_id_; }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);

@@ -40,6 +40,11 @@ std::shared_ptr<const BucketMap> SnapshotCache::ShareBucketMap(SnapshotVersion v
   return {layout_, map != nullptr ? map : &layout_->map};
 }
 
+void SnapshotCache::PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user) {
+  std::erase_if(imported_pins_, [](const auto& entry) { return entry.second.expired(); });
+  imported_pins_.emplace_back(pin, std::move(user));
+}
+
 Retention SnapshotCache::ComputeRetention(TimePoint now) const {
   Retention retention{.horizon = GetLatest().GetVersion()};
   for (const SharedSnapshot& shared : in_use_) {
@@ -48,6 +53,9 @@ Retention SnapshotCache::ComputeRetention(TimePoint now) const {
       break;
     }
     retention.pinned_snapshots.push_back({shared.snapshot.GetVersion(), shared.snapshot.GetXmax()});
+  }
+  for (const auto& [pin, user] : imported_pins_) {
+    if (!user.expired()) retention.AddPin(pin);
   }
   return retention;
 }

@@ -56,6 +56,8 @@ class SnapshotCache {
   // Requires: deltas start right after the latest version, and a snapshot is not below it.
   void Update(const std::variant<DeltaRange, Snapshot>& update, const CatalogDelta* catalog);
   std::shared_ptr<const SharedSnapshot> ShareLatest(TimePoint now);
+  // Pins a snapshot of another transaction while `user` exists.
+  void PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user);
   // Pins the snapshots that have been in use for long, so that the horizon can pass them.
   Retention ComputeRetention(TimePoint now) const;
 
@@ -65,6 +67,7 @@ class SnapshotCache {
   std::shared_ptr<const CatalogImage> catalog_ = std::make_shared<CatalogImage>();
   // Oldest first.
   boost::intrusive::list<SharedSnapshot, boost::intrusive::constant_time_size<false>> in_use_;
+  std::vector<std::pair<PinnedSnapshot, std::weak_ptr<const RetainedSnapshot>>> imported_pins_;
 };
 
 }  // namespace snapshard::coordinator

@@ -1,6 +1,5 @@
 """A read-only report fails after a 30 s pause of its own coordinator.
 
-Open: see docs/known-issues.md.
 Severity: needless failure
 Trigger: rare fault
 Promise: none; G7 covers only manager and data failovers

@@ -123,6 +123,7 @@ Task<Result<std::vector<sql::Row>>> SessionState::ReadView(
 }
 
 void SessionState::BeginStatement() {
+  if (!deferred_termination_.IsOk()) [[unlikely]] TerminateAfterReport(std::exchange(deferred_termination_, {}).GetError());
   is_in_request_ = true;
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();
@@ -178,6 +179,11 @@ void SessionState::Terminate(const Error& reason) {
   }
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kFatal, reason);
   Close();
+}
+
+void SessionState::TerminateAfterReport(const Error& reason) {
+  if (!block.IsReadOnlyThroughout()) return Terminate(reason);
+  deferred_termination_ = reason;
 }
 
 void SessionState::Close() {

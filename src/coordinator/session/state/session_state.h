@@ -94,6 +94,8 @@ class SessionState final : public sql::FunctionHost,
   void EndRequest();
   // Sends `reason` as a FATAL error and calls Close().
   void Terminate(const Error& reason);
+  // As Terminate(), but an open read-only transaction continues. The session then ends at the first statement after that transaction.
+  void TerminateAfterReport(const Error& reason);
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();
 
@@ -164,6 +166,7 @@ class SessionState final : public sql::FunctionHost,
   bool is_in_statement_ = false;
   bool is_in_request_ = false;
   Status cancel_reason_;
+  Status deferred_termination_;
   Deadline statement_deadline_;
   Deadline client_deadline_;
 };

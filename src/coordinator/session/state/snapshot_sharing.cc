@@ -18,6 +18,27 @@ Status CheckHasOneSnapshot(const TransactionBlock& block) {
                    "REPEATABLE READ");
 }
 
+// Asks the exporter, and the manager if the exporter's coordinator has failed.
+Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session, std::string_view identifier) {
+  int32_t process_id = 0;
+  TransactionId transaction_id = kInvalidTransactionId;
+  const char* end = identifier.data() + identifier.size();
+  const char* separator = std::from_chars(identifier.data(), end, process_id).ptr;
+  if (separator != end) std::from_chars(separator + 1, end, transaction_id);
+  std::optional<SessionSnapshot> snapshot;
+  if (FormatIdentifier(process_id, transaction_id) != identifier) co_return snapshot;
+
+  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
+  if (reply.snapshot && reply.snapshot->transaction_id == transaction_id) co_return reply.snapshot;
+  CO_ASSIGN_OR_RETURN(auto stored, co_await session.interrupter.RunInterruptibly(session.host.GetTransactionService().FindExportedSnapshot(transaction_id)));
+  const sql::RoleDefinition* role = session.GetCatalog().FindRole(session.GetAccessContext().role);
+  if (stored && stored->process_id == process_id && (stored->is_orphaned || !reply.unreachable_coordinators.empty()) &&
+      ((role != nullptr && role->id == stored->login_role_id) || sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext()))) {
+    snapshot = SessionSnapshot{transaction_id, stored->catalog_version, std::move(stored->bytes)};
+  }
+  co_return snapshot;
+}
+
 }  // namespace
 
 Result<std::string> ExportSnapshot(SessionState& session) {
@@ -27,6 +48,20 @@ Result<std::string> ExportSnapshot(SessionState& session) {
   session.block.RecordQuery(/*accesses_tables=*/true);
   transaction.ExposeId();  // A retry would take another snapshot.
   return FormatIdentifier(session.identity.process_id, transaction.GetId());
+}
+
+Task<Result<std::string>> ExportSnapshotDurably(SessionState& session) {
+  CO_ASSIGN_OR_RETURN(std::string identifier, ExportSnapshot(session));
+  const Transaction& transaction = session.block.GetTransaction();
+  const Snapshot& snapshot = transaction.GetSnapshot();
+  ExportedSnapshot exported{.transaction_id = transaction.GetId(),
+                            .process_id = session.identity.process_id,
+                            .login_role_id = session.roles.GetLoginRoleId(),
+                            .pin = {snapshot.GetVersion(), snapshot.GetXmax()},
+                            .catalog_version = transaction.GetCatalog()->version,
+                            .bytes = Encode(snapshot)};
+  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(session.host.GetTransactionService().StoreExportedSnapshot(std::move(exported))));
+  co_return identifier;
 }
 
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
@@ -43,21 +78,16 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
   // The own snapshot is newer, so this loop knows every primary that the imported one needs.
   if (block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
   CO_RETURN_IF_ERROR(block.EndWhole());
-  int32_t process_id = 0;
-  std::from_chars(identifier.data(), identifier.data() + identifier.size(), process_id);
-  CO_ASSIGN_OR_RETURN(
-      const SessionReply reply,
-      co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
-  if (!reply.snapshot ||
-      FormatIdentifier(process_id, reply.snapshot->transaction_id) != identifier) {
+  CO_ASSIGN_OR_RETURN(const auto exported, co_await FindSnapshot(session, identifier));
+  if (!exported) {
     co_return MakeError(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",
                         identifier);
   }
-  if (reply.snapshot->catalog_version != block.GetTransaction().GetCatalog()->version) {
+  if (exported->catalog_version != block.GetTransaction().GetCatalog()->version) {
     co_return MakeError(sql_state::kSerializationFailure,
                         "the schema has changed since the snapshot was exported");
   }
-  CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(reply.snapshot->bytes));
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(exported->bytes));
   session.block.RecordQuery(/*accesses_tables=*/true);
   block.GetTransaction().ImportSnapshot(std::move(snapshot));
   co_return Status();

@@ -14,6 +14,8 @@ namespace snapshard {
 
 // Requires: session.block.HasSnapshot().
 Result<std::string> ExportSnapshot(SessionState& session);
+// As ExportSnapshot(), but the identifier stays valid for 60 s after this coordinator's failure.
+Task<Result<std::string>> ExportSnapshotDurably(SessionState& session);
 Task<Status> ImportSnapshot(SessionState& session, std::string identifier);
 
 }  // namespace snapshard

@@ -65,9 +65,9 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
                                        fmt::join(snapshot.ListInFlightIds(), ",")));
 }
 
-Result<Value> ExportCurrentSnapshot(const FunctionCall& call) {
-  ASSIGN_OR_RETURN(const std::string identifier, ExportSnapshot(GetSession(call)));
-  return Value::FromString(identifier);
+Task<Result<Value>> ExportCurrentSnapshot(const FunctionCall& call) {
+  CO_ASSIGN_OR_RETURN(const std::string identifier, co_await ExportSnapshotDurably(GetSession(call)));
+  co_return Value::FromString(identifier);
 }
 
 Result<Value> PlanVerification(const FunctionCall& call) {
