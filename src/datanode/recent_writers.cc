@@ -109,7 +109,9 @@ void RecentWriters::RemoveWriter(TransactionId transaction_id) {
 bool RecentWriters::IsPinned(TransactionId transaction_id, SnapshotVersion version) const {
   const std::vector<PinnedSnapshot>& snapshots = retention_.pinned_snapshots;
   const auto end = std::ranges::lower_bound(snapshots, version, {}, &PinnedSnapshot::version);
-  return std::any_of(snapshots.begin(), end, [&](const PinnedSnapshot& snapshot) { return transaction_id < snapshot.xmax; });
+  return std::any_of(snapshots.begin(), end, [&](const PinnedSnapshot& snapshot) {
+    return transaction_id < snapshot.xmax;
+  });
 }
 
 void RecentWriters::HandleCommitBelowHorizon(TransactionId transaction_id,
@@ -121,7 +123,8 @@ void RecentWriters::HandleCommitBelowHorizon(TransactionId transaction_id,
 void RecentWriters::AdvanceHorizon(const Retention& retention) {
   Retention next{.horizon = std::max(retention.horizon, retention_.horizon)};
   const auto add_pin = [&](PinnedSnapshot snapshot) {
-    if (snapshot.version < next.horizon && snapshot.GetLastVersion() >= start_version_ && retention_.ContainsVersions(snapshot))
+    if (snapshot.version < next.horizon && snapshot.GetLastVersion() >= start_version_ &&
+        retention_.ContainsVersions(snapshot))
       next.pinned_snapshots.push_back(snapshot);
   };
   std::ranges::for_each(retention.pinned_snapshots, add_pin);

@@ -17,7 +17,8 @@ using session_protocol::OpenSession;
 using session_protocol::Route;
 using session_protocol::SessionId;
 
-// Aborts the session's transactions and rejects its later batches. Its pinned and exported snapshots stay.
+// Aborts the session's transactions and rejects its later batches. Its pinned and exported
+// snapshots stay.
 struct ExpireSession {
   SessionId session_id = 0;
   // The coordinator may be only paused or cut off, so all versions from its horizon on are pinned.

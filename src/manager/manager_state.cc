@@ -21,7 +21,8 @@ constexpr size_t kMinExportedSize = 1024;  // It bounds their number.
 void UpdateExportedSnapshots(const Batch& batch, Session& session) {
   auto& snapshots = session.exported_snapshots;
   for (const ExportedSnapshot& snapshot : batch.exported_snapshots) {
-    if (std::ranges::count(snapshots, snapshot.transaction_id, &ExportedSnapshot::transaction_id) == 0)
+    if (std::ranges::count(snapshots, snapshot.transaction_id, &ExportedSnapshot::transaction_id) ==
+        0)
       snapshots.push_back(snapshot);
   }
   size_t size = 0;
@@ -313,11 +314,13 @@ void ManagerState::UpdateRetention(const Retention& report, Retention& retention
   Retention next{.horizon = std::clamp(report.horizon, retention.horizon, version_)};
   for (const PinnedSnapshot& snapshot : report.pinned_snapshots) {
     // Any other snapshot has lapsed: some of its row versions may be gone.
-    if (retention.ContainsVersions(snapshot) || ComputeRetention().ContainsVersions(snapshot)) next.AddPin(snapshot);
+    if (retention.ContainsVersions(snapshot) || ComputeRetention().ContainsVersions(snapshot))
+      next.AddPin(snapshot);
   }
   // The proxy can still use unpinned snapshots from before the expiry of its previous session.
   for (const PinnedSnapshot& range : retention.pinned_snapshots) {
-    if (range.version < next.horizon && range.GetLastVersion() >= report.horizon) next.AddPin(range);
+    if (range.version < next.horizon && range.GetLastVersion() >= report.horizon)
+      next.AddPin(range);
   }
   retention = std::move(next);
 }

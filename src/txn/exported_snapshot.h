@@ -18,7 +18,8 @@ struct ExportedSnapshot {
   // Whether the manager session that exported it has expired.
   bool is_orphaned = false;
 
-  SNAPSHARD_FIELDS(transaction_id, process_id, login_role_id, pin, catalog_version, bytes, is_orphaned)
+  SNAPSHARD_FIELDS(transaction_id, process_id, login_role_id, pin, catalog_version, bytes,
+                   is_orphaned)
 };
 
 }  // namespace snapshard

@@ -29,7 +29,9 @@ struct Retention {
   SnapshotVersion horizon = 0;
   std::vector<PinnedSnapshot> pinned_snapshots;  // Increasing. Some can be above the horizon.
 
-  bool ContainsVersion(SnapshotVersion version) const { return ContainsVersions({.version = version}); }
+  bool ContainsVersion(SnapshotVersion version) const {
+    return ContainsVersions({.version = version});
+  }
   // Whether every version for which `range` stands is retained.
   bool ContainsVersions(const PinnedSnapshot& range) const {
     if (range.version >= horizon) return true;
@@ -42,7 +44,8 @@ struct Retention {
   }
   void AddPin(const PinnedSnapshot& pin) {
     const auto position = std::ranges::lower_bound(pinned_snapshots, pin);
-    if (position == pinned_snapshots.end() || *position != pin) pinned_snapshots.insert(position, pin);
+    if (position == pinned_snapshots.end() || *position != pin)
+      pinned_snapshots.insert(position, pin);
   }
   SnapshotVersion GetOldestVersion() const {
     return pinned_snapshots.empty() ? horizon : std::min(horizon, pinned_snapshots.front().version);

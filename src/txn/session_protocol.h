@@ -21,8 +21,8 @@
 #include "txn/bucket_layout.h"
 #include "txn/catalog_image.h"
 #include "txn/delta.h"
-#include "txn/history_position.h"
 #include "txn/exported_snapshot.h"
+#include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/lock_protocol.h"
 #include "txn/retention.h"
@@ -237,7 +237,7 @@ struct BatchApplied {
   StateUpdate update;
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
   TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
-  std::vector<ExportedSnapshot> exported_snapshots;  // Those of `export_queries` that exist.
+  std::vector<ExportedSnapshot> exported_snapshots;      // Those of `export_queries` that exist.
 
   SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id, exported_snapshots)
 };

@@ -182,7 +182,8 @@ class Transaction {
   // NOWAIT or SKIP LOCKED ignore the locks of those commits.
   virtual Task<Status> TakeLatestSnapshot() = 0;
   // Replaces the snapshot by an older one with the same catalog, which another transaction has kept
-  // from cleanup so far. Also calls ExposeId(). Requires: no request so far, and none that acquires locks.
+  // from cleanup so far. Also calls ExposeId(). Requires: no request so far, and none that acquires
+  // locks.
   virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.
@@ -287,7 +288,8 @@ class TransactionService {
   // Stores a copy at the manager, for as long as this loop retains the snapshot, and for 60 s after
   // its failure.
   virtual Task<Status> StoreExportedSnapshot(ExportedSnapshot /*snapshot*/) { co_return Status(); }
-  virtual Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId /*transaction_id*/) {
+  virtual Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(
+      TransactionId /*transaction_id*/) {
     co_return std::optional<ExportedSnapshot>();
   }
   // Makes the manager issue no further ID below `end_id`. Those that it has issued remain usable.

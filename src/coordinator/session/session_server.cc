@@ -161,7 +161,8 @@ Task<> SessionServer::EndSessionsAfterPauses() {
         MakeError(sql_state::kAdminShutdown,
                   "terminating connection because the coordinator was paused for over {} s",
                   kMaxPause.count());
-    for (const auto& [process_id, session] : sessions_) session->GetState().TerminateAfterReport(error);
+    for (const auto& [process_id, session] : sessions_)
+      session->GetState().TerminateAfterReport(error);
   }
 }
 

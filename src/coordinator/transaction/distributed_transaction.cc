@@ -173,7 +173,8 @@ void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
   ExposeId();
   auto bucket_map = cluster_.snapshots.ShareBucketMap(snapshot.GetVersion());
   attempt_.snapshot.ImportSnapshot(std::move(snapshot), std::move(bucket_map));
-  cluster_.proxy.PinImportedSnapshot({GetSnapshot().GetVersion(), GetSnapshot().GetXmax()}, RetainSnapshot());
+  cluster_.proxy.PinImportedSnapshot({GetSnapshot().GetVersion(), GetSnapshot().GetXmax()},
+                                     RetainSnapshot());
 }
 
 Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& snapshot) {

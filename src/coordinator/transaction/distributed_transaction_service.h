@@ -36,8 +36,13 @@ class DistributedTransactionService final : public TransactionService,
   }
   GroupId GetCachedGroupCount() const override { return snapshots_.GetBucketMap().group_count; }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
-  Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot) override { return proxy_.StoreExportedSnapshot(std::move(snapshot)); }
-  Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId transaction_id) override { return proxy_.FindExportedSnapshot(transaction_id); }
+  Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot) override {
+    return proxy_.StoreExportedSnapshot(std::move(snapshot));
+  }
+  Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(
+      TransactionId transaction_id) override {
+    return proxy_.FindExportedSnapshot(transaction_id);
+  }
   Task<Status> SkipIds(TransactionId end_id) override { return proxy_.SkipIds(end_id); }
   TransactionId GetSkippedEndId() const override { return proxy_.GetSkippedEndId(); }
   Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {

@@ -325,17 +325,20 @@ Task<Status> ManagerProxy::StoreExportedSnapshot(ExportedSnapshot snapshot) {
   co_return co_await batch.Wait();
 }
 
-Task<Result<std::optional<ExportedSnapshot>>> ManagerProxy::FindExportedSnapshot(TransactionId transaction_id) {
+Task<Result<std::optional<ExportedSnapshot>>> ManagerProxy::FindExportedSnapshot(
+    TransactionId transaction_id) {
   BatchAwaiter batch(loop_, AddItem(kItemSize));
   batch->request.export_queries.push_back(transaction_id);
   RequestBatch();
   CO_RETURN_IF_ERROR(co_await batch.Wait());
   const auto& snapshots = batch->exported_snapshots;
-  const auto snapshot = std::ranges::find(snapshots, transaction_id, &ExportedSnapshot::transaction_id);
+  const auto snapshot =
+      std::ranges::find(snapshots, transaction_id, &ExportedSnapshot::transaction_id);
   co_return snapshot == snapshots.end() ? std::nullopt : std::optional(*snapshot);
 }
 
-void ManagerProxy::PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user) {
+void ManagerProxy::PinImportedSnapshot(PinnedSnapshot pin,
+                                       std::weak_ptr<const RetainedSnapshot> user) {
   snapshots_.PinImportedSnapshot(pin, std::move(user));
   is_report_due_ = true;
   RequestBatch();

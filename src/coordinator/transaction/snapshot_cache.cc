@@ -40,7 +40,8 @@ std::shared_ptr<const BucketMap> SnapshotCache::ShareBucketMap(SnapshotVersion v
   return {layout_, map != nullptr ? map : &layout_->map};
 }
 
-void SnapshotCache::PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user) {
+void SnapshotCache::PinImportedSnapshot(PinnedSnapshot pin,
+                                        std::weak_ptr<const RetainedSnapshot> user) {
   std::erase_if(imported_pins_, [](const auto& entry) { return entry.second.expired(); });
   imported_pins_.emplace_back(pin, std::move(user));
 }

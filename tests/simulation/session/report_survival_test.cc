@@ -20,14 +20,16 @@ class ReportSurvivalTest : public ContentionFixture {
   }
 
   void RunUpdates(Duration duration) {
-    for (const Duration end_time = simulation_.GetTime() + duration; simulation_.GetTime() < end_time; simulation_.RunFor(200ms))
+    for (const Duration end_time = simulation_.GetTime() + duration;
+         simulation_.GetTime() < end_time; simulation_.RunFor(200ms))
       RunSuccessfully(*other_client_, "UPDATE accounts SET balance = balance + 1");
   }
 
   // Returns the statements that import it.
   std::string ExportSnapshot() {
     const std::string replies = client_->RunQuery("SELECT pg_export_snapshot()");
-    return fmt::format("BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '{}'", replies.substr(0, replies.find(';')));
+    return fmt::format("BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '{}'",
+                       replies.substr(0, replies.find(';')));
   }
 
   std::unique_ptr<SqlClient> LogInElsewhere() { return cluster_.LogIn(GetCoordinatorId(1)); }
@@ -47,7 +49,8 @@ TEST_F(ReportSurvivalTest, NewSnapshotSurvivesPauses) {
 
 TEST_F(ReportSurvivalTest, StatementSurvivesAPartitionAndAFailover) {
   for (SimulatedNode& node : simulation_.GetNodes()) {
-    if (node.GetId().role != NodeRole::kCoordinator) simulation_.Partition(report_coordinator_, node);
+    if (node.GetId().role != NodeRole::kCoordinator)
+      simulation_.Partition(report_coordinator_, node);
   }
   client_->SendQuery(kReportQuery);
   RunUpdates(15s);

@@ -123,7 +123,8 @@ Task<Result<std::vector<sql::Row>>> SessionState::ReadView(
 }
 
 void SessionState::BeginStatement() {
-  if (!deferred_termination_.IsOk()) [[unlikely]] TerminateAfterReport(std::exchange(deferred_termination_, {}).GetError());
+  if (!deferred_termination_.IsOk()) [[unlikely]]
+    TerminateAfterReport(std::exchange(deferred_termination_, {}).GetError());
   is_in_request_ = true;
   if (!std::exchange(is_in_statement_, true)) {
     statement_timestamp_ = host.GetTimestamp();

@@ -94,7 +94,8 @@ class SessionState final : public sql::FunctionHost,
   void EndRequest();
   // Sends `reason` as a FATAL error and calls Close().
   void Terminate(const Error& reason);
-  // As Terminate(), but an open read-only transaction continues. The session then ends at the first statement after that transaction.
+  // As Terminate(), but an open read-only transaction continues. The session then ends at the first
+  // statement after that transaction.
   void TerminateAfterReport(const Error& reason);
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();

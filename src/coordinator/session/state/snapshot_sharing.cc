@@ -19,7 +19,8 @@ Status CheckHasOneSnapshot(const TransactionBlock& block) {
 }
 
 // Asks the exporter, and the manager if the exporter's coordinator has failed.
-Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session, std::string_view identifier) {
+Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
+                                                          std::string_view identifier) {
   int32_t process_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
   const char* end = identifier.data() + identifier.size();
@@ -28,12 +29,18 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
   std::optional<SessionSnapshot> snapshot;
   if (FormatIdentifier(process_id, transaction_id) != identifier) co_return snapshot;
 
-  CO_ASSIGN_OR_RETURN(const SessionReply reply, co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
+  CO_ASSIGN_OR_RETURN(
+      const SessionReply reply,
+      co_await session.QuerySessions(SessionRequest::Kind::kGetSnapshot, process_id));
   if (reply.snapshot && reply.snapshot->transaction_id == transaction_id) co_return reply.snapshot;
-  CO_ASSIGN_OR_RETURN(auto stored, co_await session.interrupter.RunInterruptibly(session.host.GetTransactionService().FindExportedSnapshot(transaction_id)));
+  CO_ASSIGN_OR_RETURN(
+      auto stored, co_await session.interrupter.RunInterruptibly(
+                       session.host.GetTransactionService().FindExportedSnapshot(transaction_id)));
   const sql::RoleDefinition* role = session.GetCatalog().FindRole(session.GetAccessContext().role);
-  if (stored && stored->process_id == process_id && (stored->is_orphaned || !reply.unreachable_coordinators.empty()) &&
-      ((role != nullptr && role->id == stored->login_role_id) || sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext()))) {
+  if (stored && stored->process_id == process_id &&
+      (stored->is_orphaned || !reply.unreachable_coordinators.empty()) &&
+      ((role != nullptr && role->id == stored->login_role_id) ||
+       sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext()))) {
     snapshot = SessionSnapshot{transaction_id, stored->catalog_version, std::move(stored->bytes)};
   }
   co_return snapshot;
@@ -60,7 +67,8 @@ Task<Result<std::string>> ExportSnapshotDurably(SessionState& session) {
                             .pin = {snapshot.GetVersion(), snapshot.GetXmax()},
                             .catalog_version = transaction.GetCatalog()->version,
                             .bytes = Encode(snapshot)};
-  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(session.host.GetTransactionService().StoreExportedSnapshot(std::move(exported))));
+  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+      session.host.GetTransactionService().StoreExportedSnapshot(std::move(exported))));
   co_return identifier;
 }
 

@@ -130,9 +130,11 @@ class TransactionBlock {
   bool HasRunQueryOrDdl() const { return has_run_query_or_ddl_; }
   // Whether it is too late for SET TRANSACTION.
   bool AreModesFixed() const { return has_run_query_or_ddl_ || HasSavepoints(); }
-  // Whether this is an explicit READ ONLY transaction that has not written, and whose next statement cannot.
+  // Whether this is an explicit READ ONLY transaction that has not written, and whose next
+  // statement cannot.
   bool IsReadOnlyThroughout() const {
-    return state_ == State::kExplicit && modes_.is_read_only && HasSnapshot() && AreModesFixed() && !has_run_ddl_ && !is_commit_requested_ && transaction_->TrackRowLockRelease() == nullptr;
+    return state_ == State::kExplicit && modes_.is_read_only && HasSnapshot() && AreModesFixed() &&
+           !has_run_ddl_ && !is_commit_requested_ && transaction_->TrackRowLockRelease() == nullptr;
   }
   // Whether `accesses` has a table that is new to the transaction, and the catalog may lack a
   // REVOKE that was acknowledged before the client sent the current statement.

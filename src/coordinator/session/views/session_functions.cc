@@ -66,7 +66,8 @@ Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
 }
 
 Task<Result<Value>> ExportCurrentSnapshot(const FunctionCall& call) {
-  CO_ASSIGN_OR_RETURN(const std::string identifier, co_await ExportSnapshotDurably(GetSession(call)));
+  CO_ASSIGN_OR_RETURN(const std::string identifier,
+                      co_await ExportSnapshotDurably(GetSession(call)));
   co_return Value::FromString(identifier);
 }
 
