@@ -162,6 +162,8 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
           {applied_index_, bulk_loads_.ExportLoads().at(record.transaction_id).key_range});
     }
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
+    if (record.is_committed)
+      progress_.bulk_commit_version = std::max(progress_.bulk_commit_version, record.version);
     progress_.bulk_load_positions.erase(record.transaction_id);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
   }

@@ -101,6 +101,10 @@ class GroupState {
   // In commit order.
   const CommittedTransactions& GetCommittedTransactions() const { return committed_; }
   const Retention& GetRetention() const { return progress_.retention; }
+  // Every logged commit whose rows can be in the row store had finished by this version.
+  SnapshotVersion GetStoredCommitVersion() const {
+    return std::max(progress_.retention.horizon, progress_.bulk_commit_version);
+  }
   SnapshotVersion GetDroppedThroughVersion() const { return progress_.dropped_through_version; }
   // The index of the last prepare, spill or rollback of spills.
   LogIndex GetLastWriteIndex() const { return progress_.last_write_index; }
@@ -180,6 +184,7 @@ class GroupState {
     SnapshotVersion last_commit_version = 0;
     std::vector<StoredPrepare> prepares;  // No index exceeds replay_index.
     TransactionId max_committed_id = kInvalidTransactionId;
+    SnapshotVersion bulk_commit_version = 0;  // The highest of a transaction that has spilled.
     Term logged_term = 0;
     HistoryPosition history_position;  // Of the last HistoryRecord.
     // The history_position at the last write. Later records with its ID advance the version.
@@ -193,7 +198,7 @@ class GroupState {
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
                            max_committed_id, logged_term, history_position, write_history_position,
-                           bulk_load_positions, reported_aborts, reported_abort_index, resize)
+                           bulk_load_positions, reported_aborts, reported_abort_index, resize, bulk_commit_version)
   };
 
   struct StoreEdit {

@@ -51,7 +51,7 @@ class RecentWriters {
   // Returns a flag that is set before a further such writer's row reaches the store.
   std::shared_ptr<const std::atomic<bool>> WatchStoredIds();
 
-  // Every commit that an earlier primary has logged had finished by `version`.
+  // Every commit that an earlier primary has logged is recorded, or had finished by `version`.
   void RecordStartVersion(SnapshotVersion version) {
     start_version_ = std::min(start_version_, version);
   }

@@ -95,7 +95,12 @@ TransactionTable::TransactionTable(EventLoop& loop, const DataNodeOptions& optio
       bulk_load_decided_(loop),
       late_decision_timer_(loop.CreateTimer([this] { CheckAwaitedDecisions(); })),
       cleanup_timer_(loop.CreateTimer([this] { RunCleanupSlice(); })) {
-  for (const auto& logged : state.GetCommittedTransactions()) InheritParts(*logged);
+  writers_.RecordStartVersion(state.GetStoredCommitVersion());
+  for (const auto& logged : state.GetCommittedTransactions()) {
+    writers_.AddInheritedWriter(logged->write_set.transaction_id);
+    writers_.RecordCommit(logged->write_set.transaction_id, logged->write_set.commit_version);
+    InheritParts(*logged);
+  }
   for (const auto& [transaction_id, logged] : state.GetPreparedTransactions()) {
     // This member may have seen the outcome as an earlier primary, without logging it.
     logged->write_set.outcome = TransactionOutcome::kInProgress;

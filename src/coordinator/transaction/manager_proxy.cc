@@ -113,7 +113,7 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
       link_(loop_, environment.network, {.role = NodeRole::kManager}, Service::kManagerSession,
             *this),
       reader_(environment, link_, snapshots_),
-      send_next_batches_(loop_, TurnPhase::kBatch, [this] { SendNextBatches(); }),
+      send_next_batches_(environment, [this] { SendNextBatches(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
 }

@@ -7,6 +7,7 @@
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/outcome_watches.h"
+#include "coordinator/transaction/paced_manager_call.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
 #include "coordinator/transaction/table_uses.h"
@@ -157,7 +158,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   bool has_snapshot_request_ = false;  // Of TakeSnapshot(), since the last tick.
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
-  DeferredCall send_next_batches_;
+  PacedManagerCall send_next_batches_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -241,6 +241,35 @@ TEST_F(RestrictedSnapshotTest, ASnapshotFromBeforeAPromotionIsSentOnce) {
   EXPECT_EQ(miss_count_, 1);
 }
 
+TEST_F(RestrictedSnapshotTest, ARecentSnapshotFromBeforeAPromotionNeedsNoWholeList) {
+  const TestTransaction writer = Begin();
+  TestTransaction before = Begin();
+  protocol::Decide decision = RunAndCommitAtManager(writer, "update a 5; delete b");
+  TestTransaction after = Begin();
+  decision.version = GetManager().Finish(Begin().id, false);
+  decision.is_version_exact = false;
+  SendMessage(decision);
+  GetSimulation().RunFor(1s);
+  Promote(GetMember(1));
+  EXPECT_EQ(Run(after, "read a; scan a z"), "5 a=5");
+  EXPECT_EQ(Run(before, "read a; scan a z"), "1 a=1,b=2");
+  GetManager().AdvanceHorizon({&before});
+  GetSimulation().RunFor(5s);
+  EXPECT_EQ(Run(before, "read a; scan a z"), "1 a=1,b=2");
+  EXPECT_EQ(Run(before, "update a 7"), "40001 a");
+  EXPECT_EQ(miss_count_, 0);
+}
+
+TEST_F(RestrictedSnapshotTest, ABulkLoadOfAnEarlierPrimaryStaysInvisible) {
+  TestTransaction writer = Begin();
+  TestTransaction before = Begin();
+  RunAndCommit(writer, "load k 20 1");
+  GetSimulation().RunFor(1s);
+  Promote(GetMember(1));
+  EXPECT_EQ(Run(before, "scan a z"), "a=1,b=2");
+  EXPECT_EQ(miss_count_, 1);
+}
+
 TEST(RecentWritersTest, AReaderKeepsItsWritersAndAStoredWriterInvalidatesItsScan) {
   constexpr TransactionId kWriterId = 5;
   RecentWriters writers;
