@@ -198,7 +198,8 @@ class GroupState {
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
                            max_committed_id, logged_term, history_position, write_history_position,
-                           bulk_load_positions, reported_aborts, reported_abort_index, resize, bulk_commit_version)
+                           bulk_load_positions, reported_aborts, reported_abort_index, resize,
+                           bulk_commit_version)
   };
 
   struct StoreEdit {
