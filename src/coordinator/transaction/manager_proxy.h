@@ -7,6 +7,7 @@
 #include "common/task.h"
 #include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/outcome_watches.h"
+#include "coordinator/transaction/paced_manager_call.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
 #include "coordinator/transaction/table_uses.h"
@@ -94,6 +95,10 @@ class ManagerProxy final : private PrimaryLinkHandler {
   Task<Status> WaitForPredecessor(TransactionId transaction_id, Duration lock_timeout);
   // Returns once the mirror shows the transaction as finished, with either outcome.
   Task<Status> WaitUntilFinished(TransactionId transaction_id, PredecessorWait wait);
+  Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot);
+  Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId transaction_id);
+  // The next batch pins the snapshot, which stays pinned while `user` exists.
+  void PinImportedSnapshot(PinnedSnapshot pin, std::weak_ptr<const RetainedSnapshot> user);
   Task<Status> SkipIds(TransactionId end_id);
   TransactionId GetSkippedEndId() const { return skipped_end_id_; }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount);
@@ -153,7 +158,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   bool has_snapshot_request_ = false;  // Of TakeSnapshot(), since the last tick.
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
-  DeferredCall send_next_batches_;
+  PacedManagerCall send_next_batches_;
   std::unique_ptr<Timer> tick_timer_;
 };
 
