@@ -4,6 +4,7 @@
   latency against load       series,offered_tps,committed_tps,transfer_p50_ms,transfer_p99_ms
   throughput against groups  series,groups,committed_tps
   or against machines        series,machines,committed_tps
+  latency across faults      fault,series,second,transfer_p99_ms
 
 Each value of `series` is one line. Further columns are ignored. Rows that repeat a series and an
 x value are repeated runs: each is drawn as a point, and the line passes through their median.
@@ -11,6 +12,7 @@ x value are repeated runs: each is drawn as a point, and the line passes through
 
 import argparse
 import csv
+import math
 import statistics
 from collections import defaultdict
 from pathlib import Path
@@ -22,6 +24,7 @@ from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
 FIGURE_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "figures"
 LATENCY_TARGET_MS = 50
+PANELS_PER_ROW = 4
 NUMBER_FORMAT = "{x:,.0f}"
 
 Row = dict[str, str]
@@ -75,12 +78,38 @@ def draw_throughput_against_size(figure: Figure, rows: list[Row]) -> None:
     figure.set_size_inches(7, 3.8)
 
 
+def draw_latency_across_faults(figure: Figure, rows: list[Row]) -> None:
+    """Draws one panel for each fault, with one line for each repetition."""
+    points: dict[str, dict[str, list[tuple[int, float]]]] = defaultdict(lambda: defaultdict(list))
+    for row in rows:
+        point = (int(row["second"]), float(row["transfer_p99_ms"] or "nan"))
+        points[row["fault"]][row["series"]].append(point)
+    row_count = math.ceil(len(points) / PANELS_PER_ROW)
+    for index, fault in enumerate(sorted(points)):
+        shared_axes = figure.axes[0] if index else None
+        axes = figure.add_subplot(row_count, PANELS_PER_ROW, index + 1, sharey=shared_axes)
+        for line in points[fault].values():
+            axes.plot(*zip(*line, strict=True), linewidth=1)
+        axes.set(title=fault, yscale="log")
+        axes.yaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
+        axes.minorticks_off()
+        axes.grid(alpha=0.3)
+    figure.supxlabel("Seconds since the fault")
+    figure.supylabel("Transfer p99 of each second, ms")
+    figure.set_size_inches(12, 2 * row_count + 0.5)
+
+
 def plot_file(path: Path) -> None:
     with path.open(newline="") as file:
         rows = list(csv.DictReader(file))
     if not rows:
         raise SystemExit(f"error: {path} has no rows")
-    draw = draw_latency_against_load if "offered_tps" in rows[0] else draw_throughput_against_size
+    if "fault" in rows[0]:
+        draw = draw_latency_across_faults
+    elif "offered_tps" in rows[0]:
+        draw = draw_latency_against_load
+    else:
+        draw = draw_throughput_against_size
     figure = Figure(layout="constrained")
     try:
         draw(figure, rows)
