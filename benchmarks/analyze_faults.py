@@ -3,8 +3,8 @@
 
 A fault's window lasts from its start until 5 s after its end. The slowest transaction in it is an
 upper bound of the outage, because the load is an open loop. The p99 is that of transfers. Its
-baseline is the median second of the 8 s before the fault, and it has recovered at the start of the
-first 3 s within 1.5 times the baseline that follow the worst of the fault's first 5 s."""
+baseline is the median of the seconds before the fault, and it has recovered at the start of the
+first 3 s within 1.5 times the baseline that follow the window's worst second."""
 
 import argparse
 import csv
@@ -13,7 +13,6 @@ import statistics
 from pathlib import Path
 from typing import Any
 
-BASELINE_S = 8
 MARGIN_S = 5
 STABLE_S = 3
 RECOVERY_FACTOR = 1.5
@@ -32,16 +31,20 @@ def list_p99s(samples: list[Sample]) -> list[float]:
 
 
 def find_recovery_index(p99s: list[float], limit_ms: float) -> int | None:
-    for index in range(p99s.index(max(p99s[:MARGIN_S])), len(p99s) - STABLE_S + 1):
+    if max(p99s) <= limit_ms:
+        return 0
+    for index in range(p99s.index(max(p99s)), len(p99s) - STABLE_S + 1):
         if max(p99s[index : index + STABLE_S]) <= limit_ms:
-            return index if max(p99s[: index + 1]) > limit_ms else 0
+            return index
     return None
 
 
-def summarize_fault(series: list[Sample], start_s: float, duration_s: int) -> list[str]:
+def summarize_fault(
+    series: list[Sample], start_s: float, duration_s: int, baseline_s: int
+) -> list[str]:
     """Returns the columns of HEADER after the first. `start_s` counts from the run's start."""
     first_index = int(start_s)
-    baseline_ms = statistics.median(list_p99s(series[:first_index][-BASELINE_S:]))
+    baseline_ms = statistics.median(list_p99s(series[:first_index][-baseline_s:]))
     window = series[first_index : first_index + duration_s + MARGIN_S]
     p99s = list_p99s(window)
     recovery_index = find_recovery_index(p99s, RECOVERY_FACTOR * baseline_ms)
@@ -60,6 +63,7 @@ def main() -> None:
     parser.add_argument("result", type=Path, help="the output of `snapshard bench merge --json`")
     parser.add_argument("faults", type=Path, help="CSV with the header fault,unix_time,duration_s")
     parser.add_argument("--csv", type=Path, help="also write the input of plot_figures.py")
+    parser.add_argument("--baseline", type=int, default=8, help="seconds before each fault")
     arguments = parser.parse_args()
     result = json.loads(arguments.result.read_text())
     series = result["series"]
@@ -70,7 +74,8 @@ def main() -> None:
         duration_s = int(fault["duration_s"])
         if not 1 <= start_s < len(series):
             continue
-        print(f"| {fault['fault']} | {' | '.join(summarize_fault(series, start_s, duration_s))} |")
+        columns = summarize_fault(series, start_s, duration_s, arguments.baseline)
+        print(f"| {fault['fault']} | {' | '.join(columns)} |")
         plot_rows += [
             (fault["fault"], fault["unix_time"], offset_s, sample["transfer_p99_ms"])
             for sample in series

@@ -216,6 +216,8 @@ TEST_F(InterleavingTest, PreparedLockSurvivesAFailover) {
 TEST_F(InterleavingTest, SnapshotThatLapsedIsNeverServedAgain) {
   RecordedTransaction& report = cluster_.Begin(0);
   coordinator_.Pause();
+  // The expiry after a closed link, unlike that after a silence, pins nothing.
+  simulation_.GetNetwork().BreakLinks(coordinator_.GetHost());
   UpdateRepeatedly(1, kRow0, 80);
   coordinator_.Resume();
   // The new session reports the snapshot as pinned.
