@@ -77,3 +77,4 @@ A model-labelled review, by a reviewer who wrote none of these changes.
 | The snapshot of DDL (c11ac4c7) | The checker was wrong: the manual of 67159d07 allows that renewal. All rows still come from one snapshot, and only a `DROP` before the first query gets another. It accepts slightly more than the manual does, because any overlapping DDL counts as a possible wait, on any table. Four of its pairs of histories reject the other cases | Read, and its histories were run |
 | The last assertion of `WaitBehindTheClaimsOfAPausedCoordinator…` (e4df82e2) | Stricter in time: every trial needs its reply before the coordinator resumes. It newly accepts 55P03 without a group's timeout, which is the changed rule. It does not check that this comes no earlier than `lock_timeout`, and neither does `LockTimeoutEndsTheWaitForAPredecessor` | `lock_timeout` in the wait for a predecessor: 6 of 20 trials |
 | `MayPrecedeItsSnapshot`, which came with the [handovers](lock-handovers.md) | **It was weaker**: it accepted a `DELETE ... RETURNING` of an undecided row, any late snapshot of a locking read, and a commit before that of the row's earlier writer. The reviewer restricted it to an `UPDATE` of one row, whose snapshot precedes the next read without locks. Every other statement's snapshot precedes its response again. Nobody else has reviewed that | Three new rejected histories |
+| `SnapshotThatLapsedIsNeverServedAgain` (1be02e3e) | As strict. A pause alone no longer lets a snapshot lapse, so the test also closes the links. Its assertion and its durations are the same | Read only |
