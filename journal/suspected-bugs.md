@@ -41,6 +41,13 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - If 5% packet loss starts on all members of a group at once, `PrimaryPlacement` hands over needlessly in 19 of 600 simulated seeds ([details](primary-placement.md)).
 - One read took 16 s across three consecutive faults of the manager, on an overloaded machine.
 - [Three damaged stores](scrubbing.md) are not merged. If all three manifests are damaged, the group serves until it restarts, and then cannot start.
+- On saturated hosts with one core, 64 groups handed over 271 times in 7 minutes without a fault.
+- Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
+- `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
+- A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
+- A resize checks no free disk space, bulk loads can delay its switch without limit, and a rate limit of 200 rows/s was exceeded fivefold. `cluster verify` waits for a configured group that has no buckets yet.
+- A coordinator that starts and crashes within 250 ms can lose a notification, which listeners learn only when it returns.
+- With cold caches on a saturated host, two parallel reports once took 11 and 18 s.
 
 ## Tests
 
@@ -57,4 +64,4 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Slower than 67159d07
 
-- Pipelined clients at 100,000/s on one machine had a higher transfer p99 in four of five pairs. All three runs of 8 s had 98.3 ms, which suggests a stall of a fixed length.
+- Pipelined clients at 100,000/s on one machine had a transfer p99 of 91 to 147 ms in four of six runs, about 30 s into a load. The first table files are a guess. [Another cause](waiting-policy.md) of such stalls is fixed.
