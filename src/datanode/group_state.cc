@@ -18,13 +18,9 @@ constexpr size_t kMaxFlushedPrepareSize = size_t{32} << 20;
 // At this count, the older half of Progress::reported_aborts is dropped.
 constexpr size_t kMaxReportedAbortCount = 8192;
 
-bool ContainsVersion(const std::vector<PinnedSnapshot>& snapshots, SnapshotVersion version) {
-  return std::ranges::binary_search(snapshots, version, {}, &PinnedSnapshot::version);
-}
-
 bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
   return std::ranges::any_of(current.pinned_snapshots, [&](const PinnedSnapshot& snapshot) {
-    return !ContainsVersion(next.pinned_snapshots, snapshot.version);
+    return !next.ContainsVersions(snapshot);
   });
 }
 
@@ -166,6 +162,8 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
           {applied_index_, bulk_loads_.ExportLoads().at(record.transaction_id).key_range});
     }
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
+    if (record.is_committed)
+      progress_.bulk_commit_version = std::max(progress_.bulk_commit_version, record.version);
     progress_.bulk_load_positions.erase(record.transaction_id);
     if (listener_ != nullptr) listener_->HandleBulkLoadDecision();
   }
@@ -194,7 +192,7 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
   if (record.retention.horizon < progress_.retention.horizon) return;
   Retention retention{.horizon = record.retention.horizon};
   for (const PinnedSnapshot& snapshot : record.retention.pinned_snapshots) {
-    if (snapshot.version < retention.horizon && IsRetained(snapshot.version)) {
+    if (snapshot.version < retention.horizon && progress_.retention.ContainsVersions(snapshot)) {
       retention.pinned_snapshots.push_back(snapshot);
     }
   }

@@ -130,6 +130,12 @@ class TransactionBlock {
   bool HasRunQueryOrDdl() const { return has_run_query_or_ddl_; }
   // Whether it is too late for SET TRANSACTION.
   bool AreModesFixed() const { return has_run_query_or_ddl_ || HasSavepoints(); }
+  // Whether this is an explicit READ ONLY transaction that has not written, and whose next
+  // statement cannot.
+  bool IsReadOnlyThroughout() const {
+    return state_ == State::kExplicit && modes_.is_read_only && HasSnapshot() && AreModesFixed() &&
+           !has_run_ddl_ && !is_commit_requested_ && transaction_->TrackRowLockRelease() == nullptr;
+  }
   // Whether `accesses` has a table that is new to the transaction, and the catalog may lack a
   // REVOKE that was acknowledged before the client sent the current statement.
   bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
@@ -166,8 +172,8 @@ class TransactionBlock {
   // Null unless the transaction has used a deferrable constraint.
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
   ChannelCommands& GetChannelCommands() { return channel_commands_; }
-  // It is called after the commit of a transaction that has such commands.
-  void SetChannelCommandHandler(Function<void()> handler) {
+  // It is called after a transaction with such commands has committed, or may have.
+  void SetChannelCommandHandler(Function<void(bool is_outcome_known)> handler) {
     apply_channel_commands_ = std::move(handler);
   }
   // For deferred triggers.
@@ -288,7 +294,7 @@ class TransactionBlock {
   Function<bool()> test_is_whole_;
   Function<sql::EvaluationContext()> get_context_;
   ChannelCommands channel_commands_;
-  Function<void()> apply_channel_commands_;
+  Function<void(bool)> apply_channel_commands_;
   Status pending_error_;
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
