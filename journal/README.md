@@ -95,6 +95,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [Range and list partitions](partitions.md)
 - [Ten public schemas](application-schemas.md)
 - [Finding a slow statement](statement-statistics.md)
+- [Payments and TPC-C against PostgreSQL](payments-and-tpcc.md)
 
 ## Runtime and operations
 
