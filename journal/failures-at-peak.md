@@ -58,3 +58,4 @@ the locks of a lost zone's coordinators had blocked the hot accounts for that lo
 - About 6 s into a silent manager failure, the p99 rose to 300 ms for 2 s in the first run. The witness's round timeout is suspected.
 - In 19 minutes, 59 primaries handed over as degraded, most of them without an injected fault, on hosts with up to 60% steal.
 - Interactive clients of a starved coordinator doubled the others' p99 in the first run, and raised it 1.5 times in the second. Admission control does not notice starvation.
+- Once, the return of 2,500 clients to a resumed coordinator raised its p99 to 3 s. The plot shows that before the first data partition.
