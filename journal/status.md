@@ -7,88 +7,96 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 
 | Target | Result |
 |---|---|
-| No known lost data, wrong answer or leak | Met, unless the seed below is one. The open bugs are waits, needless failures, and omitted command tags |
-| An independent test of each change | Operations, SQL, views and the transaction core each had one. 46 recorded histories showed no wrong result |
-| 20,000 new seeds of each simulation | **Not met.** Of seeds 600000 to 619999 at c679a68f, `RandomSqlTest` fails 618300. The transaction, READ COMMITTED, group and Raft simulations pass all |
-| Data and backups of all three releases open | Met. Of the 17 scripts that need a released binary, `upgrade_of_large_catalog_aborts_manager` passes with 45c4b11, but its setup fails within f82de28 for an unknown reason |
+| No known lost data, wrong answer or leak | Met. The open bugs are waits, needless failures, and omitted command tags. Seed 618300 was [a fault of the checker](changed-fault-tests.md#the-snapshot-of-ddl-before-the-first-query) |
+| An independent test of each change | Met |
+| 20,000 new seeds of each simulation | **Not met.** Of seeds 700000 to 719999 at c11ac4c7, two of `RandomReadCommittedTest` stalled writes for over 10 s. Two causes are fixed since, but no complete run has followed |
+| Data and backups of all three releases open | Met, also through a resize. `upgrade_of_large_catalog_aborts_manager` passes with 45c4b11, but on a loaded machine its setup fails within f82de28 |
 | Tests and bug reports grouped by component | Met |
 
-**Seed 618300 comes first.** T41 drops a constraint and rolls that back. T178 then drops it, updates an account and commits, while T41's first query, an update of that account, waits and then succeeds.
-The checker reports a cycle, because it gives T41 one snapshot. [The manual](../docs/locks.md) lets a first query that waits for a table take a new one, so this looks like the
-checker's [known gap](suspected-bugs.md#tests). That is read from the clients' log only. Model the rule in the checker, with a rejected history and an independent review, and run the seeds again.
+**Run the seeds first**, on an idle machine: they take about 15 minutes on 32 cores. The simulations of resizes, the archive and parallel reports have had at most 2,000 each.
 
 - Unique keys are checked at the end of a statement. That differs from PostgreSQL [on purpose](statement-order.md).
-- `cluster url` still prints the password unless it gets `--passfile`. With that option, node-postgres and asyncpg failed on special characters, for an unknown reason.
+- `cluster url` prints the password unless it gets `--passfile`. With that option, node-postgres and asyncpg failed on special characters, for an unknown reason.
 - [Three damaged stores](scrubbing.md) are not merged.
 
 ## Issue 32: speed
 
-**No must is met.** [Rows 1 to 6](../docs/performance-cluster.md) ran for 15 s on machines where the [message model](reference-layout.md) also misses 50 ms.
-[Rows 7 and 9](../docs/performance.md) ran on an idle machine, and rows 10 and 11 on a busy one.
+Only row 9 is met. [Rows 1 to 6](../docs/performance-cluster.md) are from 4a424228, and ran for 15 s on machines where the [message model](reference-layout.md) also misses 50 ms.
+[The others](../docs/performance.md) ran for seconds on an idle machine, before the optimization profile was regenerated.
 
 | Row | Must | Result |
 |---|---|---|
-| 1. Pipelined, within 50 ms | 120,000/s | Sustained, with a p99 of 122 to 381 ms |
+| 1. Pipelined, within 50 ms | 120,000/s | Sustained, with a p99 of 122 to 381 ms. The coordinators that set it were on hosts with 40 to 50% CPU steal |
 | 2. Interactive, local | 60 ms | 119 to 389 ms at READ COMMITTED, 147 to 244 ms under snapshot isolation |
 | 3. Interactive, remote | 150 ms | 344 ms, one run |
 | 4. Load B | 75 ms | 205 ms, one run |
-| 5. Zipf; fee accounts | 60,000/s within 75 ms | Both sustained; 104 to 201 ms, and 103 to 3,015 ms |
+| 5. Zipf; fee accounts | 60,000/s within 75 ms | Both sustained; 104 to 201 ms, and 103 to 3,015 ms. [An abort cascade](failures-at-peak.md) after a handover probably caused the latter, and is fixed |
 | 6. One account | 10,000/s, others within 20% | Sustained; the others' p99 held in two of three runs |
-| 7. One machine, against PostgreSQL | 3 times | 2.3 times: 70,000/s. Pipelined clients reach 80,000/s, as in 67159d07 |
-| 8. `payments` and TPC-C | 2 times | Not measured. [Round trips](payment-round-trips.md) fell by one or two |
-| 9. One client's latency | 1.2 times | 1.6 times |
-| 10. Finance reports | None slower | [7 of 10 slower](row-counts.md), on 1 million rows |
-| 11. Interactive Zipf | 1 time | [0.87 times](interactive-hot-rows.md) |
+| 7. One machine, against PostgreSQL | 3 times | 2.8 times: 80,000/s in two of three runs. [The cores bound it](waiting-policy.md) at 108,000/s |
+| 8. `payments` and TPC-C | 2 times | [1.0 to 1.2 times, and 0.76 times in a closed loop](payments-and-tpcc.md) |
+| 9. One client's latency | 1.2 times | 1.13 times, by busy-polling on 10 cores. Another series had 1.29 |
+| 10. Finance reports | None slower, median 2 times | [Median 3.0 times; one is 9% slower](row-redistribution.md). That a report adds at most 20% to the transfer p99 is not shown |
+| 11. Interactive Zipf | 1 time | [0.8 times](lock-handovers.md) |
 
-In the tree: [ordered locks](ordered-locks.md), overlapping statements, [shared memory](system-calls.md), row counts, and a new optimization profile, which predates stored functions.
-Rejected: io_uring, and [one flush for the managers](manager-flushes.md).
+Rejected: io_uring, [one flush for the managers](manager-flushes.md), [conditional commits](conditional-commits.md), and [locking reads that return before the previous commit](lock-handovers.md#locking-reads-wait), which gave row 11 1.4 times.
 
 Next, in order:
 
-1. The tail from one or two slow coordinators, which sets rows 1 to 4, and the 3 s stall of the fee load.
-2. Deadlocks at READ COMMITTED, a regression for applications that already asked for that level. Transfers without a lock order among 12 accounts committed 115 times in 4 s, against 2,853 under snapshot isolation.
-3. Interactive transactions on hot rows, whose simulated p99 rose by 5 to 83% among whole ones.
-4. Conditional commits, the other round trips of payments, TPC-C, and [redistribution](row-redistribution.md).
+1. Coordinators with a starved CPU: they set the merged p99, and slow the others' interactive clients.
+2. Lock handovers: keep them only if they still gain, since they weaken P4 at READ COMMITTED. Find why 16 clients reach only 3,850/s.
+3. CPU per transaction, for rows 7 and 8, and the stall about 30 s into a load.
+4. Rows 1 to 6 on the current code, for 30 s, and the two independent payment workloads.
 
 ## Issue 33: failures and scale
 
+[The faults](../docs/performance-cluster.md#failures-at-peak) ran once or twice each, and [the large cluster](../docs/performance-scale.md) mostly for 12 s. Both used development builds.
+
 | Target | Result |
 |---|---|
-| Logins in a burst | 2,502 in 2.3 s under load, in one run on one machine ([design](login-bursts.md)) |
-| An old transaction's read with 20,000 in flight, at most 1.25 times that with few | Met: 24 to 30 us against 24 to 31 |
-| Bytes per transaction do not depend on the cluster's size | [141 to 156](restricted-snapshots.md) from 16 to 256 groups, simulated. Heartbeats and the manager's deltas still grow |
-| Writes resume within 3 s of a zone's loss | [0.2 s after a crash, 1.9 s after a silent loss](zones.md); one run at 300/s |
-| RocksDB's metrics | Met |
-| A report survives a pause of its coordinator | Open bug |
-| Failures at peak, a slow coordinator, the hour, the large cluster | Not run. The first large run is due next |
+| Writes resume within 1 s, 2 s and 3 s | Met: 0.2 to 0.7 s after a crash, 1.1 to 1.6 s after a silent failure, and 2.6 s on the coordinators that survive a zone |
+| The p99 recovers within 5 s | In 15 of 17 faults of data and manager machines. Not after the loss of a zone or a silent coordinator |
+| No transaction over 2 s | Met for load A. Up to 3.6 s with fee accounts, and 4.0 s beside a starved data machine |
+| 2,500 clients write again within 5 s | 3.0 to 4.2 s after a crash. 5.9 to 7.5 s after a silent failure, with their own timeout of 3 s |
+| One slow coordinator, within 1.5 times | Met for pipelined clients. 1.5 and 1.9 times for interactive ones |
+| Reseed and backup, within 1.5 times | The median second is unchanged; the worst has 2.2 and 1.3 times |
+| An old transaction's read; a report across its coordinator's failure; RocksDB's metrics | Met |
+| 400,000/s through failures | 395,318 of 395,833/s on 484 machines, in one run, with a p99 of 2.9 s. 737,000/s in a closed loop. Over 500 machines were refused |
+| Throughput per core at 256 groups, 80% | 43 to 51% |
+| The manager's headroom, 2 times | 1.5 to 1.8 times. Its deltas to each coordinator loop are [the bound](thousand-machines.md) |
+| The hour; a ledger ten times the cache | Not run |
+
+Next: the manager's fan-out, handovers without a fault on noisy hosts, and the hour.
 
 ## Issue 34: growth
 
-Only designs are in the tree: [bucket moves](bucket-moves.md), [the change log](change-log.md) and [the cluster version](cluster-version.md). No target is measured.
+The figures are from four cores of a busy machine, far below the peak. That unused features cost under 3% is not measured, and no panel was seen in Grafana.
+
+| Part | Result |
+|---|---|
+| 1. Change log | Only log reads and holds. The decoder and the ordered stream are [designs](change-log.md) |
+| 2. Add and remove groups | [Built](bucket-moves.md), and independently tested. 200,000 to 230,000 rows/s per source with 12 million rows. The p99 rose 3.5 times, against a must of 1.5. Only the last groups can be removed |
+| 3. Point-in-time restore | [Built](continuous-backup.md), and independently tested. Lag 0.5 s, 1% of the CPU, replay at 13 times that load. No point between a resize's switch and the next base backup can be restored |
+| 4. Change feed; 6. standby region | Not built |
+| 5. Rolling upgrades, key rotation | [Built](cluster-version.md), and independently tested. Mixed versions are not simulated |
 
 ## Issue 35: applications
 
 | Part | Result |
 |---|---|
-| READ COMMITTED, stored settings | In the tree, with [limits](../docs/read-committed.md) |
-| Functions, procedures, `DO` | In the tree. A transfer as a function had 81 to 84% of a pipeline's rate on a busy machine; the target is 90%. The random simulations call none |
-| Triggers, partitions, query statistics, extensions, SERIALIZABLE | Not built |
-| Eight of ten schemas load | None of the four that were tried. Triggers block three, and composite types the fourth |
+| 1. READ COMMITTED | Built |
+| 2. Functions and triggers | Built. A transfer as a function had 81 to 84% of a pipeline's rate on a saturated machine; the target is 90%. Row triggers are 3 to 7 times slower than PostgreSQL's |
+| 3. Partitions | Built. Dropping one beside traffic took 22 ms |
+| 4. Slow queries | `pg_stat_statements`, and times for the coordinator's plan nodes. No table sizes or hottest keys |
+| 5. What schemas need | Row-level security, `security_barrier`, `LISTEN`, and [parts of other features](application-schemas.md). No erasing `VACUUM FULL`, temporary tables, `MERGE`, materialized views, `citext` or `CREATE DATABASE` |
+| 6. SERIALIZABLE | Not built |
+| Eight of ten schemas load; three run | Eight load, but three of them only because a GIN index is accepted without entries. Types, extensions and event triggers cover little beyond what those ten use. Operations of pgledger, pg-boss and River gave PostgreSQL's results |
 
 ## Unfinished work
 
-These commits are ancestors of the tree, but their changes are not in it. Cherry-pick them, because a merge would add nothing.
-
-| Last commit | Content | State |
-|---|---|---|
-| fed7ede3 | Cluster version and rolling upgrades | Passes with two real builds. Not reviewed, simulated or independently tested |
-| 02145019 | Triggers | Never compiled |
-| b5eeb8ce | Guessed global index entries, sequence blocks | Tested by its author. No gain in throughput was shown |
-| e5da59d7 | [Adaptive election timeout](failover-timing.md) | Fails `links/short_pauses_disable_forwarding` |
+b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain in throughput. It is an ancestor of the tree, but its changes are not in it: cherry-pick it.
 
 ## Gaps in testing
 
-- No sanitizer has run since 67159d07.
+- No sanitizer has run since 67159d07, and neither has the whole mutation run or fault catalog.
 - The recorded histories had no network delay, gray faults or damaged files.
-- A whole transaction that took a hot row over from a stalled one waits about 1 s despite a shorter `lock_timeout`. That is documented, and has no test.
-- [Several fault tests were changed](changed-fault-tests.md), three of them after they failed.
+- [Several fault tests were changed](changed-fault-tests.md), some after they failed.
