@@ -6,7 +6,6 @@ import re
 import statistics
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -63,8 +62,8 @@ def compare_file(
     for connection in connections:
         connection.execute(f"SET search_path = {SCHEMA}; SET work_mem = '64MB'")
     if loads_tables:
-        with ThreadPoolExecutor() as executor:
-            list(executor.map(load_tables, connections, (setup, portable_setup)))
+        for connection, script in zip(connections, (setup, portable_setup)):
+            load_tables(connection, script)
     print("| Statement | Snapshard, ms | PostgreSQL, ms | Ratio |\n|---|---:|---:|---:|")
     ratios = {}
     for name, statement in statements:

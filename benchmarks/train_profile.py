@@ -52,6 +52,11 @@ def main() -> None:
             # With the same server on both sides, this only runs each family of statements.
             script = BENCHMARK_DIRECTORY / "compare_queries.py"
             run_command(sys.executable, script, *server.urls, "--accounts", 5000)
+            # Code that never runs is optimized for size, so parallel plans must run too.
+            reports = BENCHMARK_DIRECTORY / "finance_reports.sql"
+            run_sql(server.urls[0], "ALTER DATABASE snapshard SET min_parallel_table_rows = 10000")
+            report_options = ["--accounts", "20000", "--file", str(reports)]
+            run_command(sys.executable, script, *server.urls, *report_options)
         raw_files = Path(directory).iterdir()
         run_command("llvm-profdata-19", "merge", "--sparse", "-o", arguments.output, *raw_files)
 
