@@ -23,8 +23,9 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
                                                           std::string_view identifier) {
   int32_t process_id = 0;
   TransactionId transaction_id = kInvalidTransactionId;
-  const char* end = identifier.data() + identifier.size();
-  const char* separator = std::from_chars(identifier.data(), end, process_id).ptr;
+  const char* begin = identifier.data();
+  const char* end = begin + identifier.size();
+  const char* separator = std::from_chars(begin, end, process_id).ptr;
   if (separator != end) std::from_chars(separator + 1, end, transaction_id);
   std::optional<SessionSnapshot> snapshot;
   if (FormatIdentifier(process_id, transaction_id) != identifier) co_return snapshot;
