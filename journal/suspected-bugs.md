@@ -41,6 +41,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - If 5% packet loss starts on all members of a group at once, `PrimaryPlacement` hands over needlessly in 19 of 600 simulated seeds ([details](primary-placement.md)).
 - One read took 16 s across three consecutive faults of the manager, on an overloaded machine.
 - [Three damaged stores](scrubbing.md) are not merged. If all three manifests are damaged, the group serves until it restarts, and then cannot start.
+- The report of `transactions/one_crash_aborts_long_report` once did not end within 300 s, at a load average of 130. Its scan runs at the lowest priority, so it probably starved.
 - `global_locks/stale_read_after_lock_timeout` once got `55P03` for a plain read, at a load average of 130. From reading: before a missed holder's `40001`, `lock_timeout` applies to a round trip to the manager.
 - `links/resets_from_most_hosts_abort_transactions` lost one of ten transactions once, at a load average of 140. The refusal timeout of 0.3 s is a guess.
 - On saturated hosts with one core, 64 groups handed over 271 times in 7 minutes without a fault.
