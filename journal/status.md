@@ -7,13 +7,20 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 
 | Target | Result |
 |---|---|
-| No known lost data, wrong answer or leak | Met. The open bugs are waits, needless failures, and omitted command tags. Seed 618300 was [a fault of the checker](changed-fault-tests.md#the-snapshot-of-ddl-before-the-first-query) |
+| No known lost data, wrong answer or leak | **Not met**: see seed 840539 below. Seed 618300 was [a fault of the checker](changed-fault-tests.md#the-snapshot-of-ddl-before-the-first-query) |
 | An independent test of each change | Met |
 | 20,000 new seeds of each simulation | **Not met.** Of seeds 700000 to 719999 at c11ac4c7, two of `RandomReadCommittedTest` stalled writes for over 10 s. Two causes are fixed since, but no complete run has followed |
 | Data and backups of all three releases open | Met, also through a resize. `upgrade_of_large_catalog_aborts_manager` passes with 45c4b11, but on a loaded machine its setup fails within f82de28 |
 | Tests and bug reports grouped by component | Met |
 
-**Run the seeds first**, on an idle machine: they take about 15 minutes on 32 cores. The simulations of resizes, the archive and parallel reports have had at most 2,000 each.
+**Seed 840539 comes first.** At 7a4642eb, `RandomReadCommittedTest.KeepsThePromises` fails it, as one of about 1,600 seeds. A coordinator is killed during `CREATE UNIQUE INDEX ON accounts (balance, id)`.
+Two seconds later, two updates of one account get `23505` from that index, which cannot have a duplicate. A stale entry is a guess. It is unknown whether a valid index can get one, and whether
+67159d07 has the bug. It has no expected-failure test.
+
+**`.ci/run` failed one test at 7a4642eb.** `resource_limits/large_catalog_aborts_manager` reported that the restarted coordinator had exited, with no error in its log. It passed 6 of 6 further runs.
+The script may have taken the PID of `cluster start` for the node's; a crash is not ruled out.
+
+Then run the seeds on an idle machine: they take about 15 minutes on 32 cores. The simulations of resizes, the archive and parallel reports have had at most 2,000 each.
 
 - Unique keys are checked at the end of a statement. That differs from PostgreSQL [on purpose](statement-order.md).
 - `cluster url` prints the password unless it gets `--passfile`. With that option, node-postgres and asyncpg failed on special characters, for an unknown reason.
@@ -22,7 +29,7 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 ## Issue 32: speed
 
 Only row 9 is met. [Rows 1 to 6](../docs/performance-cluster.md) are from 4a424228, and ran for 15 s on machines where the [message model](reference-layout.md) also misses 50 ms.
-[The others](../docs/performance.md) ran for seconds on an idle machine, before the optimization profile was regenerated.
+[The others](../docs/performance.md) ran for seconds on an idle machine; only rows 7 and 9 had the current optimization profile.
 
 | Row | Must | Result |
 |---|---|---|
@@ -32,18 +39,18 @@ Only row 9 is met. [Rows 1 to 6](../docs/performance-cluster.md) are from 4a4242
 | 4. Load B | 75 ms | 205 ms, one run |
 | 5. Zipf; fee accounts | 60,000/s within 75 ms | Both sustained; 104 to 201 ms, and 103 to 3,015 ms. [An abort cascade](failures-at-peak.md) after a handover probably caused the latter, and is fixed |
 | 6. One account | 10,000/s, others within 20% | Sustained; the others' p99 held in two of three runs |
-| 7. One machine, against PostgreSQL | 3 times | 2.8 times: 80,000/s in two of three runs. [The cores bound it](waiting-policy.md) at 108,000/s |
+| 7. One machine, against PostgreSQL | 3 times | 2.5 times: 70,000/s. Pipelined clients reach 100,000/s. [The cores bound](waiting-policy.md) interactive ones at 108,000/s |
 | 8. `payments` and TPC-C | 2 times | [1.0 to 1.2 times, and 0.76 times in a closed loop](payments-and-tpcc.md) |
-| 9. One client's latency | 1.2 times | 1.13 times, by busy-polling on 10 cores. Another series had 1.29 |
+| 9. One client's latency | 1.2 times | 1.0 times, by busy-polling on 10 cores. Earlier series had 1.13 and 1.29 |
 | 10. Finance reports | None slower, median 2 times | [Median 3.0 times; one is 9% slower](row-redistribution.md). That a report adds at most 20% to the transfer p99 is not shown |
-| 11. Interactive Zipf | 1 time | [0.8 times](lock-handovers.md) |
+| 11. Interactive Zipf | 1 time | [0.8 times](lock-handovers.md): about 6,100/s with 64 clients and 6,300/s with 1,000, against 3,400/s at b25c58cb |
 
 Rejected: io_uring, [one flush for the managers](manager-flushes.md), [conditional commits](conditional-commits.md), and [locking reads that return before the previous commit](lock-handovers.md#locking-reads-wait), which gave row 11 1.4 times.
 
 Next, in order:
 
 1. Coordinators with a starved CPU: they set the merged p99, and slow the others' interactive clients.
-2. Lock handovers: keep them only if they still gain, since they weaken P4 at READ COMMITTED. Find why 16 clients reach only 3,850/s.
+2. The losses against 67159d07 in [suspected bugs](suspected-bugs.md#slower-than-67159d07), and why 16 clients on hot rows reach only 3,850/s.
 3. CPU per transaction, for rows 7 and 8, and the stall about 30 s into a load.
 4. Rows 1 to 6 on the current code, for 30 s, and the two independent payment workloads.
 
@@ -99,4 +106,4 @@ b5eeb8ce has guessed global index entries and sequence blocks, which showed no g
 
 - No sanitizer has run since 67159d07, and neither has the whole mutation run or fault catalog.
 - The recorded histories had no network delay, gray faults or damaged files.
-- [Several fault tests were changed](changed-fault-tests.md), some after they failed.
+- [Several fault tests were changed](changed-fault-tests.md), some after they failed. The SQL checker's rule for early updates, and the change of `CheckAfterALockSeesTheHead`, have had no independent review.

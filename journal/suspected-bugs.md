@@ -68,3 +68,5 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Slower than 67159d07
 
 - Pipelined clients at 100,000/s on one machine had a transfer p99 of 91 to 147 ms in four of six runs, about 30 s into a load. The first table files are a guess. [Another cause](waiting-policy.md) of such stalls is fixed.
+- Beside 70,000 interactive transactions/s, 43 to 47% fewer balance reports finish. The throttle of parallel tasks is a guess.
+- Saturated interactive throughput is 2 to 3% lower, and the pipelined p99 at 120,000/s was higher in two of three pairs.
