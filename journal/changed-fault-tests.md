@@ -78,3 +78,9 @@ A model-labelled review, by a reviewer who wrote none of these changes.
 | The last assertion of `WaitBehindTheClaimsOfAPausedCoordinator…` (e4df82e2) | Stricter in time: every trial needs its reply before the coordinator resumes. It newly accepts 55P03 without a group's timeout, which is the changed rule. It does not check that this comes no earlier than `lock_timeout`, and neither does `LockTimeoutEndsTheWaitForAPredecessor` | `lock_timeout` in the wait for a predecessor: 6 of 20 trials |
 | `MayPrecedeItsSnapshot`, which came with the [handovers](lock-handovers.md) | **It was weaker**: it accepted a `DELETE ... RETURNING` of an undecided row, any late snapshot of a locking read, and a commit before that of the row's earlier writer. The reviewer restricted it to an `UPDATE` of one row, whose snapshot precedes the next read without locks. Every other statement's snapshot precedes its response again. Nobody else has reviewed that | Three new rejected histories |
 | `SnapshotThatLapsedIsNeverServedAgain` (1be02e3e) | As strict. A pause alone no longer lets a snapshot lapse, so the test also closes the links. Its assertion and its durations are the same | Read only |
+
+## The removal of the handovers
+
+`MayPrecedeItsSnapshot` is gone, so the snapshot of each READ COMMITTED statement precedes its response again. The checks that had compensated for it stay, and an update must now also see each earlier
+holder that only locked its row. The two histories of an early update that the checker's tests accepted are now rejected ones. `CommittingHolderTest` has the cases of `LockHandoverTest` that need no early answer.
+The 15 mutations of the removed code went with it.

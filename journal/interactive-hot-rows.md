@@ -45,7 +45,7 @@ No READ COMMITTED transaction was retried, against 15 to 17% of the transfers un
 
 ## What would shorten it
 
-The third is [built](lock-handovers.md), without its obstacle. The gains are estimates from the first table.
+The third was [built and removed](lock-handovers.md). The gains are estimates from the first table.
 
 | Option | Bound | Obstacle |
 |---|---|---|

@@ -1,5 +1,7 @@
 # Handing a hot row over at COMMIT
 
+**[Removed](#removal).** b4b88a93 added it, and 904e18fb has its last version.
+
 ## Problem
 
 The commit is [two thirds](interactive-hot-rows.md) of the time for which an interactive client holds a hot row, and that time sets the throughput under Zipf 0.99.
@@ -14,7 +16,7 @@ Only the last was built. The others' gains are estimates.
 | Join the chains of whole transactions | A predecessor's cancellation, timeout or coordinator crash would become the successor's `40001` |
 | Answer the successor at once, but withhold its vote until the predecessor's outcome | Local to the data node, but the decisions stay serial: about 1.5 times |
 | Log one value for each combination of outcomes | No second vote, but the replicated state machine and the stored prepares would have to resolve them |
-| Keep those values in the primary's memory, and vote again after an abort | Chosen. The [invariants](../src/datanode/README.md#handovers) are with the data node |
+| Keep those values in the primary's memory, and vote again after an abort | Chosen at first. The invariants are in `src/datanode/README.md` of 904e18fb |
 
 The planner marks nothing: the primary runs the fragment on each of up to 64 possible versions and compares the results.
 
@@ -65,3 +67,9 @@ The batches no longer gain anything. Neither 1,000 clients nor a version without
 The new clients of the simulation exposed an older fault in about 1.5% of the seeds. DDL waited for a writer in a hot row's queue, and each READ COMMITTED transaction ahead of that one got the row,
 waited 1 s for the table and was aborted. Such writers now go to the head of the queue. That left 5 failures in 1,200 seeds, so the holders of table locks go there too.
 The rest needed [priority inheritance](bugs/row_locks/ddl_behind_hot_row_queue_stalls_writers.md).
+
+## Removal
+
+The first cost above weakened P4: a client that uses an `UPDATE` as a mutex could miss the previous holder's commit on another connection, which happens neither in PostgreSQL nor in 67159d07.
+`test_holder_of_an_updated_row_sees_the_previous_commit_on_another_connection` fails on 904e18fb within its first ten holders. No throughput justifies that, so the mechanism is gone.
+The priority of table locks stays, and so do the simulation's clients and delayed commits.

@@ -63,10 +63,9 @@ class ProxyDriver final : private coordinator::ProxyObserver {
         continue;
       }
       if (!held_.empty()) std::swap(start, held_[loop_->GenerateRandom() % held_.size()]);
-      CHECK_OK(
-          *co_await proxy_.Commit({.transaction_id = start.id,
-                                   .base_version = start.shared_snapshot->snapshot.GetVersion(),
-                                   .used_table_ids = {1, 2}}));
+      CHECK_OK(co_await proxy_.Commit({.transaction_id = start.id,
+                                       .base_version = start.shared_snapshot->snapshot.GetVersion(),
+                                       .used_table_ids = {1, 2}}));
       ++measurement_.commit_count;
     }
   }

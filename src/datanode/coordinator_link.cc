@@ -264,14 +264,6 @@ Status CoordinatorLink::Handle(const protocol::Proceed& message) {
   return {};
 }
 
-Status CoordinatorLink::Handle(const protocol::HandOverLocks& message) {
-  if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
-    transaction->handover.is_requested = true;
-    context_.transactions.GetHandovers().HandOverLocks(*transaction);
-  }
-  return {};
-}
-
 Status CoordinatorLink::Handle(const protocol::PrioritizeLocks& message) {
   if (LocalTransaction* transaction = FindOwnTransaction(message.transaction_id)) {
     LockTable::PrioritizeOwner(transaction->lock_request);

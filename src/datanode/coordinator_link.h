@@ -56,7 +56,6 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::WithdrawTimestamp& message);
   Status Handle(const data_protocol::Proceed& message);
   Status Handle(const data_protocol::PrioritizeLocks& message);
-  Status Handle(const data_protocol::HandOverLocks& message);
   Status Handle(const data_protocol::Cancel& message);
   Status Handle(const data_protocol::RollBackToCommand& message);
   Status Handle(const data_protocol::Prepare& message);

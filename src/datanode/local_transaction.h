@@ -55,22 +55,6 @@ struct Trial {
   bool has_failed = false;
 };
 
-// A write to a row whose earlier writers have handed it over and are undecided.
-struct UncertainWrite {
-  size_t write_index = 0;
-  std::vector<TransactionId> writer_ids;  // In the order of their writes.
-  // Bit i of an index says whether writer i commits. The write buffer has the last value.
-  std::vector<std::string> values;
-};
-
-// A transaction's part in LockHandovers.
-struct HandoverState {
-  bool is_requested = false;    // By data_protocol::HandOverLocks.
-  bool has_taken_over = false;  // Its `predecessor_ids` are those of handovers, and all undecided.
-  std::vector<TransactionId> successor_ids;  // Those that have it among their `predecessor_ids`.
-  std::vector<UncertainWrite> uncertain_writes;
-};
-
 // What a primary holds for a transaction, from its first locking request until its outcome.
 struct LocalTransaction {
   // The state before the first request of a command.
@@ -104,14 +88,6 @@ struct LocalTransaction {
     if (status.IsOk() || !failure.IsOk()) return;
     failure = status;
     failed_command_id = command_id;
-  }
-  bool HasUndecidedHandover() const { return handover.has_taken_over && !predecessor_ids.empty(); }
-  // Returns null unless a write to `key` is uncertain.
-  const UncertainWrite* FindUncertainWrite(std::string_view key) const {
-    for (const UncertainWrite& write : handover.uncertain_writes) {
-      if (writes.GetWrite(write.write_index).row.key == key) return &write;
-    }
-    return nullptr;
   }
   bool HasMoreToPrepare() const {
     return next_write_key || next_acquisition_index < owner.acquisitions.GetSize();
@@ -154,7 +130,6 @@ struct LocalTransaction {
   // Those whose locks it has taken over, and those that have taken over its own.
   std::vector<TransactionId> predecessor_ids;
   std::vector<TransactionId> dependent_ids;
-  HandoverState handover;
 
   // Locking requests are numbered on receipt. Those below next_request_index have ended.
   uint32_t request_count = 0;

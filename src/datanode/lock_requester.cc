@@ -38,10 +38,6 @@ bool LockRequester::IsEligibleForChains() const {
           CommitChains::kMaxLockCount);
 }
 
-bool LockRequester::IsEligibleForHandovers() const {
-  return request_.GetMessage().is_read_committed && LockHandovers::IsEligible(GetTransaction());
-}
-
 bool LockRequester::NeedsClaim(std::string_view key) const {
   return IsEligibleForChains() && (request_.IsInTrial() || request_.CanStartTrial()) &&
          transactions_.GetContentionEstimator().IsHot(key);
@@ -74,10 +70,7 @@ Status LockRequester::RequestRowLock(std::string_view key, LockMode mode, LockWa
     return {};
   }
   const bool chains = may_chain && transaction.policy == ContentionPolicy::kChaining;
-  LockBypass bypass = chains ? LockBypass::kChain : LockBypass::kNone;
-  if (may_wait && mode >= LockMode::kNoKeyUpdate && IsEligibleForHandovers())
-    bypass = LockBypass::kHandover;
-  Acquire(key, mode, transaction.owner, bypass, may_wait);
+  Acquire(key, mode, transaction.owner, chains ? LockBypass::kChain : LockBypass::kNone, may_wait);
   return {};
 }
 

@@ -48,7 +48,6 @@ class LockRequester {
   LocalTransaction& GetTransaction() const { return *request_.GetTransaction(); }
   // Whether the request leaves the order of its contended locks to the coordinator, and may chain.
   bool IsEligibleForChains() const;
-  bool IsEligibleForHandovers() const;
   bool IsHeldBy(const LockOwner& owner, std::string_view key, LockMode mode) const;
   void RequestClaim(std::string_view key, LockMode mode);
   // An ordered transaction fails instead of waiting, which could close a cycle.

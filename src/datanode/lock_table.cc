@@ -1,11 +1,11 @@
 #include "datanode/lock_table.h"
 
+#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
 #include <limits>
-#include <ranges>
 
 #include "common/metrics.h"
 
@@ -17,8 +17,6 @@ constexpr size_t kMaxIdleBucketCount = size_t{1} << 10;
 // Bounds the aborts that one abort causes, and the work of a reader that skips the chain's
 // versions.
 constexpr uint32_t kMaxChainLength = 1024;
-// The next holder runs its fragment once for each combination of their outcomes.
-constexpr size_t kMaxHandoverCount = 6;
 constexpr size_t kMaxBlockerCandidateCount = 32;
 constexpr size_t kMaxRevokedClaimCount = 256;
 // The locks of an owner with up to this many are found without the table.
@@ -110,25 +108,9 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
-bool IsHandedOver(const LockHolder& holder) {
-  return holder.owner->has_handed_over && holder.mode >= LockMode::kNoKeyUpdate;
-}
-
-// A row with a handover has no chain and no claim.
-auto GetExclusiveHolders(const RowLock& lock) {
-  return lock.holders | std::views::take_while([](const LockHolder& holder) {
-           return holder.mode >= LockMode::kNoKeyUpdate &&
-                  holder.owner->chain_position == LockOwner::kNotChained;
-         });
-}
-
-size_t CountHandovers(const RowLock& lock) {
-  return std::ranges::count_if(GetExclusiveHolders(lock), IsHandedOver);
-}
-
 bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
   return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims
-                                 : bypass >= LockBypass::kChain && IsChainMember(holder);
+                                 : bypass != LockBypass::kNone && IsChainMember(holder);
 }
 
 bool IsOwnLock(const LockOwner& holder, const LockOwner& requester) {
@@ -147,8 +129,7 @@ void VisitConflictingOwners(const LockRequest& request, LockBypass bypass, auto 
     if (IsBypassed(*holder, bypass)) {
       const LockOwner before_chain{.chain_position = 0};
       holder = holders.lower_bound({&before_chain, holder->mode});
-    } else if (IsOwnLock(*owner, *request.owner) ||
-               (bypass == LockBypass::kHandover && IsHandedOver(*holder))) {
+    } else if (IsOwnLock(*owner, *request.owner)) {
       ++holder;
     } else {
       if (!visit(owner)) return;
@@ -168,19 +149,8 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass byp
   return earliest;
 }
 
-bool CanTakeOver(const LockRequest& request) {
+bool CanJoinChain(const LockRequest& request) {
   RowLock& lock = *request.lock;
-  for (auto head = lock.waiters.begin(); head != lock.waiters.end(); head = FindNextQueue(*head)) {
-    if (head->bypass != LockBypass::kHandover &&
-        head->owner->GetQueueRank() < request.owner->GetQueueRank())
-      return false;
-  }
-  return CountHandovers(lock) <= kMaxHandoverCount;
-}
-
-bool CanBypassHolders(const LockRequest& request) {
-  RowLock& lock = *request.lock;
-  if (request.bypass == LockBypass::kHandover) return CanTakeOver(request);
   if (request.bypass == LockBypass::kChainAndClaimsAlways) return true;
   // A claim waits for a full chain later, when that wait cannot be part of a cycle.
   if ((request.bypass == LockBypass::kChain && lock.chain_length >= kMaxChainLength) ||
@@ -195,7 +165,7 @@ bool CanBypassHolders(const LockRequest& request) {
 }
 
 bool IsGrantable(const LockRequest& request) {
-  const LockBypass bypass = CanBypassHolders(request) ? request.bypass : LockBypass::kNone;
+  const LockBypass bypass = CanJoinChain(request) ? request.bypass : LockBypass::kNone;
   return FindConflictingOwner(request, bypass) == nullptr;
 }
 
@@ -327,21 +297,6 @@ void LockTable::PrioritizeOwner(LockRequest& request) {
   request.unlink();
   request.owner->has_priority = true;
   if (is_waiting) EnqueueRequest(request);
-}
-
-void LockTable::HandOverLocks(LockOwner& owner) {
-  owner.has_handed_over = true;
-  for (size_t index = 0; index < owner.acquisitions.GetSize(); ++index)
-    ServeWaiters(*owner.acquisitions[index].lock);
-}
-
-absl::InlinedVector<const LockOwner*, 8> LockTable::ListExclusiveOwners(
-    std::string_view key) const {
-  absl::InlinedVector<const LockOwner*, 8> owners;
-  if (const RowLock* lock = FindLock({HashKey(key), key})) {
-    for (const LockHolder& holder : GetExclusiveHolders(*lock)) owners.push_back(holder.owner);
-  }
-  return owners;
 }
 
 void LockTable::OrderClaims(LockOwner& owner, std::optional<uint64_t> timestamp) {

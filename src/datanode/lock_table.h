@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 #include <boost/intrusive/set.hpp>
 
 #include <array>
@@ -52,7 +51,6 @@ struct LockOwner {
   bool is_reservation = false;
   bool is_revocable = false;                  // As in data_protocol::ReserveRow.
   bool is_releasing = false;                  // Its end or a rollback releases its locks in slices.
-  bool has_handed_over = false;               // From LockTable::HandOverLocks() until its outcome.
   bool has_priority = false;                  // As in data_protocol::PrioritizeLocks.
   bool closes_chains = false;                 // Set by LockTable::CloseChains().
   uint64_t arrival_index = 0;                 // Set by its first LockTable::Acquire().
@@ -89,9 +87,6 @@ enum class LockResult : uint8_t {
 // The exclusive holders that a request does not wait for.
 enum class LockBypass : uint8_t {
   kNone,
-  // Those that have handed their locks over, unless they are many, or an older request waits that
-  // has another bypass. The next values do not include this one.
-  kHandover,
   // These two apply unless the chain is closed, or an older request waits that bypasses less.
   kChain,
   kChainAndClaims,
@@ -180,12 +175,6 @@ class LockTable {
   // Returns the last member before `owner`, or of the whole chain if `owner` is not chained, or
   // null.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
-
-  // Lets requests with LockBypass::kHandover share the exclusive locks of `owner`. Requires:
-  // `owner` acquires no further lock.
-  void HandOverLocks(LockOwner& owner);
-  // Returns the exclusive holders of `key`, unless they are chained or claims.
-  absl::InlinedVector<const LockOwner*, 8> ListExclusiveOwners(std::string_view key) const;
 
   // Moves `request`, if it waits, and the later requests of its owner to the head of their queues.
   static void PrioritizeOwner(LockRequest& request);

@@ -42,9 +42,6 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
     CO_RETURN_IF_ERROR(request_.CheckSnapshotRetention());
   }
   if (IsEmpty(copied_range_)) {
-    const LocalTransaction* transaction = request_.GetTransaction();
-    if (transaction != nullptr && !transaction->handover.uncertain_writes.empty())
-      CO_RETURN_IF_ERROR(co_await request_.WaitForHandovers());
     co_await CopyRecentVersions(
         uses_worker ? SliceLimit{std::min(key_count_hint, kMaxCopiedKeyCount)} : limit);
   }

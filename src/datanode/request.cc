@@ -7,7 +7,6 @@
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
 #include "datanode/trial.h"
-#include "datanode/uncertain_update.h"
 
 namespace snapshard::datanode {
 
@@ -62,7 +61,6 @@ void Request::StartPrepare(const data_protocol::Prepare& message) {
               .locking_request_count = message.locking_request_count,
               .prepares = true};
   is_early_prepare_ = message.is_early;
-  awaits_predecessors_ = message.awaits_predecessors;
   fatal_error_ = JoinTransaction(/*link_id=*/0);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
   task_ = Run();
@@ -120,17 +118,6 @@ Task<> Request::DrainSpills() {
     transaction_->spills->Seal();
     co_await transaction_->changed.Wait();
   }
-}
-
-Task<Status> Request::WaitForHandovers() {
-  const LockTimeout timeout(*this);
-  const TimePoint start_time = GetLoop().GetTime();
-  for (const TransactionId id : transaction_->predecessor_ids)
-    context_.transactions.MarkAwaited(*context_.transactions.Find(id));
-  while (transaction_->HasUndecidedHandover() && timeout.CheckExpiry().IsOk())
-    co_await transaction_->changed.Wait();
-  RecordLockWait(GetLoop().GetTime() - start_time);
-  co_return timeout.CheckExpiry();
 }
 
 Status Request::CheckTransaction() const {
@@ -193,10 +180,6 @@ Task<> Request::Run() {
   const bool has_outdated_read = message_.locks_first && required_version_ > 0 && HasUnlockedRead();
   if (result.IsOk() && message_.prepares && transaction_ != nullptr && !has_outdated_read) {
     if (transaction_->spills != nullptr) co_await DrainSpills();
-    // A large transaction does not prepare a second time.
-    while (transaction_->HasUndecidedHandover() &&
-           (awaits_predecessors_ || !LockHandovers::IsEligible(*transaction_)))
-      std::ignore = co_await WaitForHandovers();
     while (transaction_->phase == TransactionPhase::kActive &&
            context_.state.GetBacklogSize() > context_.transactions.GetOptions().max_backlog_size) {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
@@ -229,11 +212,6 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   }
   int remaining_restart_count = kMaxRestartCount;
   std::unique_ptr<FragmentExecution> execution;
-  const auto undo_run = [&] {
-    transaction_->writes.Truncate(initial_write_count_);
-    read_tracker_ = {};
-    execution.reset();
-  };
   while (true) {
     if (execution == nullptr) {
       CO_ASSIGN_OR_RETURN(execution,
@@ -241,13 +219,6 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     }
     Result<ResultChunk> chunk = co_await execution->ProduceChunk();
     co_await ResumeOnLoop();
-    if (const std::optional<std::string> key = request_access.TakeUncertainKey()) {
-      undo_run();
-      CO_ASSIGN_OR_RETURN(auto result,
-                          co_await TryUncertainUpdate(*this, request_access, *fragment_, *key));
-      if (!result) continue;
-      chunk = *std::move(result);
-    }
     const bool has_unknown_writers = !snapshot_->TakeUnknownIds().empty();
     CHECK(!has_unknown_writers || !chunk.IsOk());
     for (const TransactionId writer_id : request_access.TakeUndecidedWriterIds()) {
@@ -261,7 +232,9 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     CO_RETURN_IF_ERROR(CheckSnapshotRetention());
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
     if (read_tracker_.NeedsRestart() && CanRunAgain() && remaining_restart_count-- > 0) {
-      undo_run();
+      transaction_->writes.Truncate(initial_write_count_);
+      read_tracker_ = {};
+      execution.reset();
       continue;
     }
     if (is_in_trial_) co_return std::move(chunk);
@@ -310,8 +283,7 @@ void Request::SendResponse(Response response) {
   response.snapshot_use = {HasUnlockedRead(), required_version_, read_tracker_.HasSeveralKeys()};
   response.lock_wait_us = std::exchange(lock_wait_time_, {}) / std::chrono::microseconds(1);
   if (transaction_ != nullptr) {
-    (transaction_->handover.has_taken_over ? response.handover_ids : response.predecessor_ids) =
-        transaction_->predecessor_ids;
+    response.predecessor_ids = transaction_->predecessor_ids;
     response.timestamp = transaction_->timestamp;
     if (transaction_->lock_request.result >= LockResult::kDeadlock)
       response.conflict_mode = transaction_->lock_request.mode;

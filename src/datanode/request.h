@@ -95,10 +95,6 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   // Returns once the transaction's spilled rows are in the row store. Requires: it has spilled.
   Task<> DrainSpills();
-  // Whether the effects of the run so far can be undone.
-  bool CanRunAgain() const { return !has_produced_chunk_ && transaction_->spills == nullptr; }
-  // Returns once all that have handed their locks over to the transaction have ended, or 55P03.
-  Task<Status> WaitForHandovers();
   // Whether this run of the fragment belongs to the transaction's trial.
   bool IsInTrial() const { return is_in_trial_; }
   bool CanStartTrial() const {
@@ -147,6 +143,8 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Whether the earlier locking requests and rollbacks of the transaction have ended.
   bool HasTurn() const;
   bool MustJoinTrial() const { return transaction_->trial && transaction_->failure.IsOk(); }
+  // Whether the effects of the run so far can be undone.
+  bool CanRunAgain() const { return !has_produced_chunk_ && transaction_->spills == nullptr; }
   bool MustDrainSpills() const;
   void EndLocking(const Status& status);
   void LeaveTransaction(const Status& status);
@@ -175,7 +173,6 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   LocalTransaction* transaction_ = nullptr;
 
   bool is_early_prepare_ = false;
-  bool awaits_predecessors_ = false;  // As in data_protocol::Prepare.
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
   bool is_in_trial_ = false;
   bool has_produced_chunk_ = false;  // Outside a trial.

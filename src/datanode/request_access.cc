@@ -36,8 +36,6 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
   AddWork(kRowAccessCost);
   std::string& buffer = SwitchResultBuffer();
   if (const LocalTransaction* transaction = request_.GetTransaction()) {
-    if (transaction->FindUncertainWrite(key) != nullptr)
-      CO_RETURN_IF_ERROR(co_await request_.WaitForHandovers());
     if (const auto* write =
             transaction->writes.Find(key, request_.GetMessage().GetReadCommandId())) {
       co_return CopyValue(write->row.value, buffer);
@@ -186,20 +184,6 @@ Task<Result<RowVersion>> RequestAccess::ReadNewest(std::string_view key, std::st
       co_return request_.HideForeignVersion(*version);
     }
   }
-  if (RecordHandovers(key)) CO_RETURN_IF_ERROR(co_await request_.WaitForHandovers());
-  co_return co_await ReadNewestCommitted(key, buffer);
-}
-
-bool RequestAccess::RecordHandovers(std::string_view key) {
-  LockHandovers& handovers = context_.transactions.GetHandovers();
-  if (!handovers.AddPredecessors(*request_.GetTransaction(), key)) return false;
-  const SnapshotVersion next_version = request_.GetSnapshot().GetVersion() + 1;
-  request_.RequireVersion(key, next_version);
-  return true;
-}
-
-Task<Result<RowVersion>> RequestAccess::ReadNewestCommitted(std::string_view key,
-                                                            std::string& buffer) {
   while (true) {
     auto lookup = context_.transactions.GetOverlay().FindNewest(key, request_.GetSnapshot());
     if (MustResolveWriters(lookup.version)) {
@@ -237,7 +221,6 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::ReadUnmodifiedLockedRow(
     co_return std::nullopt;
   const LocalTransaction* holder = transactions.Find(owner->transaction_id);
   if ((holder != nullptr && (holder->owner.IsChained() || holder->writes.Find(key) != nullptr)) ||
-      !transactions.GetHandovers().ListWriters(key).empty() ||
       !transactions.GetOverlay().ListUndecided(key).empty()) {
     co_return std::nullopt;
   }
@@ -255,8 +238,6 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
   UnrestoredLockRanges& unrestored_locks = context_.transactions.GetUnrestoredLocks();
   if (unrestored_locks.HasKey(key)) co_await unrestored_locks.WaitUntilRestored();
   const LockRequest& lock_request = transaction.lock_request;
-  const bool is_first_lock =
-      !std::exchange(has_requested_lock_, true) && request_.GetMessage().is_read_committed;
   // Unless it is empty, the next iteration waits for this lock instead of the row's.
   std::string awaited_key;
   while (true) {
@@ -275,16 +256,9 @@ Task<Result<std::optional<RowVersion>>> RequestAccess::LockNewest(std::string_vi
       awaited_key.clear();
       continue;
     }
-    if (transaction.HasUndecidedHandover() && transaction.writes.Find(key) != nullptr &&
-        context_.transactions.GetHandovers().AddPredecessors(transaction, key))
-      CO_RETURN_IF_ERROR(co_await request_.WaitForHandovers());
     if (const WriteBuffer::Write* write = transaction.writes.Find(key)) {
       co_return RowVersion{transaction.GetId(), transaction.GetId(),
                            CopyValue(write->row.value, buffer), write->command_id};
-    }
-    if (is_first_lock && request_.CanRunAgain() && RecordHandovers(key)) {
-      uncertain_key_ = key;
-      co_return MakeError(sql_state::kInternalError, "the row has undecided holders");
     }
     CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadNewest(key, buffer));
     if (!newest.undecided_command_id && RespectsNewRowReservations(mode, policy)) {

@@ -58,12 +58,6 @@ class RequestAccess final : public ShardAccess {
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
 
-  // Ignores the buffered writes and those of undecided holders.
-  Task<Result<RowVersion>> ReadNewestCommitted(std::string_view key, std::string& buffer);
-  // Returns a key if the run has been stopped at its first lock, because that row has undecided
-  // holders.
-  std::optional<std::string> TakeUncertainKey() { return std::exchange(uncertain_key_, {}); }
-
   // The rest is for cursors, on the loop's thread.
 
   // Whether the snapshot may see versions that have been superseded in the row store. Any thread
@@ -106,9 +100,6 @@ class RequestAccess final : public ShardAccess {
   // Whether the last lookup or `newest` has a writer of unknown status. A trial ignores those,
   // because its result is discarded.
   bool MustResolveWriters(const std::optional<RowVersion>& newest);
-  // Records the undecided holders from which the transaction has taken `key` over. Returns whether
-  // there are any.
-  bool RecordHandovers(std::string_view key);
   bool IsLockedAgainstWriters(std::string_view key) const;
   // Whether a lock in `mode` depends on a change in `newest` that the snapshot does not see.
   bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;
@@ -140,8 +131,6 @@ class RequestAccess final : public ShardAccess {
   size_t max_row_size_ = kMaxRowSize;
   size_t buffer_index_ = 0;
   bool has_probed_row_ = false;
-  bool has_requested_lock_ = false;
-  std::optional<std::string> uncertain_key_;
 };
 
 }  // namespace snapshard::datanode

@@ -15,6 +15,7 @@ constexpr Duration kLateDecisionTimeout = 20ms;
 constexpr Duration kUnresolvedAge = 400ms;
 
 constexpr size_t kMaxWithdrawnWriteSize = size_t{64} << 10;
+constexpr size_t kMaxWithdrawnLockCount = 256;
 // A prepare proposes its next part while less than this is being replicated.
 constexpr size_t kPrepareWindowSize = size_t{32} << 10;
 constexpr uint32_t kMaxUnappliedPartCount = 16;
@@ -279,7 +280,6 @@ void TransactionTable::EndRequest(LocalTransaction& transaction, uint32_t reques
   }
   transaction.lock_request.unlink();
   transaction.RecordFailure(status, command_id);
-  if (!status.IsOk()) handovers_.AddPredecessorsOfAllLocks(transaction);
   if (transaction.trial) claim_order_.ReleaseClaims(transaction);
   while (true) {
     auto* cancelled = std::ranges::find(cancelled_indexes, ++transaction.next_request_index);
@@ -309,9 +309,6 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
   if (transaction.policy == data_protocol::ContentionPolicy::kSuspended)
     transaction.policy = data_protocol::ContentionPolicy::kUndecided;
   transaction.rollback_target = *start;
-  std::erase_if(transaction.handover.uncertain_writes, [&](const UncertainWrite& write) {
-    return write.write_index >= start->write_count;
-  });
   new_row_reservations_.RemoveHolder(transaction);
   if (repetition_number > 0) {
     // This reservation lasts until the commit, so the first repetition runs without it.
@@ -416,14 +413,6 @@ void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   transaction.is_next_lock_logged = false;
 }
 
-bool TransactionTable::RepeatPrepare(LocalTransaction& transaction) {
-  if (transaction.phase == TransactionPhase::kActive) return false;
-  WithdrawPrepare(transaction);
-  StartPrepare(transaction);
-  while (transaction.HasMoreToPrepare()) ProposePreparePart(transaction);
-  return true;
-}
-
 void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
   write_bytes_.clear();
   if (transaction.next_write_key) {
@@ -461,7 +450,6 @@ void TransactionTable::ProposePreparePart(LocalTransaction& transaction) {
                                    .predecessor_ids = transaction.predecessor_ids,
                                    .history_position = transaction.history_position});
   chains_.PassLocksOn(transaction);
-  handovers_.HandOverLocks(transaction);
 }
 
 void TransactionTable::HandlePreparePart(LoggedTransaction& logged, std::string_view segment) {
@@ -582,7 +570,6 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   } else if (logged != prepared.end() || transaction->phase == TransactionPhase::kPreparing) {
     log_writer_.AppendLazily(record);
   }
-  handovers_.ApplyOutcome(*transaction, is_committed);
 
   transaction->lock_request.unlink();
   claim_order_.ReleaseClaims(*transaction);

@@ -12,7 +12,6 @@
 #include "datanode/group_state.h"
 #include "datanode/inherited_spills.h"
 #include "datanode/local_transaction.h"
-#include "datanode/lock_handovers.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "datanode/new_row_reservations.h"
@@ -34,8 +33,6 @@ struct TransactionStatistics {
 // the row store. It is the participant's side of two-phase commit.
 class TransactionTable final : private GroupStateListener {
  public:
-  static constexpr size_t kMaxWithdrawnLockCount = 256;
-
   // Takes over the prepared transactions of `state`. `handle_late_decision` is called when a
   // request has awaited a decision for longer than its delivery should take.
   TransactionTable(EventLoop& loop, const DataNodeOptions& options, GroupState& state,
@@ -47,7 +44,6 @@ class TransactionTable final : private GroupStateListener {
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
-  LockHandovers& GetHandovers() { return handovers_; }
   ClaimOrder& GetClaimOrder() { return claim_order_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
@@ -99,8 +95,6 @@ class TransactionTable final : private GroupStateListener {
   // buffered writes stay, but a transaction that has passed its locks on must abort. Requires:
   // CanWithdrawPrepare() held at the start of the prepare.
   void WithdrawPrepare(LocalTransaction& transaction);
-  // Withdraws the prepare, and queues all of a new one. Returns false if there is none.
-  bool RepeatPrepare(LocalTransaction& transaction);
 
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
   // the same outcome from the manager. An unknown ID is ignored. A commit also commits the
@@ -186,7 +180,6 @@ class TransactionTable final : private GroupStateListener {
   ContentionEstimator contention_estimator_{loop_};
   ClaimOrder claim_order_{loop_, locks_};
   CommitChains chains_{loop_, locks_, claim_order_, transactions_};
-  LockHandovers handovers_{*this};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   InheritedSpills inherited_spills_{loop_, state_};
 

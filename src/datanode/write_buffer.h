@@ -33,9 +33,6 @@ class WriteBuffer {
 
   // Copies the key and the value.
   void Add(const RowWrite& row, CommandId command_id);
-  void ReplaceValue(size_t index, std::string_view value) {
-    const_cast<Write&>(writes_[index]).row.value = CopyBytes(value);
-  }
   // Undoes the writes after the first `write_count`.
   void Truncate(size_t write_count);
   // Frees a part of a large buffer ahead of its destruction, which is all that may follow. Returns

@@ -230,7 +230,6 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
       return RejectionReason::kDeferred;
     }
     if (dependencies_.MayHaveAborted(predecessor_id)) {
-      if (commit.survives_predecessors && IsInFlight(id)) return RejectionReason::kDropped;
       reason = RejectionReason::kPredecessorAborted;
       break;
     }

@@ -232,15 +232,7 @@ struct Prepare {
   uint32_t locking_request_count = 0;
   // It may be withdrawn. A large transaction is refused, and stays as it is.
   bool is_early = false;
-  bool awaits_predecessors = false;  // The vote names no Response::handover_ids.
-  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early, awaits_predecessors)
-};
-
-// The client has requested the commit, so the transaction acquires no further lock and withdraws no
-// prepare. READ COMMITTED statements may take its locks once its prepare is queued. Not answered.
-struct HandOverLocks {
-  TransactionId transaction_id = kInvalidTransactionId;
-  SNAPSHARD_FIELDS(transaction_id)
+  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early)
 };
 
 // Makes the transaction active again after an early Prepare, which has been answered or cancelled,
@@ -321,7 +313,7 @@ using Request = std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, Cle
                              Execute, Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
                              ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
                              Proceed, ConfirmRelease, SetHistory, EstimateRowCount,
-                             RequestTimestamp, WithdrawTimestamp, HandOverLocks, PrioritizeLocks>;
+                             RequestTimestamp, WithdrawTimestamp, PrioritizeLocks>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -360,12 +352,9 @@ struct Response {
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
   OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
-  // The undecided transactions that have handed their locks over to this one, directly or not. No
-  // result depends on their outcomes. A vote counts only if they all commit.
-  std::vector<TransactionId> handover_ids;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
-                   predecessor_ids, timestamp, handover_ids)
+                   predecessor_ids, timestamp)
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.

@@ -82,11 +82,10 @@ struct Commit {
   boost::container::small_vector<WritePosition, 2> write_positions;
   // Of the BucketMap that routed its locking requests, if it has sent any.
   std::optional<SnapshotVersion> map_version;
-  bool survives_predecessors = false;  // The abort of one only drops this request.
 
   SNAPSHARD_FIELDS(transaction_id, base_version, used_table_ids, catalog_change)
   SNAPSHARD_ADDED_FIELDS(is_provisional, predecessor_ids, read_table_ids, write_positions,
-                         map_version, survives_predecessors)
+                         map_version)
 };
 
 // Only the sequences in logs of data formats 1 and 2 use more than `counter_id` and `operand`.
@@ -179,7 +178,6 @@ enum class RejectionReason : uint8_t {
   kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
   kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
   kBucketsMoved,   // Aborted: the BucketMap of its map_version has been replaced.
-  kDropped,        // Still in flight: a predecessor has aborted, and it has survives_predecessors.
 };
 
 struct Rejection {

@@ -1,8 +1,10 @@
 """Runs the interleavings of isolation/*.txt."""
 
 import contextlib
+import itertools
 import re
 import select
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -102,6 +104,25 @@ def test_read_committed_scenario(cluster, steps):
 @pytest.mark.parametrize("steps", read_scenarios("read_committed.txt"))
 def test_postgresql_gives_the_expected_read_committed_results(postgresql_url, steps):
     run_scenario([postgresql_url], steps, "read committed")
+
+
+def test_holder_of_an_updated_row_sees_the_previous_commit_on_another_connection(
+    cluster, connection
+):
+    connection.execute(SETUP)
+    expected_balances = itertools.count(100)  # Advanced only by the holder of the row.
+
+    def run_client(client_index):
+        with cluster.connect(client_index % 2) as writer, cluster.connect() as reader:
+            for _ in range(60):
+                writer.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+                writer.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+                (balance,) = reader.execute("SELECT balance FROM accounts WHERE id = 1").fetchone()
+                assert balance == next(expected_balances)
+                writer.execute("COMMIT")
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_client, range(4)))
 
 
 def test_the_two_accounts_are_on_different_shards(connection):

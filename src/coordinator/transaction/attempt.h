@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 
 #include <memory>
@@ -43,9 +42,7 @@ struct Participant {
   bool is_prepare_requested = false;
   bool is_prepared = false;
   session_protocol::WritePosition write_position;  // Of its vote.
-  uint64_t vote_index = 0;                  // Of the client's CopyTracker, once all have voted.
-  std::vector<TransactionId> handover_ids;  // Of its vote.
-  bool has_contended_row = false;  // A READ COMMITTED statement has met another holder there.
+  uint64_t vote_index = 0;  // Of the client's CopyTracker, once all have voted.
   bool has_finished_fragments = false;
   // Its latest report, unless all requests of that trial were cancelled before they ran.
   std::optional<data_protocol::RowContended> contention;
@@ -78,9 +75,7 @@ struct Attempt {
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
   bool has_sent_final_request = false;
   bool has_priority = false;  // Set by PrioritizeLocks().
-  // Of all responses. Each later snapshot must show them as finished.
-  boost::container::flat_set<TransactionId> handover_ids;
-  Status request_failure;  // Of a locking request whose command has not been rolled back.
+  Status request_failure;     // Of a locking request whose command has not been rolled back.
   data_protocol::OrderTimestamp timestamp = 0;  // The highest that a group has reported.
   std::unique_ptr<Timer> proposal_timer;        // Runs while a proposal waits for another group.
   // The error that aborted the attempt as a whole.

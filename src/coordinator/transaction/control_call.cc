@@ -20,16 +20,13 @@ void ControlCall::HandleResponse(data_protocol::Response& response) {
   Finish();
   result_bytes_ = std::move(response.chunk.bytes);
   predecessor_ids_ = std::move(response.predecessor_ids);
-  handover_ids_ = std::move(response.handover_ids);
   write_position_ = GetClient().GetWritePosition(response);
   Complete(response.status);
 }
 
 void ControlCall::RecordVote(Attempt& attempt) {
   attempt.snapshot.AddPredecessors(predecessor_ids_);
-  Participant& participant = *attempt.FindParticipant(GetClient());
-  participant.write_position = write_position_;
-  participant.handover_ids = handover_ids_;
+  attempt.FindParticipant(GetClient())->write_position = write_position_;
 }
 
 void ControlCall::Complete(const Status& status) {

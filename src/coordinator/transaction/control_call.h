@@ -38,7 +38,6 @@ class ControlCall final : private GroupCall {
   std::optional<Status> status_;
   std::string result_bytes_;
   std::vector<TransactionId> predecessor_ids_;
-  std::vector<TransactionId> handover_ids_;
   session_protocol::WritePosition write_position_;
 };
 

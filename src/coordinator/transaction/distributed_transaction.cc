@@ -107,12 +107,6 @@ Task<Status> DistributedTransaction::WaitForPredecessors() {
         co_await cluster_.proxy.WaitForPredecessor(*id, context_.lock_timeout)));
     attempt_.snapshot.RecordPredecessorCommit(*id);
   }
-  while (!attempt_.handover_ids.empty()) {
-    const TransactionId id = *attempt_.handover_ids.rbegin();
-    CO_RETURN_IF_ERROR(co_await cluster_.proxy.WaitUntilFinished(
-        id, {context_.lock_timeout, &context_.interrupt}));
-    attempt_.handover_ids.erase(id);
-  }
   co_return Status();
 }
 

@@ -115,7 +115,7 @@ class DistributedTransaction final : public Transaction {
   Status RollBackOnGroups(CommandId command_id, uint32_t repetition_number);
   void AdvanceRequests();
   Task<Status> WaitForOutstandingLocks();
-  // Fails the attempt unless those of chains commit. Those of handovers may also abort.
+  // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
   Task<Status> ConfirmAndCommit();
   // Releases what Retry() has reserved. The rows of a client's retry have their own timeout.

@@ -156,10 +156,6 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
-  attempt_.handover_ids.insert(response.handover_ids.begin(), response.handover_ids.end());
-  if (is_locking_ && read_mode_.is_read_committed &&
-      (response.lock_wait_us > 0 || !response.handover_ids.empty()))
-    attempt_.FindParticipant(GetClient())->has_contended_row = true;
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);
@@ -188,7 +184,6 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     if (request_.acquires_locks && request_.is_final) {
       Participant& participant = *attempt_.FindParticipant(GetClient());
       participant.is_prepared = true;
-      participant.handover_ids = response.handover_ids;
       participant.write_position = GetClient().GetWritePosition(response);
     }
   } else if (request_.acquires_locks) {

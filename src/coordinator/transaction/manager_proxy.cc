@@ -21,8 +21,6 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-constexpr Duration kPredecessorPollInterval = 10ms;
-constexpr Duration kDeferredCommitSilenceTimeout = 5s;  // It exceeds a failover of the manager.
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -47,13 +45,9 @@ Duration GetPredecessorTimeout(Duration lock_timeout) {
   return lock_timeout > 0s ? std::min(lock_timeout, kPredecessorTimeout) : kPredecessorTimeout;
 }
 
-Error MakeLockTimeoutError() {
-  return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-}
-
 Error MakePredecessorTimeoutError(Duration lock_timeout) {
-  return GetPredecessorTimeout(lock_timeout) == lock_timeout ? MakeLockTimeoutError()
-                                                             : MakePredecessorError();
+  if (GetPredecessorTimeout(lock_timeout) != lock_timeout) return MakePredecessorError();
+  return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
 }
 
 }  // namespace
@@ -173,8 +167,7 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit,
-                                                 PredecessorWait wait) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
@@ -187,7 +180,6 @@ Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit
   BatchAwaiter batch(loop_, AddItem(size));
   std::optional<OutcomeWatches::Watch> watch;
   if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
-  const size_t commit_index = batch->request.batch.commits.size();
   batch->request.batch.commits.push_back(std::move(commit));
   RequestBatch();
 
@@ -212,18 +204,11 @@ Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit
     }
     if (rejection->reason == RejectionReason::kBucketsMoved) co_return MakeOutdatedMapError();
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
-    if (rejection->reason == RejectionReason::kDropped) co_return std::nullopt;
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;
-    Status abort_error = MakeConflictError(kSessionExpiryCause);
     Result<TransactionOutcome> outcome = TransactionOutcome::kInProgress;
-    if (is_deferred) {
-      const Result<bool> is_decided =
-          co_await WaitForDeferredCommit(batch->request.batch.commits[commit_index], *watch, wait);
-      if (is_decided.IsOk() && !*is_decided) co_return std::nullopt;
-      abort_error = is_decided.IsOk() ? MakePredecessorError() : is_decided.GetStatus();
-      outcome = watch->GetOutcome();
-    }
-    if (*outcome == TransactionOutcome::kInProgress) {
+    if (is_deferred) outcome = co_await watch->WaitForOutcome(GetPredecessorTimeout(lock_timeout));
+    const bool is_undecided = *outcome == TransactionOutcome::kInProgress;
+    if (is_undecided) {
       // The manager records whichever comes first. A commit that was not deferred has met an
       // expired session, but an earlier copy of its batch may have committed before that.
       if (is_deferred) Abort(id);
@@ -232,7 +217,8 @@ Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit
     if (outcome.IsOk() && *outcome != TransactionOutcome::kForgotten) {
       if (*outcome == TransactionOutcome::kCommitted) co_return Status();
       CHECK(*outcome == TransactionOutcome::kAborted);
-      co_return abort_error;
+      if (!is_deferred) co_return MakeConflictError(kSessionExpiryCause);
+      co_return is_undecided ? MakePredecessorTimeoutError(lock_timeout) : MakePredecessorError();
     }
   }
   // The caller now releases its locks, after which a deferred commit must not be recorded.
@@ -241,39 +227,6 @@ Task<std::optional<Status>> ManagerProxy::Commit(session_protocol::Commit commit
                           "the outcome of transaction {} is unknown", id);
   error.hint = fmt::format("Run SELECT pg_xact_status('{}') on any coordinator.", id);
   co_return error;
-}
-
-Task<Result<bool>> ManagerProxy::WaitForDeferredCommit(const session_protocol::Commit& commit,
-                                                       OutcomeWatches::Watch& watch,
-                                                       PredecessorWait wait) {
-  using enum TransactionOutcome;
-  if (!commit.survives_predecessors) {
-    if (co_await watch.WaitForOutcome(GetPredecessorTimeout(wait.lock_timeout)) != kInProgress)
-      co_return true;
-    co_return MakePredecessorTimeoutError(wait.lock_timeout);
-  }
-  const TimePoint start_time = loop_.GetTime();
-  const auto is_finished = [this](TransactionId id) {
-    return snapshots_.GetLatest().IsVisible(id);
-  };
-  const Duration poll_interval =
-      std::min(kPredecessorPollInterval, GetPredecessorTimeout(wait.lock_timeout));
-  while (co_await watch.WaitForOutcome(poll_interval) == kInProgress) {
-    // The step that finishes the last predecessor decides the commit, unless it was dropped.
-    if (std::ranges::all_of(commit.predecessor_ids, is_finished) &&
-        !is_finished(commit.transaction_id))
-      co_return false;
-    CO_RETURN_IF_ERROR(CheckWait(wait, start_time));
-    if (loop_.GetTime() - *last_reply_time_ > kDeferredCommitSilenceTimeout)
-      co_return MakePredecessorError();
-  }
-  co_return true;
-}
-
-Status ManagerProxy::CheckWait(PredecessorWait wait, TimePoint start_time) const {
-  if (wait.interrupt != nullptr) RETURN_IF_ERROR(*wait.interrupt);
-  if (wait.lock_timeout == 0s || loop_.GetTime() - start_time < wait.lock_timeout) return {};
-  return MakeLockTimeoutError();
 }
 
 void ManagerProxy::CommitReadOnly(TransactionId transaction_id) {
@@ -305,17 +258,6 @@ Task<Status> ManagerProxy::WaitForPredecessor(TransactionId transaction_id, Dura
   if (outcome == TransactionOutcome::kCommitted) co_return Status();
   co_return outcome == TransactionOutcome::kInProgress ? MakePredecessorTimeoutError(lock_timeout)
                                                        : MakePredecessorError();
-}
-
-Task<Status> ManagerProxy::WaitUntilFinished(TransactionId transaction_id, PredecessorWait wait) {
-  const TimePoint start_time = loop_.GetTime();
-  for (bool is_first = true; !snapshots_.GetLatest().IsVisible(transaction_id); is_first = false) {
-    CO_RETURN_IF_ERROR(CheckWait(wait, start_time));
-    if (!is_first)
-      co_await Sleep(loop_, std::min((loop_.GetTime() - start_time) / 8, kPredecessorPollInterval));
-    CO_RETURN_IF_ERROR((co_await TakeSnapshot(wait.interrupt)).GetStatus());
-  }
-  co_return Status();
 }
 
 Task<Status> ManagerProxy::StoreExportedSnapshot(ExportedSnapshot snapshot) {

@@ -40,12 +40,6 @@ struct TransactionStart {
   bool is_provisional = false;  // The snapshot may lack acknowledged commits.
 };
 
-// What ends a wait for the earlier holder of a row lock.
-struct PredecessorWait {
-  Duration lock_timeout{};
-  const Status* interrupt = nullptr;
-};
-
 // Combines the manager requests of one event loop into one batch per turn. A request never joins a
 // batch that was sent before it. A batch is resent until it is answered, across manager failovers
 // and session expiries. Under load a begin bypasses the log: it takes an ID that was granted ahead
@@ -78,9 +72,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   }
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
   // The abort is 55P03 if a predecessor was undecided for `lock_timeout`, unless that is 0.
-  // With `survives_predecessors` it can also be `*interrupt`, and no result means that the manager
-  // has dropped the commit, so the ID is still the caller's.
-  Task<std::optional<Status>> Commit(session_protocol::Commit commit, PredecessorWait wait = {});
+  Task<Status> Commit(session_protocol::Commit commit, Duration lock_timeout = {});
   // Rides on the next batch without causing one: nobody waits for this outcome.
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);
@@ -93,8 +85,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Fails with 40001 unless it commits within a second, or with 55P03 after a shorter
   // `lock_timeout`.
   Task<Status> WaitForPredecessor(TransactionId transaction_id, Duration lock_timeout);
-  // Returns once the mirror shows the transaction as finished, with either outcome.
-  Task<Status> WaitUntilFinished(TransactionId transaction_id, PredecessorWait wait);
   Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot);
   Task<Result<std::optional<ExportedSnapshot>>> FindExportedSnapshot(TransactionId transaction_id);
   // The next batch pins the snapshot, which stays pinned while `user` exists.
@@ -114,11 +104,6 @@ class ManagerProxy final : private PrimaryLinkHandler {
   const std::shared_ptr<PendingBatch>& AddItem(size_t size);
   Task<Result<std::shared_ptr<const SharedSnapshot>>> BeginThroughLog(
       const Status* interrupt = nullptr);
-  // Returns true once `watch` has the outcome of a deferred commit, and false if that was dropped.
-  // After an error it is still deferred.
-  Task<Result<bool>> WaitForDeferredCommit(const session_protocol::Commit& commit,
-                                           OutcomeWatches::Watch& watch, PredecessorWait wait);
-  Status CheckWait(PredecessorWait wait, TimePoint start_time) const;
   void RequestBatch();
   void SendNextBatches();
   void SendBatch(PendingBatch& batch, uint64_t sequence);

@@ -23,7 +23,6 @@ class OutcomeWatches {
     Watch(const Watch&) = delete;
     ~Watch() { watches_.watches_.erase(entry_); }
 
-    TransactionOutcome GetOutcome() const { return outcome_; }
     // Returns kInProgress after `timeout`.
     Task<TransactionOutcome> WaitForOutcome(Duration timeout);
 

@@ -91,21 +91,15 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
     co_return Status();
   }
   const TimePoint start_time = cluster_.loop.GetTime();
-  // The next holder must find the DDL and the global locks of the previous one finished.
-  if (catalog_change == nullptr && !locks_.HasExplicitLocks()) HandOverContendedLocks();
-  std::optional<Status> outcome;
-  for (bool is_first = true; !outcome; is_first = false) {
-    if (Status status = co_await (is_first ? PrepareParticipants() : RenewVotes());
-        !status.IsOk()) {
-      Abort();
-      co_return status;
-    }
-    const TimePoint decision_start_time = cluster_.loop.GetTime();
-    outcome = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()),
-                                             {context_.lock_timeout, &context_.interrupt});
-    context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
+  if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
+    Abort();
+    co_return status;
   }
-  const Status& status = *outcome;
+
+  const TimePoint decision_start_time = cluster_.loop.GetTime();
+  Status status =
+      co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()), context_.lock_timeout);
+  context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);
   CO_RETURN_IF_ERROR(status);
@@ -128,8 +122,6 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)
       request.write_positions.push_back(participant.write_position);
-    std::ranges::copy(participant.handover_ids, std::back_inserter(request.predecessor_ids));
-    request.survives_predecessors |= !participant.handover_ids.empty();
   }
   return request;
 }
@@ -175,32 +167,6 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
   for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
   for (ControlCall& call : calls) call.RecordVote(attempt_);
   // Abort() may have been called while the votes were awaited.
-  co_return attempt_.fatal_status;
-}
-
-void TwoPhaseCommit::HandOverContendedLocks() const {
-  for (const Participant& participant : attempt_.participants) {
-    if (participant.has_contended_row)
-      participant.client->Send(data_protocol::HandOverLocks{attempt_.id});
-  }
-}
-
-Task<Status> TwoPhaseCommit::RenewVotes() {
-  state_ = State::kActive;
-  for (const Participant& participant : attempt_.participants) {
-    if (participant.handover_ids.empty()) continue;
-    // A new primary may have inherited the prepare with the writes that are now wrong.
-    if (participant.link_epoch != participant.client->GetLinkEpoch())
-      co_return participant.MakeLostStateError();
-    ControlCall call(
-        *participant.client,
-        data_protocol::Prepare{.transaction_id = attempt_.id,
-                               .locking_request_count = participant.locking_request_count,
-                               .awaits_predecessors = true},
-        context_);
-    CO_RETURN_IF_ERROR(co_await call.Wait());
-    call.RecordVote(attempt_);
-  }
   co_return attempt_.fatal_status;
 }
 

@@ -54,11 +54,7 @@ class TwoPhaseCommit {
   };
 
   void HandleEarlyPrepareTimeout();
-  // Lets the waiters of its contended rows proceed during the commit.
-  void HandOverContendedLocks() const;
   Task<Status> PrepareParticipants();
-  // Follows a dropped commit, and replaces each vote that has named the predecessors of a handover.
-  Task<Status> RenewVotes();
   // Requires: all participants have voted.
   session_protocol::Commit StartDecision(const CatalogChange* catalog_change);
   // `outcome` is the result of ManagerProxy::Commit().

@@ -73,9 +73,8 @@ void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts
 }
 
 void CopyContentionCounters(EventCounts& totals) {
-  for (const char* name :
-       {"data_trials_total", "data_timestamp_agreements_total", "data_trial_mispredictions_total",
-        "data_dependent_aborts_total", "data_lock_handovers_total", "data_repeated_prepares_total"})
+  for (const char* name : {"data_trials_total", "data_timestamp_agreements_total",
+                           "data_trial_mispredictions_total", "data_dependent_aborts_total"})
     totals[name] = GetCounterValue(name);
 }
 

@@ -183,9 +183,9 @@ class AccountChecker {
     RETURN_IF_ERROR(order_.RequireVisibility(record, GetWriter(next_token), false, next_token));
     if (!IsCommittedLock(reader, record)) return {};
     const TransactionRecord& next_writer = GetWriter(next_token);
-    if (HasUnlockedRead(next_writer)) {
-      return order_.RequireVisibility(*writes_.FindWrite(next_token)->statement, reader, true,
-                                      next_token);
+    if (HasUnlockedRead(next_writer) || next_writer.is_read_committed) {
+      RETURN_IF_ERROR(order_.RequireVisibility(*writes_.FindWrite(next_token)->statement, reader,
+                                               true, next_token));
     }
     return order_.RequireCommitOrder(reader, next_writer, next_token);
   }

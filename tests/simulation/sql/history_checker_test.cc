@@ -149,10 +149,18 @@ TEST_P(SqlHistoryTest, ReadCommittedSnapshotGoesBackward) {
 TEST_P(SqlHistoryTest, ReadCommittedLockReturnsAnUndecidedUpdate) {
   TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
   TransactionRecord& successor = BeginReadCommitted();
-  if (Select(false, true))
-    AddRequest(successor, {ReadAccount(1, "1 ", kInitialBalance, kLockAccountExclusive)});
+  AddRequest(successor, {ReadAccount(1, "1 ", kInitialBalance, kLockAccountExclusive)});
+  AddTransaction({ReadAccount(1, Select("1 ", ""))});
+  End(writer);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, "1 ")}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedUpdatePrecedesTheCommitOfTheEarlierWriter) {
+  TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 1)}));
+  TransactionRecord& successor = BeginReadCommitted();
   AddRequest(successor, {UpdateAccount(1, 2)});
-  AddTransaction({ReadAccount(1, "")});
+  AddTransaction({ReadAccount(1, Select("1 ", ""))});
   End(writer);
   End(RequestCommit(successor));
   ExpectVerdict({ReadAccount(1, "2 1 ")}, "real time");
@@ -162,24 +170,32 @@ TEST_P(SqlHistoryTest, ReadCommittedLockPrecedesTheCommitOfTheEarlierHolder) {
   const Step lock = LockAccount(kLockAccountExclusive);
   TransactionRecord& holder = RequestCommit(Begin({lock, InsertRow(kEntries, kRow1)}));
   TransactionRecord& successor = BeginReadCommitted();
-  AddRequest(successor, {Select(UpdateAccount(1, 3), lock), InsertRow(kEntries, kRow2)});
-  AddTransaction({ReadRows(kEntries, {})});
+  AddRequest(successor, {lock, InsertRow(kEntries, kRow2)});
+  AddTransaction({Select(ReadRows(kEntries, {kRow1}), ReadRows(kEntries, {}))});
   End(holder);
   End(RequestCommit(successor));
-  ExpectVerdict({ReadAccount(1, Select("3 ", "")), ReadRows(kEntries, {kRow1, kRow2})},
-                "real time");
+  ExpectVerdict({ReadAccount(1, ""), ReadRows(kEntries, {kRow1, kRow2})}, "real time");
 }
 
-TEST_P(SqlHistoryTest, ReadCommittedDeleteAfterAnUpdateReturnsAnUndecidedRow) {
+TEST_P(SqlHistoryTest, ReadCommittedUpdatePrecedesTheCommitOfTheEarlierHolder) {
+  const Step lock = LockAccount(kLockAccountExclusive);
+  TransactionRecord& holder = RequestCommit(Begin({lock, InsertRow(kEntries, kRow1)}));
+  TransactionRecord& successor = BeginReadCommitted();
+  AddRequest(successor, {UpdateAccount(1, 3), InsertRow(kEntries, kRow2)});
+  AddTransaction({Select(ReadRows(kEntries, {kRow1}), ReadRows(kEntries, {}))});
+  End(holder);
+  End(RequestCommit(successor));
+  ExpectVerdict({ReadAccount(1, "3 "), ReadRows(kEntries, {kRow1, kRow2})}, "real time");
+}
+
+TEST_P(SqlHistoryTest, ReadCommittedDeleteReturnsAnUndecidedRow) {
   TransactionRecord& writer = RequestCommit(Begin({UpdateAccount(1, 2), InsertRow(kHolds, kRow1)}));
   TransactionRecord& successor = BeginReadCommitted();
-  AddRequest(successor, {UpdateAccount(1, 3)});
-  AddRequest(successor, Select<Steps>({}, {DeleteRow(kHolds, kRow1)}));
-  AddTransaction({ReadAccount(1, "")});
-  AddRequest(successor, Select<Steps>({DeleteRow(kHolds, kRow1)}, {}));
+  AddRequest(successor, {DeleteRow(kHolds, kRow1)});
+  AddTransaction({ReadAccount(1, Select("2 ", ""))});
   End(writer);
   End(RequestCommit(successor));
-  ExpectVerdict({ReadAccount(1, "3 2 ")}, "real time");
+  ExpectVerdict({ReadAccount(1, "2 ")}, "real time");
 }
 
 TEST_P(SqlHistoryTest, ReadCommittedUpdateCommitsBeforeTheEarlierWriter) {

@@ -22,8 +22,7 @@ struct RunSummary {
   SNAPSHARD_FIELDS(violation, trace_hash, counts)
 };
 
-// Delays the commits of one coordinator at a time, so that the successors of handovers prepare
-// before their predecessors time out.
+// Delays the commits of one coordinator at a time, so that statements wait for undecided holders.
 void DelayCommits(SqlCluster& cluster) {
   using namespace std::chrono_literals;
   Simulation& simulation = cluster.simulation;
@@ -49,7 +48,7 @@ RunSummary RunWorkload(uint64_t seed, bool has_faults, bool mixes_isolation_leve
   std::optional<RandomResizes> resizes;
   if (has_resizes) resizes.emplace(cluster, faults, summary.counts);
   if (has_faults) {
-    if (workload.HasHandoverClients()) DelayCommits(cluster);
+    if (workload.HasHotRowClients()) DelayCommits(cluster);
     // Most statements need every group, so frequent faults would leave few of them to meet.
     InjectRandomFaults(cluster, faults, summary.counts, /*gap_factor=*/4);
     summary.violation = workload.CheckRecovery();

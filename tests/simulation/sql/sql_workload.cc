@@ -61,9 +61,9 @@ void SqlWorkload::StartClients(bool mixes_isolation_levels) {
                     .sends_only_whole_transactions = true});
     tasks_.emplace_back(RunBursts(client, &TransactionGenerator::GenerateTransfer)).Start();
   }
-  // These queue on the accounts, so that they hand their locks over.
-  has_handover_clients_ = mixes_isolation_levels && random.IsOneIn(2);
-  for (uint64_t count = has_handover_clients_ ? random.GenerateBetween(4, 10) : 0; count > 0;
+  // These queue on the accounts.
+  has_hot_row_clients_ = mixes_isolation_levels && random.IsOneIn(2);
+  for (uint64_t count = has_hot_row_clients_ ? random.GenerateBetween(4, 10) : 0; count > 0;
        --count) {
     RecordingClient& client = AddClient(
         {.interruption_period = uint64_t{4} << random.GenerateBelow(5), .is_read_committed = true});

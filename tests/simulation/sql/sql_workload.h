@@ -16,7 +16,7 @@ class SqlWorkload {
   SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels);
   ~SqlWorkload() { process_->is_alive = false; }
 
-  bool HasHandoverClients() const { return has_handover_clients_; }
+  bool HasHotRowClients() const { return has_hot_row_clients_; }
 
   // These require that the faults have ended, and return the first violation.
   //
@@ -59,7 +59,7 @@ class SqlWorkload {
   History history_;
   TransactionGenerator generator_;
   bool is_stopped_ = false;
-  bool has_handover_clients_ = false;
+  bool has_hot_row_clients_ = false;
   std::list<RecordingClient> clients_;
   std::list<Task<>> tasks_;
 };

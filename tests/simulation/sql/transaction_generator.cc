@@ -166,7 +166,6 @@ Statements TransactionGenerator::GenerateOrderedPayment() {
   if (random_.IsOneIn(6))
     Append(statements, random_.IsOneIn(2) ? GenerateRead() : GenerateChange());
   statements.push_back(MakeInsert(kEntries, GenerateNewRow(0)));
-  // Such a commit often aborts after it has handed its locks over.
   if (random_.IsOneIn(3))
     statements.push_back(
         {fmt::format("SET LOCAL {}_timeout = {}", random_.IsOneIn(2) ? "lock" : "statement",

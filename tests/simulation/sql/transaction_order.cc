@@ -40,13 +40,6 @@ EventNumber GetSnapshotDeadline(const TransactionRecord& transaction, const Writ
   return transaction.end_event;
 }
 
-// At READ COMMITTED, an UPDATE of one row can return while the row's earlier holders commit.
-// AccountChecker requires each update that it returns to have committed before the response.
-bool MayPrecedeItsSnapshot(const StatementRecord& record) {
-  return record.statement.type == StatementType::kUpdateAccounts &&
-         record.statement.written_rows.size() == 1 && record.result.status.IsOk();
-}
-
 bool TakesTableLock(const StatementRecord& record) {
   constexpr std::array kKeywords = {"ALTER ", "CREATE ", "DROP ", "LOCK ", "TRUNCATE "};
   return std::ranges::any_of(
@@ -89,23 +82,12 @@ TransactionOrder::TransactionOrder(const History& history, const WriteIndex& wri
 
 void TransactionOrder::AddStatementSnapshots(const TransactionRecord& transaction,
                                              const WriteIndex& writes) {
-  std::optional<size_t> previous_index;
-  std::vector<size_t> late_indexes;  // They precede only the next read without locks.
   for (const StatementRecord& record : transaction.statements) {
-    const size_t index = instants_.size();
-    const bool is_late = MayPrecedeItsSnapshot(record);
-    instants_.push_back({record.request_event, record.result.is_lost || is_late
+    instants_.push_back({record.request_event, record.result.is_lost
                                                    ? GetEndDeadline(transaction, writes)
                                                    : record.response_event});
-    if (previous_index) CHECK_OK(AddEdge({*previous_index, index}));
-    if (is_late) {
-      late_indexes.push_back(index);
-      continue;
-    }
-    previous_index = index;
-    if (!IsCompletedReadWithoutLocks(record)) continue;
-    for (const size_t late_index : std::exchange(late_indexes, {}))
-      CHECK_OK(AddEdge({late_index, index}));
+    if (&record != &transaction.statements.front())
+      CHECK_OK(AddEdge({instants_.size() - 2, instants_.size() - 1}));
   }
 }
 
