@@ -206,7 +206,7 @@ TEST_P(SqlHistoryTest, ReadCommittedUpdateCommitsBeforeTheEarlierWriter) {
   AddTransaction({ReadRows(kHolds, {Select(kRow1, kRow2)})});
   End(writer);
   End(successor);
-  ExpectVerdict({ReadAccount(1, "4 3 "), ReadRows(kHolds, {kRow1, kRow2})}, "isolation");
+  ExpectVerdict({ReadAccount(1, "4 3 "), ReadRows(kHolds, {kRow1, kRow2})}, "real time");
 }
 
 TEST_P(SqlHistoryTest, ReadCommittedReadMissesTheEarlierWriterOfAnOwnRow) {
@@ -216,7 +216,7 @@ TEST_P(SqlHistoryTest, ReadCommittedReadMissesTheEarlierWriterOfAnOwnRow) {
   AddRequest(successor, {ReadAccount(2, Select("3 ", ""))});
   End(writer);
   End(RequestCommit(successor));
-  ExpectVerdict({ReadAccount(1, "2 1 "), ReadAccount(2, "3 ")}, "isolation");
+  ExpectVerdict({ReadAccount(1, "2 1 "), ReadAccount(2, "3 ")}, "real time");
 }
 
 TEST_P(SqlHistoryTest, ReadCommittedStatementFailsOnAConcurrentUpdate) {
