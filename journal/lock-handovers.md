@@ -1,6 +1,6 @@
 # Handing a hot row over at COMMIT
 
-**[Removed](#removal).** b4b88a93 added it, and 904e18fb has its last version.
+**[Removed](#removal).** b4b88a93 added it, 904e18fb has its last version, and f8230094 removed it.
 
 ## Problem
 
