@@ -433,7 +433,11 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
     is_draining = state == LockState::kDraining;
     return state >= LockState::kGranted;
   };
-  CO_RETURN_IF_ERROR(co_await WaitUntil({lock.request}, is_done, WaitKind::kExplicitLock));
+  const bool may_await_holder =
+      IsTableLock(lock.request) || (!lock.request.keys.empty() && !lock.request.is_nowait);
+  CO_RETURN_IF_ERROR(
+      co_await WaitUntil({lock.request}, is_done,
+                         may_await_holder ? WaitKind::kExplicitLock : WaitKind::kManagerReply));
   co_return request;
 }
 
@@ -558,7 +562,8 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
     is_timed_out = true;
     context_.progress.NotifyAll();
   });
-  if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
+  if (context_.lock_timeout.count() > 0 && kind != WaitKind::kManagerReply)
+    timer->Start(context_.lock_timeout);
   do {
     CO_RETURN_IF_ERROR(context_.interrupt);
     if (is_timed_out) co_return MakeLockTimeoutError();

@@ -88,7 +88,7 @@ class TransactionLocks {
   }
 
  private:
-  enum class WaitKind { kExplicitLock, kImplicitLock, kAfterAbort };
+  enum class WaitKind { kExplicitLock, kImplicitLock, kManagerReply, kAfterAbort };
 
   using Request = GlobalLockClient::Request;
   using LockName = std::pair<GlobalLockKey, GlobalLockMode>;

@@ -283,6 +283,31 @@ TEST(GlobalLockTest, AGrantThatCrossesATimeoutHidesNoHolder) {
   }
 }
 
+TEST(GlobalLockTest, LockTimeoutIgnoresARoundTripThatAwaitsNoHolder) {
+  const struct {
+    std::string_view statement, expected_replies;
+  } kTestCases[] = {
+      {"TABLE t", "error 40001;Z;"},
+      {"SELECT 1 FROM pg_advisory_xact_lock(1)", "1;SELECT 1;Z;"},
+      {"SELECT pg_try_advisory_xact_lock(2)", "t;SELECT 1;Z;"},
+  };
+  for (const auto& [statement, expected_replies] : kTestCases) {
+    SqlCluster cluster(/*seed=*/1);
+    const auto client = cluster.LogIn();
+    client->RunQuery("CREATE TABLE t (id int); SET lock_timeout = 20");
+    client->RunQuery("BEGIN; TABLE t");
+    cluster.LogIn()->RunQuery("SELECT pg_advisory_xact_lock(1); INSERT INTO t VALUES (1)");
+    client->RunQuery("SELECT pg_advisory_xact_lock(1)");
+    cluster.simulation.RunFor(200ms);
+    SimulatedNode& manager = *cluster.deployment.FindPrimary({NodeRole::kManager});
+    manager.Pause();
+    client->SendQuery(statement);
+    cluster.simulation.RunFor(100ms);
+    manager.Resume();
+    EXPECT_EQ(client->AwaitReplies(), expected_replies) << statement;
+  }
+}
+
 TEST(GlobalLockTest, ACallAfterAnUndetectedExpiryFails) {
   const struct {
     std::string_view lock, call, replies;
