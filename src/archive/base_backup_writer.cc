@@ -252,7 +252,7 @@ Task<Status> BaseBackupWriter::AwaitArchivedGroupLogs(const Manifest& manifest,
     };
     CO_ASSIGN_OR_RETURN(const LogHead head,
                         co_await AwaitBlockingCall(environment_.loop, *worker_, read_head));
-    if (head.last_index >= indexes[group]) {
+    if (head.last_index >= indexes[group] && head.history_id == manager_state_->GetHistoryId()) {
       ++group;
     } else {
       co_await Sleep(environment_.loop, options_.upload_interval);

@@ -33,7 +33,8 @@ struct LogHead {
   LogIndex last_index = 0;
   uint64_t last_checksum = 0;
   uint16_t member_index = 0;  // Of the writer.
-  // In the managers' head, the HistoryPosition of their state at the last upload.
+  // In the managers' head, the HistoryPosition of their state at the last upload. A data group's
+  // has only the `history_id` of its last LogObject.
   HistoryId history_id = 0;
   SnapshotVersion version = 0;
 
@@ -44,8 +45,9 @@ struct LogHead {
 struct LogObject {
   uint64_t previous_checksum = 0;  // Of the entry before the first.
   std::vector<LogEntry> entries;
+  HistoryId history_id = 0;  // The last one that the writer had applied.
 
-  SNAPSHARD_FIELDS(previous_checksum, entries)
+  SNAPSHARD_FIELDS(previous_checksum, entries, history_id)
 };
 
 struct IndexRange {

@@ -31,6 +31,19 @@ Result<LogReader> LogReader::Open(const GroupArchive& archive, LogIndex previous
   return reader;
 }
 
+Result<bool> LogReader::HasHistoryIdFrom(LogIndex index,
+                                         absl::FunctionRef<bool(HistoryId)> is_accepted) const {
+  LogReader reader(archive_, index - 1);
+  reader.ranges_.assign(std::ranges::lower_bound(ranges_, index, {}, &IndexRange::last_index),
+                        ranges_.end());
+  for (const IndexRange range : reader.ranges_) {
+    RETURN_IF_ERROR(reader.LoadNextObject());
+    if (is_accepted(reader.object_.history_id)) return true;
+    reader.index_ = range.last_index;
+  }
+  return false;
+}
+
 Result<std::string_view> LogReader::ReadEntry() {
   if (index_ == end_index_) {
     RETURN_IF_ERROR(gap_);

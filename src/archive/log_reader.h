@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
@@ -19,6 +21,11 @@ class LogReader {
   LogIndex GetEndIndex() const { return end_index_; }
   // Returns XX001 with the missing indexes, unless the log ends at GetEndIndex().
   const Status& GetGap() const { return gap_; }
+
+  // Returns whether the object with `index`, or one that continues it, has an accepted HistoryId.
+  // Requires: GetIndex() < `index`.
+  Result<bool> HasHistoryIdFrom(LogIndex index,
+                                absl::FunctionRef<bool(HistoryId)> is_accepted) const;
 
   // Fails at GetEndIndex(). The payload is valid until the next call.
   Result<std::string_view> ReadEntry();

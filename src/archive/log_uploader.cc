@@ -19,6 +19,11 @@ Gauge lag_gauge("archive_lag_seconds",
 Counter gap_counter("archive_gaps_total",
                     "Ranges of entries that were removed from the log before they were archived.");
 
+// An object's HistoryId is that of the applied state, which must therefore include its entries.
+LogIndex GetUploadableIndex(const LogBounds& bounds) {
+  return std::min(bounds.committed_index, bounds.applied_index);
+}
+
 }  // namespace
 
 LogUploader::LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
@@ -54,7 +59,7 @@ Task<> LogUploader::Run() {
 
 Task<Status> LogUploader::RunRound() {
   const TimePoint start_time = loop_.GetTime();
-  const LogIndex target_index = log_.GetBounds().committed_index;
+  const LogIndex target_index = GetUploadableIndex(log_.GetBounds());
   do {
     if (loop_.GetTime() >= next_poll_time_) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
     const Result<bool> has_history = co_await CheckHistory();
@@ -81,7 +86,7 @@ Task<Status> LogUploader::RunRound() {
       if (stalled_poll_count >= kGapPollCount) StartLog();
       co_return Status();
     }
-    if (head_->last_index >= bounds.committed_index) break;
+    if (head_->last_index >= GetUploadableIndex(bounds)) break;
     if (!is_uploading_) co_return Status();
     CO_RETURN_IF_ERROR(co_await UploadEntries());
     if (manager_state_ != nullptr) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
@@ -168,11 +173,12 @@ void LogUploader::StartLog() {
         "the archive has a gap: the log of {} lacks indexes {} to {}; a new base backup follows",
         archive_.GetName(), head_->last_index + 1, index);
   }
-  SetHead({.start_index = index, .last_index = index});
+  SetHead({.start_index = index, .last_index = index, .history_id = archived_history_id_});
   next_poll_time_ = loop_.GetTime();
 }
 
 Task<Status> LogUploader::UploadEntries() {
+  const size_t max_entry_count = GetUploadableIndex(log_.GetBounds()) - head_->last_index;
   // Old copies of all the group's directories would continue its log with other entries.
   const bool has_previous_entry = head_->last_index > log_.GetBounds().base_index;
   auto read_previous = has_previous_entry && head_->last_checksum != verified_checksum_
@@ -180,6 +186,7 @@ Task<Status> LogUploader::UploadEntries() {
                            : nullptr;
   auto read_entries = log_.PrepareRead(head_->last_index + 1, options_.object_size);
   LogHead head = *head_;
+  head.history_id = archived_history_id_;
   if (manager_state_ != nullptr) {
     head.history_id = manager_state_->GetHistoryId();
     head.version = manager_state_->GetVersion();
@@ -194,8 +201,9 @@ Task<Status> LogUploader::UploadEntries() {
             archive_.GetName(), head.last_index);
       }
     }
-    LogObject object{.previous_checksum = head.last_checksum};
+    LogObject object{.previous_checksum = head.last_checksum, .history_id = head.history_id};
     ASSIGN_OR_RETURN(object.entries, read_entries());
+    object.entries.resize(std::min(object.entries.size(), max_entry_count));
     const IndexRange range{head.last_index + 1, head.last_index + object.entries.size()};
     head.last_index = range.last_index;
     head.last_checksum = ComputeEntryChecksum(object.entries.back());

@@ -82,6 +82,7 @@ class Planner {
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
     group_readers_.push_back(std::move(reader));
+    confirmed_history_ids_.push_back(0);
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
     return {};
   }
@@ -123,9 +124,8 @@ class Planner {
                        state_.GetLayout()->map.group_count, FormatTimestamp(plan_.time - 1));
     }
     for (size_t group = 0; group < group_readers_.size(); ++group) {
-      if (std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group)) <=
-          group_readers_[group].GetEndIndex())
-        continue;
+      ASSIGN_OR_RETURN(const bool is_archived, HasRequiredEntries(group));
+      if (is_archived) continue;
       RETURN_IF_ERROR(CheckForGap(group_readers_[group]));
       return false;
     }
@@ -137,6 +137,22 @@ class Planner {
     plan_.manager_cut.last_index = manager_index;
     plan_.first_id = state_.GetXmax();
     return true;
+  }
+
+  // Entries that were uploaded only under earlier HistoryIds may be those of another history.
+  Result<bool> HasRequiredEntries(GroupId group) {
+    const LogIndex cut_index = plan_.group_cuts[group].last_index;
+    const LogIndex index = std::max(cut_index, state_.GetRestoreIndex(group));
+    if (index > group_readers_[group].GetEndIndex()) return false;
+    const HistoryId current_id = state_.GetHistoryId();
+    if (index == cut_index || confirmed_history_ids_[group] == current_id) return true;
+    const auto is_current_or_later = [&](HistoryId id) {
+      return id == current_id || !state_.FindLastVersion(id);
+    };
+    ASSIGN_OR_RETURN(const bool is_confirmed,
+                     group_readers_[group].HasHistoryIdFrom(index, is_current_or_later));
+    if (is_confirmed) confirmed_history_ids_[group] = current_id;
+    return is_confirmed;
   }
 
   Status CheckForGap(const LogReader& reader) const {
@@ -152,6 +168,7 @@ class Planner {
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
   std::vector<LogReader> group_readers_;
+  std::vector<HistoryId> confirmed_history_ids_;  // By group.
 };
 
 // The source may have skipped IDs after the target. Damage there must not prevent the restore, so

@@ -9,7 +9,9 @@ Found by a model-run test of the operator procedures.
 - Got: the restore succeeds, but the restored managers exit with XX001, "has lost committed entries".
 - Cause: the managers find nothing of the first history in their part of the archive, and a restore does not compare a group's log with their history.
 
-Fix: none yet. The group's head would have to name its `HistoryId` after each upload, and a restore would have to stop at the first commit under a later one.
-Set a new `archive_location` before you start such a cluster.
+Fix: each log object has its writer's `HistoryId`. A restore stops before a step that needs entries which no object under that step's ID, or a later one, contains or continues.
+A base backup completes only after each group's head has the current ID. The head alone would not do for the restore: it lags, so the second history can write it over objects of the first.
 
-Test: `tests/regressions/backup/old_copies_mix_archived_histories.py`.
+A group's checkpoint has no `HistoryId`. From reading, a base backup can still mix both histories if it was in progress at the copy, and the first history ended after that checkpoint but before the group's next head, 2.5 s later.
+
+Test: `tests/regressions/backup/old_copies_mix_archived_histories.py`, and `ArchiveTest.RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource`.

@@ -1,6 +1,5 @@
 """A cluster on old copies mixes two histories in its archive if only data groups have uploaded since the copy.
 
-Open: see docs/known-issues.md.
 Severity: needless failure
 Trigger: operator action against the manual, with copies of running nodes that are newer than the last upload of the managers
 Promise: docs/continuous-backup.md, Restore

@@ -438,9 +438,9 @@ TEST(ArchiveTest, AReseededPrimaryCausesNoGapWhileTheArchiveIsFull) {
   EXPECT_EQ(run.ListDefects(), "");
 }
 
-// Copies all disks of a running cluster, and calls `continue_source`. Then starts a cluster on the
-// copies, which must not change the archive.
-void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
+// Copies all disks of a running cluster, and calls `continue_source`. Returns the options of a
+// cluster on the copies.
+ClusterOptions CopyDisks(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
   ClusterOptions copy_options = run.options;
   ++copy_options.simulation.seed;
   {
@@ -457,6 +457,12 @@ void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)
     }
     continue_source(source);
   }
+  return copy_options;
+}
+
+// A cluster on the result of CopyDisks() must not change the archive.
+void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
+  const ClusterOptions copy_options = CopyDisks(run, std::move(continue_source));
   auto expected_objects = run.store.objects;
   SimulatedCluster copy(copy_options);
   for (int count = 0; count < 200; ++count) {
@@ -484,6 +490,32 @@ TEST(ArchiveTest, OldCopiesCauseNoGapBeyondTheirBacklog) {
         source.Run(0, UpdateAllRows(source.GetCoordinator(0).GetClient(), source.GetGroupCount())));
     source.simulation.RunFor(200ms);
   });
+}
+
+TEST(ArchiveTest, RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource) {
+  const auto update_rows = [](SimulatedCluster& cluster, int update_count) {
+    for (int count = 0; count < update_count; ++count) {
+      CHECK_OK(cluster.Run(
+          0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), cluster.GetGroupCount())));
+    }
+    cluster.simulation.RunFor(3s);
+  };
+  ArchivedRun run(GetOptionsWithShortLogs());
+  std::vector<LogIndex> copied_indexes;
+  SimulatedCluster copy(CopyDisks(run, [&](SimulatedCluster& source) {
+    for (GroupId group = 0; group < source.GetGroupCount(); ++group) {
+      SimulatedNode* primary = source.deployment.FindPrimary(GetDataNodeId(group, 0));
+      copied_indexes.push_back(primary->Get<Application>()->GetLog()->GetBounds().committed_index);
+    }
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      source.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
+    update_rows(source, 50);
+  }));
+  update_rows(copy, 3);
+  const Result<RestorePlan> plan = PlanRestore(run.archive, {});
+  ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+  for (size_t group = 0; group < copied_indexes.size(); ++group)
+    EXPECT_LE(plan->group_cuts[group].last_index, copied_indexes[group]);
 }
 
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.
