@@ -144,3 +144,23 @@ def test_views_of_random_queries(seed, cluster_url, reference_url):
                 for statement in statements:
                     case = Case(f"view {view_count}", statement, compares_modifiers=False)
                     view_count += run_case_with_view(comparison, case)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a FROM t UNION SELECT b FROM t",
+        "SELECT a FROM t UNION ALL SELECT b FROM t",
+        'SELECT unnest(ARRAY[1, 2]) FROM t WHERE a COLLATE "C" < b COLLATE "POSIX"',
+    ],
+)
+def test_only_a_restore_accepts_a_view_with_conflicting_collations(query, cluster_url):
+    with psycopg.connect(cluster_url) as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE SCHEMA collations; SET search_path = collations")
+        connection.execute('CREATE TABLE t (a text COLLATE "C", b text COLLATE "POSIX")')
+        connection.execute("INSERT INTO t VALUES ('a', 'b')")
+        with pytest.raises(psycopg.ProgrammingError, match="collation"), connection.transaction():
+            connection.execute(f"CREATE VIEW v AS {query}")
+        connection.execute("SET check_function_bodies = off")
+        connection.execute(f"CREATE VIEW v AS {query}")
+        assert connection.execute("TABLE v").rowcount == 2

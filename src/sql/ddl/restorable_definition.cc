@@ -101,7 +101,8 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
 }
 
 Status CheckViewIsRestorable(const ViewDefinition& view, const BindContext& context) {
-  const AccessContext access{.search_path = {}, .is_administrator = true};
+  const AccessContext access{
+      .search_path = {}, .is_administrator = true, .is_restoring = context.access.is_restoring};
   const auto statement =
       ParsePrintedStatement("CREATE VIEW v AS " + FormatViewQuery(context.catalog, access, view));
   const Status status =
