@@ -14,5 +14,6 @@ Found by the model-run tests of the area `grouping`.
   The control declares no collations and no domain over name.
 
 Fix: a new view with a conflict gives 42P22. A stored expression or an output of a released view is printed with `COLLATE "C"`. See [portable definitions](../../portable-definitions.md).
+The first fix missed a check over casts to such domains. It also made `CheckViewIsRestorable()` refuse a released view with a conflict, so that a restore omitted it.
 
 Test: `tests/regressions/pg_dump/dump_loses_rows_with_collated_domains.py`.

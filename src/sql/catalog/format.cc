@@ -4,6 +4,7 @@
 
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
+#include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -46,17 +47,26 @@ std::string_view GetCollationName(Type type, std::string_view declared_name) {
   return declared_name == "default" ? "" : declared_name;
 }
 
+// Returns an empty string unless `node` is a column or a cast to a domain, with another collation
+// than the default.
+std::string_view GetOwnCollationName(const Catalog& catalog, const TableDefinition& table,
+                                     const Expression& node) {
+  if (node.kind == ExpressionKind::kColumn)
+    return GetCollationName(node.type, table.columns[node.index].collation);
+  if (node.kind != ExpressionKind::kCall ||
+      node.function.definition->name != kDomainCastFunctionName ||
+      !IsObjectConstant(*node.arguments[1]))
+    return "";
+  const auto* domain = catalog.Find<UserTypeDefinition>(node.arguments[1]->value.AsInteger());
+  return domain != nullptr ? GetCollationName(domain->type, domain->collation) : "";
+}
+
 // A stored expression has no COLLATE clauses, without which PostgreSQL could not evaluate this one.
 bool CombinesCollations(const Catalog& catalog, const TableDefinition& table,
                         const Expression& expression) {
   std::set<std::string_view> names = {""};
   VisitExpression(expression, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::kColumn) {
-      names.insert(GetCollationName(node.type, table.columns[node.index].collation));
-    } else if (IsObjectConstant(node)) {
-      if (const auto* domain = catalog.Find<UserTypeDefinition>(node.value.AsInteger()))
-        names.insert(GetCollationName(domain->type, domain->collation));
-    }
+    names.insert(GetOwnCollationName(catalog, table, node));
   });
   return names.size() > 2;
 }
@@ -71,14 +81,13 @@ std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& 
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t position) {
-        const ColumnDefinition& column = table.columns[position];
         // Only UserTypeDefinition::MakeValueTable() has no ID.
-        const std::string name = table.id == 0 ? "VALUE" : QuoteIdentifier(column.name);
-        const bool is_collated =
-            needs_collate && !GetCollationName(column.type, column.collation).empty();
-        return is_collated ? fmt::format("({} COLLATE \"C\")", name) : name;
+        return table.id == 0 ? "VALUE" : QuoteIdentifier(table.columns[position].name);
       },
-      settings);
+      settings,
+      [&](const Expression& node) {
+        return needs_collate && !GetOwnCollationName(catalog, table, node).empty();
+      });
 }
 
 bool NeedsDistributionClause(const TableDefinition& table) {

@@ -158,9 +158,13 @@ ExpressionPtr ReplaceArguments(const ExpressionPtr& node, std::vector<Expression
 // Replaces the kLetValue nodes that refer to the kLet whose body is `body`.
 ExpressionPtr SubstituteLetValue(const ExpressionPtr& body, const Value& value);
 
-// SQL text in the style of EXPLAIN and pg_get_expr(): "((balance + 1) > 0)".
-std::string FormatExpression(const Expression& expression,
-                             absl::FunctionRef<std::string(uint32_t index)> format_column,
-                             const SessionSettings& settings = {});
+// SQL text in the style of EXPLAIN and pg_get_expr(): "((balance + 1) > 0)". A node for which
+// `needs_collate` returns true gets COLLATE "C".
+std::string FormatExpression(
+    const Expression& expression, absl::FunctionRef<std::string(uint32_t index)> format_column,
+    const SessionSettings& settings = {},
+    absl::FunctionRef<bool(const Expression&)> needs_collate = [](const Expression&) {
+      return false;
+    });
 
 }  // namespace snapshard::sql

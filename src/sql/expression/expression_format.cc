@@ -121,8 +121,9 @@ bool IsSymmetricRangeTest(const Expression& body) {
 
 class Formatter {
  public:
-  Formatter(absl::FunctionRef<std::string(uint32_t)> format_column, const SessionSettings& settings)
-      : format_column_(format_column), settings_(settings) {}
+  Formatter(absl::FunctionRef<std::string(uint32_t)> format_column, const SessionSettings& settings,
+            absl::FunctionRef<bool(const Expression&)> needs_collate)
+      : format_column_(format_column), settings_(settings), needs_collate_(needs_collate) {}
 
   std::string Format(const Expression& node) const {
     if (node.kind == kLet) return FormatLet(node);
@@ -133,7 +134,9 @@ class Formatter {
       AddWork(arguments.back().size());
     }
     AddWork(kNodeCost);
-    return FormatNode(node, arguments);
+    std::string text = FormatNode(node, arguments);
+    if (needs_collate_(node)) text.insert(0, "(").append(" COLLATE \"C\")");
+    return text;
   }
 
  private:
@@ -230,14 +233,16 @@ class Formatter {
 
   absl::FunctionRef<std::string(uint32_t)> format_column_;
   const SessionSettings& settings_;
+  absl::FunctionRef<bool(const Expression&)> needs_collate_;
 };
 
 }  // namespace
 
 std::string FormatExpression(const Expression& expression,
                              absl::FunctionRef<std::string(uint32_t index)> format_column,
-                             const SessionSettings& settings) {
-  return Formatter(format_column, settings).Format(expression);
+                             const SessionSettings& settings,
+                             absl::FunctionRef<bool(const Expression&)> needs_collate) {
+  return Formatter(format_column, settings, needs_collate).Format(expression);
 }
 
 }  // namespace snapshard::sql

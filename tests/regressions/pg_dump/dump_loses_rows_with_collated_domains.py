@@ -29,11 +29,13 @@ def reproduce(is_control):
             'CREATE DOMAIN identifier AS ' + ('text' if is_control else 'name COLLATE "default"'),
             "CREATE TABLE accounts (id int PRIMARY KEY, note text, source source_code, target target_code)",
             "CREATE TABLE transfers (id int PRIMARY KEY, source source_code, target target_code, CHECK (source <> target))",
+            "CREATE TABLE casts (id int PRIMARY KEY, source text, target text, CHECK (source::source_code < target::target_code))",
+            "INSERT INTO casts VALUES (1, 'b', 'c')",
             "INSERT INTO accounts VALUES (1, 'a', 'b', 'c'); INSERT INTO transfers VALUES (1, 'b', 'c')",
             *(f"CREATE VIEW v{index} AS SELECT note, {expression} AS label FROM accounts GROUP BY id"
               for index, expression in enumerate(EXPRESSIONS))])
         violations = operations_support.load_dump(cluster.urls[0], target_url, "--no-owner")
-        for name in ["transfers"] + [f"v{index}" for index in range(len(EXPRESSIONS))]:
+        for name in ["transfers", "casts"] + [f"v{index}" for index in range(len(EXPRESSIONS))]:
             expected, actual = (operator_support.fetch_outcome(url, f"TABLE {name}") for url in (cluster.urls[0], target_url))
             if actual != expected:
                 violations.append(f"{name}: expected {expected}, got {actual}")
