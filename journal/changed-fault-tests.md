@@ -84,3 +84,12 @@ A model-labelled review, by a reviewer who wrote none of these changes.
 `MayPrecedeItsSnapshot` is gone, so the snapshot of each READ COMMITTED statement precedes its response again. The checks that had compensated for it stay, and an update must now also see each earlier
 holder that only locked its row. The two histories of an early update that the checker's tests accepted are now rejected ones. `CommittingHolderTest` has the cases of `LockHandoverTest` that need no early answer.
 The 15 mutations of the removed code went with it.
+
+## Fifth review
+
+A model-labelled review, by a reviewer who wrote neither change.
+
+| Change | Verdict | Fails without |
+|---|---|---|
+| The removal of the handovers (f8230094, ea9f519d) | At least as strict as 67159d07: each of its edges remains, and each READ COMMITTED statement has a snapshot before its response. `tests/faults`, the workloads and the limits are unchanged. Every rejected history stays rejected, two of them by an earlier check | Read only. An independent checker with the same rule found 17 violations in 7,900 transactions of 904e18fb on real processes, and none in 18,873 of 5a3ba08e |
+| `CheckAfterALockSeesTheHead` became `OtherSessionSeesTheHeadAfterALockingRead` (f40d8f29) | Stricter for the lock, which must now wait. **It dropped** the check that the same transaction's next read sees the holder, and f8230094 dropped that for updates too. The reviewer added it to every case of `CommittingHolderTest` without an error | Read only |

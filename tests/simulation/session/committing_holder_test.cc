@@ -47,8 +47,12 @@ class CommittingHolderTest : public ContentionFixture, public testing::WithParam
     EXPECT_EQ(client->TakeReplies(), "");
     EndHolder();
     EXPECT_EQ(client->AwaitReplies(), GetParam() ? after_commit : after_abort);
-    EXPECT_EQ(client_->RunQuery("SELECT count(*) FROM entries"),
-              GetParam() ? "1;SELECT 1;Z;" : "0;SELECT 1;Z;");
+    const auto expect_entry_count = [&](auto& reader) {
+      EXPECT_EQ(reader.RunQuery("SELECT count(*) FROM entries"),
+                GetParam() ? "1;SELECT 1;Z;" : "0;SELECT 1;Z;");
+    };
+    expect_entry_count(*client_);
+    if (!after_commit.starts_with("error")) expect_entry_count(*client);
   }
 
   SimulatedNode& holder_coordinator_ = cluster_.GetNode(GetCoordinatorId(1));
