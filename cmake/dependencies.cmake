@@ -23,6 +23,9 @@ snapshard_import_library(boost_json boost_json boost_container)
 # Shared, because its license (LGPL 3) requires that users can replace it. coreutils depends on it.
 add_library(external::gmp INTERFACE IMPORTED GLOBAL)
 target_link_libraries(external::gmp INTERFACE -lgmp)
+# Shared for the same reason (LGPL 2.1). login depends on it.
+add_library(external::crypt INTERFACE IMPORTED GLOBAL)
+target_link_libraries(external::crypt INTERFACE -lcrypt)
 # Loaded at run time. It uses the shared OpenSSL, so the binary must not export its own copy.
 add_library(external::curl INTERFACE IMPORTED GLOBAL)
 target_link_libraries(external::curl INTERFACE -Wl,--exclude-libs,libssl.a:libcrypto.a)

@@ -124,7 +124,7 @@ def test_newer_protocol_version_is_negotiated_down(open_wire):
     "statement",
     [
         "SET client_encoding = 'LATIN1'",
-        "SET DateStyle = 'ISO, DMY'",
+        "SET DateStyle = 'German'",
         "SET standard_conforming_strings = off",
         "SET extra_float_digits = 0",
         "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1",

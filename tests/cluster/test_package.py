@@ -23,12 +23,12 @@ def root():
         yield directory
 
 
-def test_the_program_needs_only_glibc_and_gmp(root):
+def test_the_program_needs_only_glibc_gmp_and_libcrypt(root):
     libraries = subprocess.check_output(["ldd", root / "usr/bin/snapshard"], text=True)
     names = {Path(line.split()[0]).name.split(".")[0] for line in libraries.splitlines()}
     assert "libgmp" in names  # Its license requires that users can replace it.
     assert {name for name in names if not name.startswith("ld-linux")} <= {
-        "linux-vdso", "libc", "libm", "libresolv", "libgmp"}
+        "linux-vdso", "libc", "libm", "libresolv", "libgmp", "libcrypt"}
 
 
 def find_source_packages(packages):

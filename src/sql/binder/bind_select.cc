@@ -97,6 +97,8 @@ Status StatementBinder::BindQuery(Scope* parent, const ast::Query& query, BoundQ
     return BindUpdate(*scope, *node, output);
   if (const auto* node = std::get_if<ast::Delete>(&query.body))
     return BindDelete(*scope, *node, output);
+  if (const auto* node = std::get_if<ast::Merge>(&query.body))
+    return BindMerge(*scope, *node, output);
   if (const auto* node = std::get_if<ast::Values>(&query.body)) {
     RETURN_IF_ERROR(BindValues(*scope, *node, output));
   } else {

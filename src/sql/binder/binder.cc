@@ -17,6 +17,7 @@ CommandKind GetCommandKind(const ast::Query& query) {
   if (std::holds_alternative<ast::Insert>(query.body)) return CommandKind::kInsert;
   if (std::holds_alternative<ast::Update>(query.body)) return CommandKind::kUpdate;
   if (std::holds_alternative<ast::Delete>(query.body)) return CommandKind::kDelete;
+  if (std::holds_alternative<ast::Merge>(query.body)) return CommandKind::kMerge;
   return CommandKind::kSelect;
 }
 
@@ -43,7 +44,8 @@ StatementBinder::StatementBinder(const BindContext& context)
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
       variables_(context.variables),
-      resolver_(&statement_.parameter_types, context.settings, context.time_zone) {
+      resolver_(&statement_.parameter_types, context.settings, context.time_zone,
+                context.access.date_order) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 

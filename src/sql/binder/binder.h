@@ -25,7 +25,7 @@ struct ResultColumn {
   bool operator==(const ResultColumn&) const = default;
 };
 
-enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCall, kDo };
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge, kCall, kDo };
 
 struct BindResult {
   // For PlanStatement(). statement.parameter_types has the declared and the inferred types.

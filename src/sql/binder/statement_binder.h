@@ -401,6 +401,15 @@ class StatementBinder {
   static Result<ColumnPosition> ResolveTargetColumn(const TableDefinition& table,
                                                     const ast::Identifier& name);
 
+  // bind_merge.cc
+  struct MergeInput;
+  Status BindMerge(Scope& scope, const ast::Merge& node, BoundQuery& output);
+  Result<MergeInput> BindMergeInput(Scope& scope, const ast::Merge& node);
+  Status BindMergeAction(Scope& scope, const ast::Merge& node, size_t clause_index,
+                         const MergeInput& input, BoundQuery& output);
+  // Returns a condition over `plan` that fails for a repeated value of `key`.
+  ExpressionResult AddUniquenessCheck(const Scope& scope, const ExpressionPtr& key, PlanNode& plan);
+
   // bind_insert.cc
   Status BindInsert(Scope& scope, const ast::Insert& node, BoundQuery& output);
   // These set the elements of `values` for `positions`.

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/parser/ast_expression.h"
+#include "sql/types/date_order.h"
 
 namespace snapshard::sql {
 
@@ -26,6 +27,7 @@ struct AccessContext {
   bool is_dumping =
       false;  // row_security is off and search_path is empty, as in pg_dump's session.
   bool allows_row_security = true;  // The setting row_security.
+  DateOrder date_order = DateOrder::kMonthFirst;
 
   bool operator==(const AccessContext&) const = default;
 };

@@ -13,10 +13,11 @@ constexpr Extension kExtensions[] = {
     {"pg_trgm", "1.6", "similarity word_similarity strict_word_similarity show_trgm"},
     {"pgcrypto", "1.3",
      "digest hmac gen_random_bytes gen_random_uuid crypt gen_salt encrypt decrypt pgp_sym_encrypt "
-     "pgp_sym_decrypt pgp_pub_encrypt pgp_pub_decrypt armor dearmor"},
+     "pgp_sym_decrypt pgp_pub_encrypt pgp_pub_decrypt armor dearmor encrypt_iv decrypt_iv "
+     "pgp_sym_encrypt_bytea pgp_sym_decrypt_bytea pgp_pub_encrypt_bytea pgp_pub_decrypt_bytea"},
     {"uuid-ossp", "1.1",
      "uuid_generate_v4 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v5 "
-     "uuid_nil"}};
+     "uuid_nil uuid_ns_dns uuid_ns_url uuid_ns_oid uuid_ns_x500"}};
 
 }  // namespace
 

@@ -13,19 +13,15 @@ namespace {
 using enum TypeId;
 using enum CoercionContext;
 
-// Differ from the default in every respect, so a literal that reads any of them gives another
-// value.
-const SessionSettings kAlternativeSettings = {.time_zone = TimeZone::FromOffset(1),
-                                              .transaction_timestamp = 10 * kMicrosecondsPerDay};
+// A literal that reads the current time has another value at this one than at the default.
+constexpr int64_t kLaterTimestamp = 10 * kMicrosecondsPerDay;
 
 // Returns nothing unless `literal` is a timestamptz that does not depend on the current time.
-std::optional<Value> ParseLocalTime(const Value& literal, Type target, TimeZone time_zone) {
+std::optional<Value> ParseLocalTime(const Value& literal, Type target, SessionSettings settings) {
   if (target.id != kTimestampTz) return std::nullopt;
-  Result<Value> value = ParseText(target, literal.AsString(), {.time_zone = time_zone});
-  const Result<Value> later_value =
-      ParseText(target, literal.AsString(),
-                {.time_zone = time_zone,
-                 .transaction_timestamp = kAlternativeSettings.transaction_timestamp});
+  Result<Value> value = ParseText(target, literal.AsString(), settings);
+  settings.transaction_timestamp = kLaterTimestamp;
+  const Result<Value> later_value = ParseText(target, literal.AsString(), settings);
   if (!value.IsOk() || !later_value.IsOk() || *value != *later_value) return std::nullopt;
   return *std::move(value);
 }
@@ -157,13 +153,20 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
 }
 
 Result<ExpressionPtr> ExpressionResolver::CoerceLiteral(const Value& literal, Type target) {
-  ASSIGN_OR_RETURN(Value value, ParseText(target, literal.AsString(),
-                                          settings_ != nullptr ? *settings_ : SessionSettings()));
+  ASSIGN_OR_RETURN(
+      Value value,
+      ParseText(target, literal.AsString(),
+                settings_ != nullptr ? *settings_ : SessionSettings{.date_order = date_order_}));
   if (settings_ == nullptr && target.GetDefinition().category == TypeCategory::kDateTime) {
-    const Result<Value> alternative = ParseText(target, literal.AsString(), kAlternativeSettings);
+    const Result<Value> alternative = ParseText(target, literal.AsString(),
+                                                {.time_zone = TimeZone::FromOffset(1),
+                                                 .transaction_timestamp = kLaterTimestamp,
+                                                 .date_order = date_order_});
     if (!alternative.IsOk() || *alternative != value) {
       std::optional<Value> local_time =
-          time_zone_ ? ParseLocalTime(literal, target, *time_zone_) : std::nullopt;
+          time_zone_ ? ParseLocalTime(literal, target,
+                                      {.time_zone = *time_zone_, .date_order = date_order_})
+                     : std::nullopt;
       if (!local_time) return MakeConstant(literal, kText);
       uses_time_zone_ = true;
       value = *std::move(local_time);

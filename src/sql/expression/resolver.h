@@ -45,8 +45,12 @@ class ExpressionResolver {
   // depends only on the zone and `time_zone` is set.
   explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr,
                               const SessionSettings* settings = nullptr,
-                              std::optional<TimeZone> time_zone = std::nullopt)
-      : parameter_types_(parameter_types), settings_(settings), time_zone_(time_zone) {}
+                              std::optional<TimeZone> time_zone = std::nullopt,
+                              DateOrder date_order = DateOrder::kMonthFirst)
+      : parameter_types_(parameter_types),
+        settings_(settings),
+        time_zone_(time_zone),
+        date_order_(date_order) {}
 
   // Whether a literal has been converted with `time_zone`.
   bool UsesTimeZone() const { return uses_time_zone_; }
@@ -126,6 +130,7 @@ class ExpressionResolver {
   std::vector<Type>* parameter_types_;
   const SessionSettings* settings_;
   std::optional<TimeZone> time_zone_;
+  DateOrder date_order_;
   bool uses_time_zone_ = false;
   LiteralConversions tracked_literals_;
 };

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_functions sql_types sql_parser external::re2 external::openssl)
+snapshard_add_library(sql_functions sql_types sql_parser external::re2 external::openssl external::crypt)

@@ -3,8 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 
 #include "sql/functions/function_set.h"
 #include "sql/types/string_codecs.h"
@@ -98,33 +96,6 @@ Result<std::string> SetByte(string_view bytes, int64_t index, int64_t value) {
   return result;
 }
 
-// pgcrypto's digest(data, algorithm) and hmac(data, key, algorithm).
-Result<std::string> ComputeNamedDigest(string_view data, const FunctionCall& call) {
-  const std::string name(call.arguments.back().AsString());
-  const EVP_MD* algorithm = EVP_get_digestbyname(name.c_str());
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  unsigned size = 0;
-  const string_view key = call[1].AsString();
-  const bool is_computed =
-      algorithm != nullptr &&
-      (call.arguments.size() == 2
-           ? EVP_Digest(data.data(), data.size(), digest, &size, algorithm, nullptr) == 1
-           : HMAC(algorithm, key.data(), static_cast<int>(key.size()),
-                  reinterpret_cast<const unsigned char*>(data.data()), data.size(), digest,
-                  &size) != nullptr);
-  if (is_computed) return std::string(digest, digest + size);
-  return MakeError(sql_state::kInvalidParameterValue, R"(hash algorithm "{}" does not exist)",
-                   name);
-}
-
-Result<std::string> GenerateRandomBytes(int64_t size) {
-  unsigned char bytes[1024];
-  if (size < 1 || size > std::ssize(bytes))
-    return MakeError(SqlState("39000"), "length {} is not in the range 1..{}", size, sizeof(bytes));
-  CHECK_EQ(RAND_bytes(bytes, static_cast<int>(size)), 1);
-  return std::string(bytes, bytes + size);
-}
-
 std::string EncodeInteger(int64_t number, const FunctionCall& call) {
   return EncodeBigEndian(number, call.argument_types[0].GetSize());
 }
@@ -137,11 +108,6 @@ void AddByteaFunctions(FunctionSet& set) {
   set.Add<ComputeDigest<EVP_sha256>>("sha256", {kBytea}, kBytea);
   set.Add<ComputeDigest<EVP_sha384>>("sha384", {kBytea}, kBytea);
   set.Add<ComputeDigest<EVP_sha512>>("sha512", {kBytea}, kBytea);
-  for (const TypeId type : {kText, kBytea}) {
-    set.Add<ComputeNamedDigest>("digest", {type, kText}, kBytea);
-    set.Add<ComputeNamedDigest>("hmac", {type, type, kText}, kBytea);
-  }
-  set.Add<GenerateRandomBytes>("gen_random_bytes", {kInt4}, kBytea).MarkVolatile();
   set.Add<EncodeInteger>("int2send", {kInt2}, kBytea);
   set.Add<EncodeInteger>("int4send", {kInt4}, kBytea);
   set.Add<EncodeInteger>("int8send", {kInt8}, kBytea);

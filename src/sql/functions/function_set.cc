@@ -40,16 +40,19 @@ Overloads FunctionSet::AddDefinition(std::string_view name, Signature arguments,
 
 FunctionSet CreateBuiltinFunctions() {
   FunctionSet set;
-  for (const auto add_family :
-       {AddAggregates,           AddArithmeticOperators,  AddArrayFunctions,
-        AddBitStringFunctions,   AddByteaFunctions,       AddCasts,
-        AddCollectingAggregates, AddOrderedSetAggregates, AddDatetimeFields,
-        AddDatetimeFormatting,   AddDatetimeFunctions,    AddDatetimeScanning,
-        AddGeneralFunctions,     AddHashFunctions,        AddJsonAccessors,
-        AddJsonBuilders,         AddJsonbOperators,       AddMathFunctions,
-        AddNumberFormatting,     AddPatternFunctions,     AddQuotingFunctions,
-        AddRangeBounds,          AddSeriesFunctions,      AddStringFunctions,
-        AddUserTypeFunctions}) {
+  for (const auto add_family : {AddAggregates,           AddArithmeticOperators,
+                                AddArrayFunctions,       AddBitStringFunctions,
+                                AddByteaFunctions,       AddCasts,
+                                AddCollectingAggregates, AddCryptographicFunctions,
+                                AddOrderedSetAggregates, AddDatetimeFields,
+                                AddDatetimeFormatting,   AddDatetimeFunctions,
+                                AddDatetimeScanning,     AddGeneralFunctions,
+                                AddHashFunctions,        AddJsonAccessors,
+                                AddJsonBuilders,         AddJsonbOperators,
+                                AddMathFunctions,        AddNumberFormatting,
+                                AddPatternFunctions,     AddQuotingFunctions,
+                                AddRangeBounds,          AddSeriesFunctions,
+                                AddStringFunctions,      AddUserTypeFunctions}) {
     add_family(set);
   }
   return set;

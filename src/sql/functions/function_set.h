@@ -235,6 +235,7 @@ void AddBitStringFunctions(FunctionSet& set);
 void AddByteaFunctions(FunctionSet& set);
 void AddCasts(FunctionSet& set);
 void AddCollectingAggregates(FunctionSet& set);
+void AddCryptographicFunctions(FunctionSet& set);
 void AddOrderedSetAggregates(FunctionSet& set);
 void AddDatetimeFields(FunctionSet& set);
 void AddDatetimeFormatting(FunctionSet& set);

@@ -175,7 +175,7 @@ struct OnConflict {
   SNAPSHARD_FIELDS(target, target_predicate, constraint_name, assignments, where)
 };
 
-// What INSERT, UPDATE and DELETE have in common.
+// What INSERT, UPDATE, DELETE and MERGE have in common.
 struct Modification {
   QualifiedName table;
   std::string alias;
@@ -207,6 +207,22 @@ struct Delete : Modification {
   SNAPSHARD_FIELDS(table, alias, returning, from, where)
 };
 
+struct Merge : Modification {
+  struct Clause {
+    bool is_matched = false;
+    ExpressionPointer condition;
+    // It names the target, and has no FROM or WHERE. std::monostate is DO NOTHING.
+    std::variant<std::monostate, Insert, Update, Delete> action;
+
+    SNAPSHARD_FIELDS(is_matched, condition, action)
+  };
+  FromList source;  // One item.
+  ExpressionPointer condition;
+  std::vector<Clause> clauses;
+
+  SNAPSHARD_FIELDS(table, alias, source, condition, clauses)
+};
+
 struct CommonTableExpression {
   enum class Materialization : uint8_t { kDefault, kAlways, kNever };
   Identifier name;
@@ -233,7 +249,7 @@ struct Query {
 
   std::vector<CommonTableExpression> with;
   bool is_recursive = false;
-  std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
+  std::variant<Select, Values, SetOperation, Insert, Update, Delete, Merge> body;
   std::vector<SortItem> order_by;
   ExpressionPointer limit;
   ExpressionPointer offset;
@@ -244,10 +260,11 @@ struct Query {
   uint32_t range_id = 0;  // In a resolved tree: of the result of VALUES or of a set operation.
   Invocation invocation = Invocation::kNone;  // Never stored.
 
-  // Returns null unless the body is an INSERT, an UPDATE or a DELETE.
+  // Returns null unless the body is an INSERT, an UPDATE, a DELETE or a MERGE.
   const Modification* GetModification() const {
     if (const auto* insert = std::get_if<Insert>(&body)) return insert;
     if (const auto* update = std::get_if<Update>(&body)) return update;
+    if (const auto* merge = std::get_if<Merge>(&body)) return merge;
     return std::get_if<Delete>(&body);
   }
 

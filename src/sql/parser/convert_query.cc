@@ -41,8 +41,11 @@ ast::QueryPointer TreeConverter::ConvertQuery(const void* node) {
     case T_DeleteStmt:
       ConvertDelete(CastNode<DeleteStmt>(node), *query);
       break;
+    case T_MergeStmt:
+      ConvertMerge(CastNode<MergeStmt>(node), *query);
+      break;
     default:
-      Refuse(GetTag(node) == T_MergeStmt ? "MERGE" : "a utility statement in place of a query");
+      Refuse("a utility statement in place of a query");
   }
   return query;
 }
@@ -138,18 +141,23 @@ void TreeConverter::ConvertSetOperation(const SelectStmt& node, ast::SetOperatio
   }
 }
 
-void TreeConverter::ConvertInsert(const InsertStmt& node, ast::Query& output) {
+void TreeConverter::ConvertInsertColumns(const List* columns, OverridingKind overriding,
+                                         ast::Insert& output) {
   using enum ast::Insert::Overriding;
+  for (const ResTarget* column : GetElements<ResTarget>(columns)) {
+    RefuseIf(column->indirection != nullptr, "assignment to a part of a column", column->location);
+    output.columns.push_back({column->name, ToPosition(column->location)});
+  }
+  if (overriding == OVERRIDING_SYSTEM_VALUE) output.overriding = kSystemValue;
+  if (overriding == OVERRIDING_USER_VALUE) output.overriding = kUserValue;
+}
+
+void TreeConverter::ConvertInsert(const InsertStmt& node, ast::Query& output) {
   ConvertWith(node.withClause, output);
   auto& insert = output.body.emplace<ast::Insert>();
   ConvertModification(*node.relation, node.returningList, insert);
-  for (const ResTarget* column : GetElements<ResTarget>(node.cols)) {
-    RefuseIf(column->indirection != nullptr, "assignment to a part of a column", column->location);
-    insert.columns.push_back({column->name, ToPosition(column->location)});
-  }
+  ConvertInsertColumns(node.cols, node.override, insert);
   if (node.selectStmt != nullptr) insert.source = ConvertQuery(node.selectStmt);
-  if (node.override == OVERRIDING_SYSTEM_VALUE) insert.overriding = kSystemValue;
-  if (node.override == OVERRIDING_USER_VALUE) insert.overriding = kUserValue;
   if (node.onConflictClause != nullptr) {
     insert.on_conflict = ConvertOnConflict(*node.onConflictClause);
   }
@@ -172,6 +180,39 @@ void TreeConverter::ConvertDelete(const DeleteStmt& node, ast::Query& output) {
   deletion.where = ConvertExpression(node.whereClause);
 }
 
+void TreeConverter::ConvertMerge(const MergeStmt& node, ast::Query& output) {
+  ConvertWith(node.withClause, output);
+  if (output.is_recursive)
+    Fail(sql_state::kSyntaxError, "WITH RECURSIVE is not supported for MERGE statement", -1);
+  auto& merge = output.body.emplace<ast::Merge>();
+  ConvertModification(*node.relation, nullptr, merge);
+  merge.source.push_back(ConvertFromItem(node.sourceRelation));
+  merge.condition = ConvertExpression(node.joinCondition);
+  std::array<bool, 2> has_unconditional_clause{};  // By MergeWhenClause::matched.
+  for (const MergeWhenClause* raw : GetElements<MergeWhenClause>(node.mergeWhenClauses)) {
+    if (std::exchange(has_unconditional_clause[raw->matched ? 1 : 0], raw->condition == nullptr)) {
+      Fail(sql_state::kSyntaxError,
+           "unreachable WHEN clause specified after unconditional WHEN clause", -1);
+    }
+    merge.clauses.push_back({raw->matched, ConvertExpression(raw->condition)});
+    auto& action = merge.clauses.back().action;
+    if (raw->commandType == CMD_DELETE) {
+      ConvertModification(*node.relation, nullptr, action.emplace<ast::Delete>());
+    } else if (raw->commandType == CMD_UPDATE) {
+      auto& update = action.emplace<ast::Update>();
+      ConvertModification(*node.relation, nullptr, update);
+      update.assignments = ConvertAssignments(raw->targetList);
+    } else if (raw->commandType == CMD_INSERT) {
+      auto& insert = action.emplace<ast::Insert>();
+      ConvertModification(*node.relation, nullptr, insert);
+      ConvertInsertColumns(raw->targetList, raw->override, insert);
+      if (raw->values == nullptr) continue;
+      insert.source = std::make_unique<ast::Query>();
+      insert.source->body.emplace<ast::Values>().rows.push_back(ConvertExpressions(raw->values));
+    }
+  }
+}
+
 void TreeConverter::ConvertModification(const RangeVar& table, const List* returning,
                                         ast::Modification& output) {
   output.table = ConvertRelationName(table);
@@ -183,6 +224,7 @@ void TreeConverter::ConvertWith(const WithClause* node, ast::Query& output) {
   if (node == nullptr) return;
   output.is_recursive = node->recursive;
   for (const CommonTableExpr* table : GetElements<CommonTableExpr>(node->ctes)) {
+    RefuseIf(table->ctequery->type == T_MergeStmt, "MERGE in a WITH query", table->location);
     RefuseIf(table->search_clause != nullptr, "SEARCH", table->location);
     RefuseIf(table->cycle_clause != nullptr, "CYCLE", table->location);
     output.with.push_back(

@@ -93,6 +93,8 @@ class TreeConverter {
   void ConvertInsert(const InsertStmt& node, ast::Query& output);
   void ConvertUpdate(const UpdateStmt& node, ast::Query& output);
   void ConvertDelete(const DeleteStmt& node, ast::Query& output);
+  void ConvertMerge(const MergeStmt& node, ast::Query& output);
+  void ConvertInsertColumns(const List* columns, OverridingKind overriding, ast::Insert& output);
   void ConvertModification(const RangeVar& table, const List* returning, ast::Modification& output);
   void ConvertWith(const WithClause* node, ast::Query& output);
   ast::LockingClause ConvertLocking(const LockingClause& node);

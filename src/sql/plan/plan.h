@@ -51,6 +51,9 @@ struct TableReference {
   // One per element of table->columns. The first one identifies the reference.
   std::vector<ColumnId> columns;
   std::string alias;
+  // If it is set, the scan also yields the stored key of each row. Any node that yields it and
+  // `columns` can then replace the TableScan below an Update or a Delete.
+  std::optional<ColumnId> key_column;
 };
 
 // Nodes without children.
@@ -336,6 +339,7 @@ struct CommonTable {
   std::vector<ColumnId> columns;
   bool is_recursive = false;
   bool is_materialized = false;  // AS MATERIALIZED.
+  bool is_counted = false;       // The rows that it modifies count as the statement's.
 };
 
 struct PlanColumn {

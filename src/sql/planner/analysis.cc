@@ -18,7 +18,10 @@ void AddDefinedColumns(const PlanNode& node, std::vector<ColumnId>& columns) {
     for (const auto& element : elements) columns.push_back(element.column);
   };
   std::visit(Overloaded{
-                 [&](const TableScan& scan) { add(scan.source.columns); },
+                 [&](const TableScan& scan) {
+                   add(scan.source.columns);
+                   if (scan.source.key_column) add({*scan.source.key_column});
+                 },
                  [&](const FunctionScan& scan) {
                    for (const FunctionScan::Call& call : scan.calls) add(call.columns);
                    if (scan.ordinality) columns.push_back(*scan.ordinality);

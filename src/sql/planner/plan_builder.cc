@@ -147,12 +147,14 @@ ColumnSet PlanBuilder::AddReferences(const PlanNode& node, ColumnSet columns) {
 }
 
 ColumnId PlanBuilder::GetRowKeyColumn(const TableReference& reference) {
+  if (reference.key_column) return *reference.key_column;
   const auto [entry, is_new] = row_key_columns_.try_emplace(GetReferenceId(reference));
   if (is_new) entry->second = AddColumn("row_key", TypeId::kBytea);
   return entry->second;
 }
 
 std::optional<ColumnId> PlanBuilder::FindRowKeyColumn(const TableReference& reference) const {
+  if (reference.key_column) return reference.key_column;
   const auto entry = row_key_columns_.find(GetReferenceId(reference));
   return entry == row_key_columns_.end() ? std::nullopt : std::optional(entry->second);
 }
@@ -313,6 +315,7 @@ uint32_t PlanBuilder::PlanSharedTable(uint32_t index) {
   });
   const bool is_modification = ModifiesTable(table.plan);
   Subplan plan = BuildAtTopLevel([&] {
+    is_counting_rows_ = table.is_counted;
     if (is_modification && table.columns.empty()) return Subplan{.node = BuildEffects(table.plan)};
     return BuildCommonTable(index);
   });

@@ -26,7 +26,7 @@ Subplan MakeRowScan(PlanBuilder& builder, const TableReference& source, physical
   builder.RecordTableAccess(*source.table, TableAccess::kRead);
   const std::optional<ColumnId> key = builder.FindRowKeyColumn(source);
   scan.yields_key = key && requested_columns.contains(*key);
-  if (!scan.yields_key && !builder.GetForeignKeyPlanner().IsBuildingSteps())
+  if ((!scan.yields_key || source.key_column) && !builder.GetForeignKeyPlanner().IsBuildingSteps())
     builder.RecordTableAccess(*source.table, TableAccess::kPlainRead);
   if (scan.yields_key) columns.push_back(*key);
   Subplan plan = builder.MakeLeaf(std::move(scan), std::move(columns), Site::kDataNodes);

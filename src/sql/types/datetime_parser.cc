@@ -1,5 +1,5 @@
 // Parses dates, times and timestamps: ISO 8601, the SQL and RFC 2822 styles, month names, and the
-// order month-day-year where the order is ambiguous.
+// session's DateOrder where the order is ambiguous.
 
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
@@ -249,11 +249,15 @@ class DateTimeParser {
   Result<int64_t> ResolveDate() const {
     if (date_ && date_fields_.empty() && month_ == 0) return *date_;
     if (date_ || !HasDate() || (month_ == 0 && HasMixedSeparators())) return MakeFormatError();
-    const std::string_view year = is_year_first_ ? date_fields_.front() : date_fields_.back();
-    const auto* month_and_day = date_fields_.data() + (is_year_first_ ? 1 : 0);
+    const bool is_year_first = is_year_first_ || (settings_.date_order == DateOrder::kYearFirst &&
+                                                  (month_ == 0 || date_fields_.back().size() <= 2));
+    const std::string_view year = is_year_first ? date_fields_.front() : date_fields_.back();
+    const auto* month_and_day = date_fields_.data() + (is_year_first ? 1 : 0);
     CivilDate civil{.year = ParseField(year),
                     .month = month_ != 0 ? month_ : ParseField(month_and_day[0]),
                     .day = ParseField(month_and_day[month_ != 0 ? 0 : 1])};
+    if (settings_.date_order == DateOrder::kDayFirst && !is_year_first && month_ == 0)
+      std::swap(civil.month, civil.day);
     if (year.size() <= 2 && !is_before_christ_) civil.year += civil.year < 70 ? 2000 : 1900;
     if (civil.year == 0) return MakeRangeError();
     if (is_before_christ_) civil.year = 1 - civil.year;

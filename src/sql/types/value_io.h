@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/date_order.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/value.h"
 
@@ -20,8 +21,10 @@ struct SessionSettings {
   int64_t transaction_timestamp = 0;
   int64_t statement_timestamp = 0;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
+  DateOrder date_order = DateOrder::kMonthFirst;
 
-  SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp, interval_style)
+  SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp, interval_style,
+                   date_order)
 };
 
 // Fails with 22021 unless `text` is UTF-8 without NUL bytes.

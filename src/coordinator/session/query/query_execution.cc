@@ -19,8 +19,8 @@ namespace ast = sql::ast;
 constexpr int64_t kMaxOnLoopPlanningCost = int64_t{2} << 20;  // A few milliseconds.
 
 std::string_view GetCommandName(sql::CommandKind command) {
-  constexpr std::array<std::string_view, 6> kNames = {"SELECT", "INSERT", "UPDATE",
-                                                      "DELETE", "CALL",   "DO"};
+  constexpr std::array<std::string_view, 7> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE",
+                                                      "MERGE",  "CALL",   "DO"};
   return kNames[static_cast<size_t>(command)];
 }
 

@@ -91,6 +91,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     const std::string_view role =
         has_definer_access_ ? *definer_role : *access_source_->GetText("role");
     access_.search_path = access_source_->search_path;
+    access_.date_order = access_source_->date_order;
     access_.role = role == "none" ? identity.user : role;
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
     access_.database_name = identity.database;

@@ -67,7 +67,7 @@ class SessionState final : public sql::FunctionHost,
   uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {
     return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_,
-            variables.GetValues().interval_style};
+            variables.GetValues().interval_style, variables.GetValues().date_order};
   }
   sql::EvaluationContext GetEvaluationContext(sql::RowView parameters = {}) {
     return {.parameters = parameters, .settings = GetSettings(), .host = this};

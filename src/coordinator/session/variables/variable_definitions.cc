@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <limits>
+#include <set>
 
 #include "coordinator/session/variables/variables.h"
 #include "sql/types/text.h"
@@ -174,14 +175,25 @@ Result<std::string> ParseSearchPath(const Definition& definition, std::string_vi
 }
 
 Result<std::string> ParseDateStyle(const Definition& definition, std::string_view text,
-                                   VariableValues& /*values*/) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> items, SplitIdentifiers(definition, text));
+                                   VariableValues& values) {
+  using enum sql::DateOrder;
+  constexpr std::array kTexts = {"ISO, MDY", "ISO, DMY", "ISO, YMD"};
+  ASSIGN_OR_RETURN(const auto items, SplitIdentifiers(definition, ToLowerCase(text)));
+  std::set<sql::DateOrder> orders;
   for (const std::string& item : items) {
-    if (item != "iso" && item != "mdy" && item != "us") {
+    if (item == "mdy" || item == "us" || item.starts_with("noneuro")) {
+      orders.insert(kMonthFirst);
+    } else if (item == "dmy" || item.starts_with("euro")) {
+      orders.insert(kDayFirst);
+    } else if (item == "ymd") {
+      orders.insert(kYearFirst);
+    } else if (item != "iso") {
       return MakeUnsupportedValueError(definition, text);
     }
   }
-  return std::string(definition.default_text);
+  if (orders.size() > 1) return MakeInvalidValueError(definition, text);
+  if (!orders.empty()) values.date_order = *orders.begin();
+  return kTexts[static_cast<size_t>(values.date_order)];
 }
 
 Result<std::string> ParseIntervalStyle(const Definition& definition, std::string_view text,

@@ -44,6 +44,7 @@ struct VariableValues {
   std::map<std::string, std::string, std::less<>> texts;
   sql::TimeZone time_zone;
   sql::IntervalStyle interval_style = sql::IntervalStyle::kPostgres;
+  sql::DateOrder date_order = sql::DateOrder::kMonthFirst;
   std::vector<std::string> search_path;
   std::chrono::milliseconds statement_timeout{};
   std::chrono::milliseconds lock_timeout{};
