@@ -84,3 +84,10 @@ A model-labelled review, by a reviewer who wrote none of these changes.
 `MayPrecedeItsSnapshot` is gone, so the snapshot of each READ COMMITTED statement precedes its response again. The checks that had compensated for it stay, and an update must now also see each earlier
 holder that only locked its row. The two histories of an early update that the checker's tests accepted are now rejected ones. `CommittingHolderTest` has the cases of `LockHandoverTest` that need no early answer.
 The 15 mutations of the removed code went with it.
+
+## A parent that is inserted after a rewrite
+
+Seeds 900764 and 901045 of 7a4642eb were valid histories that the SQL checker rejected. A transaction rewrote `parents` and then got `23503`. The parent's inserter and deleter had
+both sent their commits, but waited for the table until that transaction had ended. The checker assumed that a missing parent with a possible deleter had been deleted.
+It now requires that only if the insertion is known to precede the statement. If the parent is seen later, it requires the insertion to follow the statement.
+`InsertionAndDeletionCommitAfterARewrite` has both cases, and all earlier invalid histories are still rejected.

@@ -538,6 +538,20 @@ TEST_P(SqlHistoryTest, DeletionCommitsAfterARewrite) {
   ExpectVerdict({}, "real time");
 }
 
+TEST_P(SqlHistoryTest, InsertionAndDeletionCommitAfterARewrite) {
+  TransactionRecord& inserter = RequestCommit(Begin({InsertRow(kParents, kRow1)}));
+  TransactionRecord& deleter = RequestCommit(Begin({DeleteRow(kParents, kRow1)}));
+  deleter.statements.front().response_event = kNever;
+  AddTransaction({ReadRows(kParents, Select<std::vector<Row>>({}, {kRow1}))});
+  AddTransaction({{MakeRewrite(kParents)},
+                  Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)},
+                 Outcome::kAborted);
+  End(inserter);
+  AddTransaction({ReadRows(kParents, {kRow1})});
+  End(deleter);
+  ExpectVerdict({}, "real time");
+}
+
 TEST_P(SqlHistoryTest, ParentReappearsAfterARewriteAndUnknownDeletions) {
   AddTransaction({InsertRow(kParents, kRow1)});
   for (int count = 0; count < 2; ++count)

@@ -111,6 +111,14 @@ class StatementChecker {
     if (parent.outcome != Outcome::kCommitted || IsDeletedByReader(parent) ||
         reader_.IsOwnToken(parent.row.token) || deleters.empty())
       return CheckAbsence(parent);
+    // The parent was either not inserted yet, or deleted. A later observer rules out the latter.
+    bool is_inserted = order_.GetVisibility(record_, *parent.transaction) == true;
+    for (const StatementRecord* observer : parent.observers) {
+      if (observer->request_event > rewrite_event)
+        return order_.RequireVisibility(record_, *parent.transaction, false, parent.row.token);
+      is_inserted |= observer->response_event < reader_.start_event;
+    }
+    if (!is_inserted) return {};
     // Whichever transaction has deleted the parent, no snapshot after the rewrite contains it.
     RETURN_IF_ERROR(order_.RequireCommitBefore(*parent.transaction, rewrite_event));
     for (const StatementRecord* observer : parent.observers)
