@@ -10,6 +10,11 @@ namespace {
 Counter repetition_counter("coordinator_statement_retries_total",
                            "Runs of READ COMMITTED statements that the coordinator repeated.");
 
+bool MayDependOnRows(const Status& outcome) {
+  return !outcome.IsOk() && !outcome.HasCode(sql_state::kLockNotAvailable) &&
+         !outcome.GetError().code.GetText().starts_with("40");
+}
+
 }  // namespace
 
 ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt,
@@ -47,9 +52,12 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
        .has_reordered_locks = run.lost_lock.has_value(),
        .has_concurrent_change = context_.retry_policy.GetContendedRow() || HasCatalogChanged()});
   if (action == RepetitionPolicy::Action::kAccept) {
-    if (run.needs_later_snapshot) RequestConfirmation();
+    // A failed online build is removed without a table lock. Newer versions can violate its
+    // constraints, and lack its index entries. The manager checks only a run that commits.
+    const bool may_be_false_error = run.has_newer_version && MayDependOnRows(outcome);
+    if (run.needs_later_snapshot || may_be_false_error) RequestConfirmation();
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
-    if (!uses_cached_snapshot_ || !HasCatalogChanged()) co_return true;
+    if (!(uses_cached_snapshot_ || may_be_false_error) || !HasCatalogChanged()) co_return true;
     action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
   }
   confirmation_task_ = {};

@@ -61,6 +61,7 @@ SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
   has_unconfirmed_version_ |= reads.needs_new_snapshot;
   return {.has_outdated_read = reads.unlocked_version &&
                                (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
+          .has_newer_version = reads.needs_new_snapshot,
           .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
           .lost_lock = run.lost_lock};
 }

@@ -42,6 +42,7 @@ class SnapshotValidity {
   // Of one run of a RepeatableStatement.
   struct RunSummary {
     bool has_outdated_read = false;
+    bool has_newer_version = false;  // It has locked a row that changed after its snapshot.
     // Its results belong to one snapshot only if its primaries were still current after its locks.
     bool needs_later_snapshot = false;
     // The request with which it has lost a deadlock with reordered locks, as in

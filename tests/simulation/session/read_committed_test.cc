@@ -92,6 +92,23 @@ TEST_F(ReadCommittedTest, CachedSnapshotHidesNeitherARowNorATable) {
   }
 }
 
+TEST_F(ReadCommittedTest, RemovedIndexRejectsNoNewerVersion) {
+  const auto builder = cluster_.LogIn(GetCoordinatorId(1));
+  const auto waiter = cluster_.LogIn(GetCoordinatorId(0));
+  RunSuccessfully(*builder, "SET statement_timeout = 300");
+  RunSuccessfully(*waiter, kBegin);
+  FindPrimaryOfAccount(1).Pause();  // The build publishes the index, but cannot fill it.
+  RunSuccessfully(*client_, "COMMIT AND CHAIN; SELECT 1");  // It is older than the waiter.
+  StartQuery(*builder, "CREATE UNIQUE INDEX ON accounts (balance, id)");
+  RunSuccessfully(*other_client_, "INSERT INTO accounts VALUES (3, 101)");  // On the other group.
+  RunSuccessfully(*other_client_, "BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE");
+  StartQuery(*waiter, FormatAddition(3, -1));
+  EXPECT_TRUE(builder->AwaitReplies().ends_with("57014;Z;"));
+  StartQuery(*client_, FormatAddition(3, 1) + "; COMMIT");  // Leaves the entry for 101.
+  RunSuccessfully(*other_client_, "ROLLBACK");
+  EXPECT_EQ(waiter->AwaitReplies(), "101;UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, SlowStatementFinishesBesideUpdatesOfNewRows) {
   RunSuccessfully(*client_, "SELECT 1");
   std::vector<std::unique_ptr<SqlClient>> writers;

@@ -5,11 +5,11 @@
 namespace snapshard {
 namespace {
 
-Status ReportUnrepeatableRun(const Status& outcome) {
+Status ReportUnrepeatableRun(const Status& outcome, bool is_catalog_current) {
   // These errors do not depend on the snapshot.
   if (outcome.HasCode(sql_state::kDeadlockDetected) ||
-      outcome.HasCode(sql_state::kUniqueViolation) ||
-      outcome.HasCode(sql_state::kForeignKeyViolation))
+      (is_catalog_current && (outcome.HasCode(sql_state::kUniqueViolation) ||
+                              outcome.HasCode(sql_state::kForeignKeyViolation))))
     return outcome;
   return MakeError(sql_state::kSerializationFailure,
                    "could not serialize access due to a concurrent change, and the statement "
@@ -64,7 +64,10 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
       if (source == kUnconfirmedCache) snapshot_input_position_ = connection_.GetInputEndPosition();
       co_return outcome;
     }
-    if (!can_repeat_statement_) co_return ReportUnrepeatableRun(outcome);
+    if (!can_repeat_statement_) {
+      const auto latest_catalog = host_.GetTransactionService().GetCachedCatalog();
+      co_return ReportUnrepeatableRun(outcome, latest_catalog->version == catalog_->GetVersion());
+    }
     variables_.RestoreState(variables);
     if (pending_checks_ != nullptr) pending_checks_->RestoreState(checks);
     snapshot_use_ = SnapshotUse::kNone;
