@@ -42,10 +42,12 @@ class RecordedShard final : public ShardAccess {
   }
   Task<Result<bool>> ProbeLock(std::string_view, LockMode) override { co_return true; }
   void UndoLock(std::string_view, LockMode) override {}
-  Task<Result<bool>> Insert(std::string_view, std::string_view, BucketId) override {
+  Task<Result<bool>> Insert(std::string_view, std::string_view, BucketId, RowChange) override {
     co_return true;
   }
-  Status Write(std::string_view, std::optional<std::string_view>, BucketId) override { return {}; }
+  Status Write(std::string_view, std::optional<std::string_view>, BucketId, RowChange) override {
+    return {};
+  }
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override {
     return std::make_unique<Cursor>(
         std::span(std::ranges::lower_bound(rows_, range.begin, {}, &KeyValue::key),

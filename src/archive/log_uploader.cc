@@ -36,7 +36,7 @@ LogUploader::LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
       }),
       task_(Run()),
       worker_(loop_.CreateWorker({.name = "archive-log"})) {
-  log_.HoldEntries(0, options_.max_backlog_size);
+  log_.HoldEntries(LogHolder::kArchive, 0, options_.max_backlog_size);
   task_.Start();
 }
 
@@ -115,7 +115,8 @@ Task<Status> LogUploader::SynchronizeHead() {
     stored_head_ = head_;
   }
   // A successor resumes at the stored head, so the hold does not follow head_.
-  log_.HoldEntries(stored_head_ ? stored_head_->last_index : 0, options_.max_backlog_size);
+  log_.HoldEntries(LogHolder::kArchive, stored_head_ ? stored_head_->last_index : 0,
+                   options_.max_backlog_size);
   next_poll_time_ = loop_.GetTime() + options_.GetPollInterval();
   co_return Status();
 }
@@ -176,9 +177,9 @@ Task<Status> LogUploader::UploadEntries() {
   // Old copies of all the group's directories would continue its log with other entries.
   const bool has_previous_entry = head_->last_index > log_.GetBounds().base_index;
   auto read_previous = has_previous_entry && head_->last_checksum != verified_checksum_
-                           ? log_.PrepareRead(head_->last_index, 1)
+                           ? log_.PrepareRead(head_->last_index, UINT64_MAX, 1)
                            : nullptr;
-  auto read_entries = log_.PrepareRead(head_->last_index + 1, options_.object_size);
+  auto read_entries = log_.PrepareRead(head_->last_index + 1, UINT64_MAX, options_.object_size);
   LogHead head = *head_;
   if (manager_state_ != nullptr) {
     head.history_id = manager_state_->GetHistoryId();

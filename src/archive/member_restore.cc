@@ -35,7 +35,8 @@ class ManagerReplay {
   }
   static bool IsBacklogged(const State& state, size_t /*max_size*/) { return state.IsSaving(); }
 
-  // They abort the source's transactions, release its snapshots and locks, and skip its later IDs.
+  // They abort the source's transactions, release its snapshots, locks and slots, and skip its
+  // later IDs.
   static std::vector<std::string> BuildFinalEntries(const State& store, const RestorePlan& plan) {
     auto state = *Decode<manager::ManagerState>(Encode(store.GetState()));
     std::vector<std::string> entries;
@@ -52,6 +53,10 @@ class ManagerReplay {
     const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
     add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
     remove_session(session_id);
+    for (const auto& slot : store.GetState().GetChangeLog().GetSlots()) {
+      using change_log_protocol::ChangeSlot;
+      add_step(ChangeSlot{ChangeSlot::Action::kDrop, slot.id});
+    }
     // The new cluster has only the groups of the map.
     if (const auto layout = state.GetLayout(); layout != nullptr) {
       using Action = manager::ChangeLayout::Action;

@@ -64,6 +64,7 @@ class MemberRole final : public Role {
       time_zone_confirmer_.emplace(environment_, GetLog());
     } else {
       const DataNodeOptions node_options{
+          .max_slot_backlog_size = uint64_t{config.slot_backlog_mb} << 20,
           .create_bucket_resolver = sql::CreateBucketResolver,
           .scan_thread_count = cluster::ChooseScanThreadCount(config, environment_.node_id)};
       ASSIGN_OR_RETURN(data_node_, DataNode::Open(environment_, options, store_factory_,

@@ -77,6 +77,7 @@ struct Config {
   uint32_t archive_backup_interval_s = 86'400;
   uint32_t archive_retention_s = 604'800;
   uint32_t archive_backlog_mb = 4096;
+  uint32_t slot_backlog_mb = 4096;
 
   HostZones host_zones;      // Empty, or has the host of every node.
   std::string primary_zone;  // Empty if the primaries prefer no zone.

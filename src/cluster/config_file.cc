@@ -51,6 +51,7 @@ void VisitSettings(auto& config, auto visit) {
   visit("archive_backup_interval_s", config.archive_backup_interval_s, 1, 1 << 25);
   visit("archive_retention_s", config.archive_retention_s, 1, 1 << 30);
   visit("archive_backlog_mb", config.archive_backlog_mb, 1, 1 << 20);
+  visit("slot_backlog_mb", config.slot_backlog_mb, 16, 1 << 20);
 }
 
 Error MakeConfigError(const toml::source_region& source, std::string_view message) {

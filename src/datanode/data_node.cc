@@ -7,6 +7,7 @@
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
+#include "datanode/published_write_server.h"
 #include "datanode/replica_reader.h"
 
 namespace snapshard {
@@ -26,6 +27,10 @@ Gauge version_gauge("data_retained_versions",
                     "Recent row versions in memory, plus an estimate of the rows with older "
                     "versions that are stored for long-lived snapshots.");
 
+Gauge slot_backlog_gauge(
+    "data_slot_backlog_ratio",
+    "The log that is kept for replication slots, relative to slot_backlog_mb.");
+
 class Member final : public DataNode, private ReplicatedStateMachine {
  public:
   Member(NodeEnvironment& environment, std::unique_ptr<GroupState> state,
@@ -38,6 +43,8 @@ class Member final : public DataNode, private ReplicatedStateMachine {
 
   Status Start(const ReplicationOptions& options) {
     ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(environment_, options, *this));
+    HoldEntriesForSlots();
+    published_write_server_.emplace(environment_, *state_, *log_);
     environment_.network.Listen(
         Service::kData, [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
     environment_.network.Listen(Service::kImport, [this](std::unique_ptr<Link> link) {
@@ -63,15 +70,29 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     }
   }
 
+  // The primary has the slots invalidated at half of this limit.
+  void HoldEntriesForSlots() {
+    const SlotHoldRecord& hold = state_->GetSlotHold();
+    log_->HoldEntries(LogHolder::kSlots, hold.first_index,
+                      hold.is_active ? 2 * options_.max_slot_backlog_size : 0);
+  }
+
   void SampleGauges() {
     const auto statistics = primary_ ? primary_->CollectStatistics() : TransactionStatistics();
     prepared_gauge.Set(static_cast<double>(statistics.prepared_count));
     prepared_age_gauge.Set(statistics.oldest_prepared_age);
     lock_wait_gauge.Set(static_cast<double>(statistics.lock_wait_count));
     version_gauge.Set(static_cast<double>(statistics.retained_version_count));
+    const SlotHoldRecord& hold = state_->GetSlotHold();
+    const uint64_t held_size = hold.is_active ? log_->GetSizeAfter(hold.first_index) : 0;
+    slot_backlog_gauge.Set(static_cast<double>(held_size) /
+                           static_cast<double>(options_.max_slot_backlog_size));
   }
 
-  void Apply(LogIndex index, std::string_view payload) override { state_->Apply(index, payload); }
+  void Apply(LogIndex index, std::string_view payload) override {
+    state_->Apply(index, payload);
+    HoldEntriesForSlots();
+  }
   void HandlePromotion(Term term) override {
     primary_.emplace(environment_, term, *state_, *log_, read_workers_, fragment_decoder_,
                      options_);
@@ -115,6 +136,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   FragmentDecoder fragment_decoder_;
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;
+  std::optional<PublishedWriteServer> published_write_server_;
   std::optional<Primary> primary_;
   TimePoint backoff_end_time_ = TimePoint::min();
   std::array<std::optional<ManagerProbeResponder>, kMemberCount> probe_responders_;

@@ -25,11 +25,12 @@ class DryRunAccess final : public ShardAccess {
     co_return true;
   }
   void UndoLock(std::string_view /*key*/, LockMode /*mode*/) override {}
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value,
-               BucketId bucket) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
+                            RowChange change) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+               RowChange change) override;
   Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {
-    return Write(key, std::nullopt, bucket);
+    return Write(key, std::nullopt, bucket, {});
   }
 
  private:

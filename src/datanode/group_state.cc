@@ -149,6 +149,7 @@ void GroupState::ApplyRecord(const PrepareRecord& record) {
 void GroupState::ApplyRecord(const DecisionRecord& record) {
   if (record.is_committed) {
     progress_.max_committed_id = std::max(progress_.max_committed_id, record.transaction_id);
+    progress_.max_decision_version = std::max(progress_.max_decision_version, record.version);
   }
   if (const auto spill = first_spill_indexes_.find(record.transaction_id);
       spill != first_spill_indexes_.end()) {
@@ -285,6 +286,12 @@ void GroupState::ApplyRecord(const SealRecord& /*record*/) {
     progress_.resize.seal_index = applied_index_;
 }
 
+void GroupState::ApplyRecord(const SlotHoldRecord& record) {
+  if (IsReplaying()) return;
+  progress_.slot_hold = record;
+  if (record.first_index == 0) progress_.slot_hold.first_index = applied_index_;
+}
+
 void GroupState::QueueEdit(StoreEdit edit) {
   progress_.last_write_index = last_edit_index_ = applied_index_;
   edits_.push_back(std::move(edit));
@@ -353,6 +360,14 @@ LogIndex GroupState::GetWriteIndex(TransactionId transaction_id) const {
   const LoggedTransaction& transaction = *entry->second;
   return transaction.parts.size() == 1 ? transaction.write_set.prepare_index
                                        : progress_.last_write_index;
+}
+
+LogIndex GroupState::GetFirstWriteIndex(TransactionId transaction_id) const {
+  if (const auto spill = first_spill_indexes_.find(transaction_id);
+      spill != first_spill_indexes_.end())
+    return spill->second;
+  const auto entry = prepared_.find(transaction_id);
+  return entry == prepared_.end() ? 0 : entry->second->write_set.prepare_index;
 }
 
 // The horizon and the version of a decision do not count, because managers on old disks advance

@@ -114,6 +114,11 @@ class GroupState {
   HistoryId GetHistoryId() const { return progress_.history_position.history_id; }
   // As in data_protocol::Response.
   LogIndex GetWriteIndex(TransactionId transaction_id) const;
+  // Of the first prepare or spill of a transaction that has written under the current primary.
+  LogIndex GetFirstWriteIndex(TransactionId transaction_id) const;
+  const SlotHoldRecord& GetSlotHold() const { return progress_.slot_hold; }
+  // The highest version in a logged decision to commit.
+  SnapshotVersion GetMaxDecisionVersion() const { return progress_.max_decision_version; }
   // As in group_protocol::Heartbeat.
   LogIndex GetCommittedWriteIndex() const { return progress_.committed_write_index; }
   SnapshotVersion GetKnownVersion() const;
@@ -193,13 +198,15 @@ class GroupState {
     std::vector<QualifiedTransactionId> reported_aborts;
     LogIndex reported_abort_index = 0;  // Of the last ReportedAbortRecord.
     ResizeState resize;
+    SlotHoldRecord slot_hold;
+    SnapshotVersion max_decision_version = 0;
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
                            max_committed_id, logged_term, history_position, write_history_position,
                            bulk_load_positions, reported_aborts, reported_abort_index, resize,
-                           bulk_commit_version)
+                           bulk_commit_version, slot_hold, max_decision_version)
   };
 
   struct StoreEdit {
@@ -228,6 +235,7 @@ class GroupState {
   void ApplyRecord(const StoreEditRecord& record);
   void ApplyRecord(const ExportHoldRecord& record);
   void ApplyRecord(const SealRecord& record);
+  void ApplyRecord(const SlotHoldRecord& record);
   // Whether progress_ and the store already reflect the resize records of the applied entry.
   bool IsReplaying() const { return applied_index_ <= progress_.spill_index; }
   void QueueEdit(StoreEdit edit);

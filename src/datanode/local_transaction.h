@@ -123,6 +123,7 @@ struct LocalTransaction {
   LockRequest lock_request;          // Locking requests run one at a time, so they share this.
   SnapshotVersion map_version = 0;   // Of its first request.
   WriteBuffer writes;
+  uint64_t change_size = 0;                             // As in WritePosition.
   MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.
   absl::InlinedVector<CommandStart, 4> command_starts;  // In increasing order of command.

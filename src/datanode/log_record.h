@@ -116,9 +116,27 @@ struct ExportHoldRecord {
 // Follows the decision of every transaction that has committed under the old map.
 struct SealRecord {};
 
-using LogRecord =
-    std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord, SpillRollbackRecord,
-                 CommitVersionRecord, RegistrationRecord, HistoryRecord, ReportedAbortRecord,
-                 LayoutRecord, ImportRecord, StoreEditRecord, ExportHoldRecord, SealRecord>;
+// The part of the log that the group keeps for the replication slots. It replaces the last one.
+struct SlotHoldRecord {
+  // Each commit that has a record before `index` has at most `version`.
+  struct Mark {
+    LogIndex index = 0;
+    SnapshotVersion version = 0;
+    LogIndex completion_index = 0;  // The decisions of those commits precede it.
+    SNAPSHARD_FIELDS(index, version, completion_index)
+  };
+
+  uint64_t epoch = 0;  // As in SlotRetention.
+  bool is_active = false;
+  LogIndex first_index = 0;  // 0 stands for the index of this record.
+  bool is_complete = false;  // No undecided transaction has a record before `first_index`.
+  std::vector<Mark> marks;   // To which `first_index` can advance, in increasing order.
+  SNAPSHARD_FIELDS(epoch, is_active, first_index, is_complete, marks)
+};
+
+using LogRecord = std::variant<PrepareRecord, DecisionRecord, CleanupRecord, SpillRecord,
+                               SpillRollbackRecord, CommitVersionRecord, RegistrationRecord,
+                               HistoryRecord, ReportedAbortRecord, LayoutRecord, ImportRecord,
+                               StoreEditRecord, ExportHoldRecord, SealRecord, SlotHoldRecord>;
 
 }  // namespace snapshard::datanode

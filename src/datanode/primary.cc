@@ -49,6 +49,8 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       workers_(workers),
       resizer_(environment, state, log_writer_, transactions_, workers.move_worker,
                [this] { heartbeat_sender_.RequestHeartbeat(); }),
+      slot_hold_keeper_(environment.node_id.group, state, log, log_writer_,
+                        options.max_slot_backlog_size),
       context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
                                   mirror_, fragment_decoder, workers.read_worker,
                                   workers.scan_worker, resizer_}),
@@ -97,6 +99,7 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
       .reported_aborts =
           is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
   resizer_.CompleteHeartbeat(heartbeat);
+  slot_hold_keeper_.CompleteHeartbeat(heartbeat);
   return heartbeat;
 }
 
@@ -128,6 +131,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
+  slot_hold_keeper_.HandleRetention(reply.slot_retention);
   resizer_.HandleHeartbeatReply(reply);
   ProposeCleanup(std::move(reply));
 }

@@ -10,6 +10,7 @@
 #include "datanode/heartbeat_sender.h"
 #include "datanode/manager_probe.h"
 #include "datanode/read_workers.h"
+#include "datanode/slot_hold_keeper.h"
 
 namespace snapshard::datanode {
 
@@ -54,6 +55,7 @@ class Primary {
   SnapshotMirror mirror_;
   ReadWorkers& workers_;
   GroupResizer resizer_;
+  SlotHoldKeeper slot_hold_keeper_;
   std::unique_ptr<PrimaryContext> context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;

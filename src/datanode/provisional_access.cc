@@ -44,8 +44,8 @@ Task<Result<bool>> ProvisionalAccess::ProbeLock(std::string_view /*key*/, LockMo
 }
 
 Task<Result<bool>> ProvisionalAccess::Insert(std::string_view key, std::string_view value,
-                                             BucketId bucket) {
-  CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, value, bucket));
+                                             BucketId bucket, RowChange change) {
+  CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await access_.Insert(key, value, bucket, change));
   if (!is_inserted) co_return MakeSnapshotRequiredError();
   co_return true;
 }

@@ -21,10 +21,11 @@ class ProvisionalAccess final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view key, LockMode mode) override { access_.UndoLock(key, mode); }
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value,
-               BucketId bucket) override {
-    return access_.Write(key, value, bucket);
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
+                            RowChange change) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+               RowChange change) override {
+    return access_.Write(key, value, bucket, change);
   }
   Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {
     return access_.DeleteUnlockedEntry(key, bucket);

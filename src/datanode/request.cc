@@ -327,6 +327,10 @@ void Request::Finish(Result<ResultChunk> result) {
     response.vote_index = owner_.RegisterVote();
     response.write_index = context_.state.GetWriteIndex(message_.transaction_id);
     response.logged_term = context_.state.GetLoggedTerm();
+    if (transaction_ != nullptr && transaction_->change_size > 0) {
+      response.published_writes.emplace(context_.state.GetFirstWriteIndex(message_.transaction_id),
+                                        transaction_->change_size);
+    }
   }
   if (result.IsOk()) response.chunk = *std::move(result);
   SendResponse(std::move(response));

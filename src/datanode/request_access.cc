@@ -459,7 +459,7 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
 }
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value,
-                                         BucketId bucket) {
+                                         BucketId bucket, RowChange change) {
   if (!request_.GetBuckets()[bucket]) co_return MakeForeignBucketError(bucket, request_.GetGroup());
   CO_RETURN_IF_ERROR(CheckRowSize(key, value, max_row_size_));
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size() + value.size()));
@@ -485,15 +485,33 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
     co_return false;
   }
   const CommandId command_id = request_.GetMessage().command_id;
+  RowWrite write{.key = key, .value = value, .bucket = bucket, .change = change};
+  if (change.IsPublished()) CO_RETURN_IF_ERROR(RecordChange(write));
   if (CanSpill(key, *newest)) {
-    context_.transactions.GetSpillQueue(transaction)
-        .Add(command_id, {.key = key, .value = value, .bucket = bucket});
+    context_.transactions.GetSpillQueue(transaction).Add(command_id, write);
   } else {
-    transaction.writes.Add(
-        {key, value, 0, RowWrite::EncodePredecessor(transaction.GetId(), *newest), bucket},
-        command_id);
+    write.predecessor = RowWrite::EncodePredecessor(transaction.GetId(), *newest);
+    transaction.writes.Add(write, command_id);
   }
   co_return true;
+}
+
+Status RequestAccess::RecordChange(RowWrite& write) {
+  RowChange& change = write.change;
+  if (write.bucket == kReplicatedBucket && request_.GetGroup() != 0) {
+    change = {};
+    return {};
+  }
+  LocalTransaction& transaction = *request_.GetTransaction();
+  if (const WriteBuffer::Write* earlier = transaction.writes.Find(write.key))
+    change = change.CombineWithEarlier(earlier->row.change);
+  if (change.kind != RowChange::Kind::kCommittedRow) change.old_row = {};
+  const size_t size = write.key.size() + write.value.value_or("").size() + change.old_row.size();
+  transaction.change_size += size;
+  if (size <= max_row_size_) return {};
+  return MakeError(sql_state::kProgramLimitExceeded,
+                   "row is too big with its replica identity: size {}, maximum size {}", size,
+                   max_row_size_);
 }
 
 bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) const {
@@ -530,6 +548,7 @@ Status RequestAccess::BufferWrite(RowWrite write) {
     for (const TransactionId id : request_.GetGroupSnapshot().TakeUnknownIds())
       undecided_writer_ids_.insert(id);
   }
+  if (write.change.IsPublished()) RETURN_IF_ERROR(RecordChange(write));
   transaction.writes.Add(write, request_.GetMessage().command_id);
   return {};
 }

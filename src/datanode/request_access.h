@@ -34,10 +34,11 @@ class RequestAccess final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view key, LockMode mode) override;
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
-  Status Write(std::string_view key, std::optional<std::string_view> value,
-               BucketId bucket) override {
-    return BufferWrite({.key = key, .value = value, .bucket = bucket});
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
+                            RowChange change) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+               RowChange change) override {
+    return BufferWrite({.key = key, .value = value, .bucket = bucket, .change = change});
   }
   Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) override {
     return BufferWrite(
@@ -118,6 +119,8 @@ class RequestAccess final : public ShardAccess {
   Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
 
   Status BufferWrite(RowWrite write);
+  // Makes `write.change` the net change of the transaction, and counts its size.
+  Status RecordChange(RowWrite& write);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request

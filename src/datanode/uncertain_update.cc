@@ -14,6 +14,7 @@ class SingleRowAccess final : public ShardAccess {
   SingleRowAccess(KeyValue row, LockMode mode) : row_(row), mode_(mode) {}
 
   BucketId GetWrittenBucket() const { return bucket_; }
+  RowChange GetChange() const { return change_; }
   // Returns nothing unless the run has updated the row, and has done nothing else.
   std::optional<std::string> TakeWrittenValue() {
     return has_other_access_ ? std::nullopt : std::move(written_value_);
@@ -40,12 +41,14 @@ class SingleRowAccess final : public ShardAccess {
   }
   void UndoLock(std::string_view /*key*/, LockMode /*mode*/) override { has_other_access_ = true; }
   Task<Result<bool>> Insert(std::string_view /*key*/, std::string_view /*value*/,
-                            BucketId /*bucket*/) override {
+                            BucketId /*bucket*/, RowChange /*change*/) override {
     co_return CheckAccess(false);
   }
-  Status Write(std::string_view key, std::optional<std::string_view> value,
-               BucketId bucket) override {
-    RETURN_IF_ERROR(CheckAccess(key == row_.key && value && value->size() <= kMaxValueSize));
+  Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+               RowChange change) override {
+    RETURN_IF_ERROR(CheckAccess(key == row_.key && value && value->size() <= kMaxValueSize &&
+                                change.old_row.empty()));
+    change_ = change;
     written_value_ = value;
     bucket_ = bucket;
     return {};
@@ -68,6 +71,7 @@ class SingleRowAccess final : public ShardAccess {
   const LockMode mode_;
   std::optional<std::string> written_value_;
   BucketId bucket_ = kUnknownBucket;
+  RowChange change_;  // It has no old row, which would depend on the outcomes.
   bool has_other_access_ = false;
 };
 
@@ -113,6 +117,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   for (const LocalTransaction* writer : writers) write.writer_ids.push_back(writer->GetId());
   std::optional<ResultChunk> result;
   BucketId bucket = kUnknownBucket;
+  RowChange change;
   for (const std::string& value : ListPossibleValues(key, committed, writers)) {
     SingleRowAccess row({key, value}, mode);
     CO_ASSIGN_OR_RETURN(const auto execution,
@@ -123,6 +128,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
     if (result && Encode(*result) != Encode(*chunk)) co_return std::nullopt;
     result = *std::move(chunk);
     bucket = row.GetWrittenBucket();
+    change = row.GetChange();
     write.values.push_back(*std::move(written_value));
   }
   if (!result || has_writer_ended()) co_return std::nullopt;
@@ -130,7 +136,7 @@ Task<Result<std::optional<ResultChunk>>> TryUncertainUpdate(Request& request, Re
   const LockHolder& holder = *transactions.GetLocks().FindHolder(key, transaction.owner);
   holder.key_writer_offset = static_cast<int64_t>(transaction.GetId() - committed.key_writer_id);
   holder.predecessor = RowWrite::kUnknownPredecessor;
-  CO_RETURN_IF_ERROR(access.Write(key, write.values.back(), bucket));
+  CO_RETURN_IF_ERROR(access.Write(key, write.values.back(), bucket, change));
   if (!writers.empty()) transaction.handover.uncertain_writes.push_back(std::move(write));
   co_return std::move(result);
 }

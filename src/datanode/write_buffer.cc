@@ -6,6 +6,7 @@ void WriteBuffer::Add(const RowWrite& row, CommandId command_id) {
   Write write{row, command_id};
   write.row.key = CopyBytes(row.key);
   if (row.value) write.row.value = CopyBytes(*row.value);
+  if (!row.change.old_row.empty()) write.row.change.old_row = CopyBytes(row.change.old_row);
   // The hint makes keys that arrive in order cost one comparison.
   const auto entry = last_indexes_.try_emplace(last_indexes_.end(), Key(write.row.key), kNoIndex);
   write.previous_index = std::exchange(entry->second, static_cast<uint32_t>(writes_.GetSize()));

@@ -31,6 +31,9 @@ class CatalogState {
  public:
   // Returns what a proxy lacks whose mirror is at `known_version`, or null if it lacks nothing.
   std::shared_ptr<const CatalogDelta> BuildDelta(SnapshotVersion known_version) const;
+  const CatalogImage& GetImage() const { return image_; }
+  // Reverts the change that ApplyCommit() has just applied.
+  CatalogDelta BuildUndoDelta() const { return recent_images_.front().ComputeDelta(image_); }
   std::vector<session_protocol::TableUse> ListUsesAfter(SnapshotVersion known_version) const {
     return {uses_by_version_.lower_bound({known_version + 1, 0}), uses_by_version_.end()};
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/codec.h"
+#include "txn/change_log_protocol.h"
 #include "txn/identifiers.h"
 #include "txn/session_protocol.h"
 
@@ -69,8 +70,9 @@ struct RecordHistoryId {
   SNAPSHARD_FIELDS(history_id)
 };
 
-// Logged only while the log is archived. A restore that includes this step also includes each
-// group's log up to its applied index, on which the step's later commands may rely.
+// Logged only while the log is archived, or for the commit times of a replication slot. A restore
+// that includes this step also includes each group's log up to its applied index, on which the
+// step's later commands may rely.
 struct RecordRestoreBounds {
   int64_t time_us = 0;  // The primary's wall time since the Unix epoch.
   std::map<GroupId, uint64_t> applied_indexes;
@@ -96,7 +98,7 @@ struct ChangeLayout {
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
-                             RecordRestoreBounds, ChangeLayout>;
+                             RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot>;
 
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =

@@ -14,7 +14,8 @@ Result<std::unique_ptr<Manager>> Manager::Open(NodeEnvironment& environment,
   ASSIGN_OR_RETURN(auto store, manager::ManagerStore::Open(environment, open_store));
   std::unique_ptr<Manager> node(new Manager(environment, std::move(store), retained_outcome_count));
   ASSIGN_OR_RETURN(node->log_, ReplicatedLog::Open(environment, options, *node));
-  for (const Service service : {Service::kManagerSession, Service::kManagerGroup}) {
+  for (const Service service :
+       {Service::kManagerSession, Service::kManagerGroup, Service::kChangeLog}) {
     environment.network.Listen(service, [manager = node.get(), service](auto link) {
       manager->AcceptLink(service, std::move(link));
     });

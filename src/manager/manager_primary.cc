@@ -121,6 +121,10 @@ void ManagerPrimary::RecordContact(NodeId node) {
 }
 
 void ManagerPrimary::AcceptLink(Service service, std::unique_ptr<Link> link) {
+  if (service == Service::kChangeLog) {
+    if (IsHistoryIdApplied() && is_state_confirmed_) slot_server_.AcceptLink(std::move(link));
+    return;
+  }
   const ConnectionId id = next_connection_id_++;
   connections_.emplace(id, std::make_unique<Connection>(*this, id, service, std::move(link)));
 }
@@ -299,6 +303,8 @@ void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbe
   outcome_retention_.RecordHeartbeat(group, heartbeat, store_.GetState());
 
   if (heartbeat.term == 0 || heartbeat.term != store_.GetState().GetRegisteredTerm(group)) return;
+  if (heartbeat.slot_overflow_version)
+    slot_server_.InvalidateSlots(group, *heartbeat.slot_overflow_version);
   const auto [command, pause] =
       resize_driver_.HandleHeartbeat(group, heartbeat, GetLayout(), environment_.loop.GetTime());
   if (command) AddCommand(*command, {});
@@ -332,7 +338,8 @@ Result<ResizeStatus> ManagerPrimary::HandleResizeRequest(const ResizeRequest& re
 }
 
 void ManagerPrimary::AddCommand(Command command, PendingRequest request) {
-  if (logs_restore_bounds_ && (next_step_.commands.empty() || !unlogged_applied_indexes_.empty())) {
+  if ((logs_restore_bounds_ || store_.GetState().GetChangeLog().IsActive()) &&
+      (next_step_.commands.empty() || !unlogged_applied_indexes_.empty())) {
     const auto time = environment_.loop.GetWallTime().time_since_epoch();
     AppendToStep(RecordRestoreBounds{time / std::chrono::microseconds(1),
                                      std::exchange(unlogged_applied_indexes_, {})},
@@ -480,6 +487,7 @@ void ManagerPrimary::Tick() {
   if (!dropped.empty() && dropped.begin()->first <= removed_version) {
     AddCommand(ForgetDroppedStorage{removed_version}, {});
   }
+  slot_server_.DropAbandonedSlots();
   xmin_ = state.ComputeXmin();
   if (const auto command = outcome_retention_.BuildCommand(state, store_.GetFirstRetainedId())) {
     AddCommand(*command, {});

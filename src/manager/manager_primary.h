@@ -15,6 +15,7 @@
 #include "manager/manager_store.h"
 #include "manager/outcome_retention.h"
 #include "manager/resize_driver.h"
+#include "manager/slot_server.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "txn/group_protocol.h"
@@ -117,6 +118,9 @@ class ManagerPrimary {
   const std::shared_ptr<const BucketLayout> initial_layout_ =
       CreateInitialLayout(environment_.group_count);
   ResizeDriver resize_driver_;
+  SlotServer slot_server_{
+      environment_, store_, [this](Command command) { AddCommand(std::move(command), {}); },
+      [this](Function<void()> callback) { CallAfterCommit(std::move(callback)); }};
   TransactionId xmin_ = kInvalidTransactionId;  // As of the last tick.
   ConnectionId next_connection_id_ = 1;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;

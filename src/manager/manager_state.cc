@@ -62,6 +62,7 @@ StepResult ManagerState::ApplyStep(std::span<const Command> commands) {
     step.result.encoded_delta = EncodeDelta(step.delta, previous_xmax);
     version_ = step.version;
   }
+  if (change_log_.IsActive()) change_log_.FinishStep(version_);
   return std::move(step.result);
 }
 
@@ -184,8 +185,13 @@ void ManagerState::Apply(const RecordHistoryId& command, Step& /*step*/) {
 }
 
 void ManagerState::Apply(const RecordRestoreBounds& command, Step& /*step*/) {
+  change_log_.RecordTime(command.time_us);
   for (const auto& [group, index] : command.applied_indexes)
     reported_indexes_[group] = std::max(reported_indexes_[group], index);
+}
+
+void ManagerState::Apply(const change_log_protocol::ChangeSlot& command, Step& /*step*/) {
+  change_log_.ApplySlotChange(command, version_);
 }
 
 void ManagerState::Apply(const ChangeLayout& command, Step& step) {
@@ -243,7 +249,15 @@ std::optional<RejectionReason> ManagerState::DecideCommit(const Commit& commit,
   if (!reason && locks_.IsExcluded(commit)) reason = RejectionReason::kTableLocked;
   if (!reason) reason = catalog_.ApplyCommit(commit, step.version);
   reason ? RecordAbort(id, step) : RecordWriteIndexes(commit);
+  if (change_log_.IsActive() && !reason) [[unlikely]]
+    AddToChangeLog(commit, step);
   return reason;
+}
+
+void ManagerState::AddToChangeLog(const Commit& commit, Step& step) {
+  change_log_.AddCommit(commit, step.version, step.result.commit_entries);
+  if (commit.catalog_change)
+    change_log_.AddCatalogUndo(catalog_.BuildUndoDelta(), *commit.catalog_change);
 }
 
 bool ManagerState::MayHaveLostWrites(const Commit& commit) const {

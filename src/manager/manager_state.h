@@ -8,6 +8,7 @@
 
 #include "common/fields.h"
 #include "manager/catalog_state.h"
+#include "manager/change_log_state.h"
 #include "manager/command.h"
 #include "manager/commit_dependencies.h"
 #include "manager/global_lock_table.h"
@@ -64,6 +65,7 @@ struct StepResult {
   std::vector<TransactionId> aborted_ids;
   // The outcomes of lower IDs can be removed.
   TransactionId first_retained_id = kInvalidTransactionId;
+  std::string commit_entries;  // For the CommitIndex.
 };
 
 // The manager's replicated state: a deterministic function of its log, without I/O.
@@ -117,11 +119,12 @@ class ManagerState {
   const std::shared_ptr<const BucketLayout>& GetLayout() const { return layout_; }
   const CatalogState& GetCatalog() const { return catalog_; }
   const GlobalLockTable& GetLocks() const { return locks_; }
+  const ChangeLogState& GetChangeLog() const { return change_log_; }
 
   SNAPSHARD_FIELDS(version_, xmax_, in_flight_, next_session_id_, sessions_, routes_,
                    routes_version_, catalog_)
   SNAPSHARD_ADDED_FIELDS(locks_, dependencies_, write_indexes_, state_loss_reporter_, history_,
-                         skipped_ranges_, reported_indexes_, layout_)
+                         skipped_ranges_, reported_indexes_, layout_, change_log_)
 
  private:
   struct Step;
@@ -143,11 +146,13 @@ class ManagerState {
   void Apply(const RecordHistoryId& command, Step& step);
   void Apply(const ChangeLayout& command, Step& step);
   void Apply(const RecordRestoreBounds& command, Step& step);
+  void Apply(const change_log_protocol::ChangeSlot& command, Step& step);
 
   // Commits, aborts or defers the transaction. Returns nothing if it has committed.
   std::optional<session_protocol::RejectionReason> DecideCommit(
       const session_protocol::Commit& commit, SessionId session_id, Step& step);
   void DecideDeferredCommits(Step& step);
+  void AddToChangeLog(const session_protocol::Commit& commit, Step& step);
   bool MayHaveLostWrites(const session_protocol::Commit& commit) const;
   void RecordWriteIndexes(const session_protocol::Commit& commit);
   void RecordWriteIndex(const session_protocol::WritePosition& position);
@@ -175,6 +180,7 @@ class ManagerState {
   std::map<TransactionId, TransactionId> skipped_ranges_;  // The first ID of each, by its end.
   std::shared_ptr<const BucketLayout> layout_;
   std::map<GroupId, uint64_t> reported_indexes_;  // The highest in any RecordRestoreBounds.
+  ChangeLogState change_log_;
 };
 
 }  // namespace snapshard::manager

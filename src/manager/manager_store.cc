@@ -45,6 +45,7 @@ Status ManagerStore::Load() {
   durable_index_ = applied_index_;
   deltas_.Reset(state_.GetVersion());
   unsaved_aborted_ids_.clear();
+  commit_index_ = {};
   ASSIGN_OR_RETURN(const auto id_bytes, store_->Get(Keyspace::kMetadata, kFirstRetainedIdKey));
   ASSIGN_OR_RETURN(first_retained_id_,
                    Decode<TransactionId>(id_bytes.value_or(Encode(kInvalidTransactionId))));
@@ -88,8 +89,26 @@ void ManagerStore::StartLoadingOutcome(TransactionId transaction_id) {
       });
 }
 
+void ManagerStore::ReadCommitEntries(Lsn lsn, size_t max_size, Function<void(std::string)> done) {
+  if (lsn == state_.GetChangeLog().GetEndLsn()) return done({});
+  if (auto entries = commit_index_.ReadRecentEntries(lsn, max_size))
+    return done(*std::move(entries));
+  RunBlockingCall(
+      *worker_, [=, this] { return CommitIndex::ReadStoredEntries(*store_, lsn, max_size); },
+      [this, done = std::move(done)](Result<std::string> entries) mutable {
+        entries.IsOk() ? done(*std::move(entries)) : environment_.stop_node(entries.GetStatus());
+      });
+}
+
 std::vector<SessionId> ManagerStore::ApplyStep(LogIndex index, std::span<const Command> commands) {
+  const ChangeLogState& change_log = state_.GetChangeLog();
+  const Lsn start_lsn = change_log.GetEndLsn();
   StepResult result = state_.ApplyStep(commands);
+  if (!result.commit_entries.empty()) {
+    commit_index_.DiscardThrough(change_log.ComputeRetainedLsn());
+    commit_index_.AppendEntries(
+        {start_lsn, change_log.GetEndLsn(), std::move(result.commit_entries)});
+  }
   applied_index_ = index;
   if (result.encoded_delta) deltas_.Append(*result.encoded_delta);
   if (result.has_skipped_ids) deltas_.Reset(state_.GetVersion());
@@ -107,9 +126,11 @@ void ManagerStore::Save() {
   const bool truncates =
       std::exchange(saved_first_retained_id_, first_retained_id_) != first_retained_id_;
   auto write = [this, aborted_ids, truncates, first_retained_id = first_retained_id_,
+                index_update = commit_index_.TakeUpdate(state_.GetChangeLog().ComputeRetainedLsn()),
                 state = Encode(std::tie(applied_index_, state_))]() mutable {
     const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
     batch->Put(Keyspace::kMetadata, kStateKey, state);
+    index_update.AddTo(*batch);
     std::erase_if(aborted_ids, [&](TransactionId id) { return id < first_retained_id; });
     std::ranges::sort(aborted_ids);
     RETURN_IF_ERROR(abort_set::AddIds(*store_, aborted_ids, *batch));
@@ -122,11 +143,13 @@ void ManagerStore::Save() {
   };
   ++running_save_count_;
   RunBlockingCall(*worker_, std::move(write),
-                  [this, aborted_ids, index = applied_index_](const Status& status) {
+                  [this, aborted_ids, index = applied_index_,
+                   end_lsn = state_.GetChangeLog().GetEndLsn()](const Status& status) {
                     --running_save_count_;
                     if (save_status_.IsOk()) save_status_ = status;
                     if (!save_status_.IsOk()) return environment_.stop_node(save_status_);
                     durable_index_ = index;
+                    commit_index_.DiscardThrough(end_lsn);
                     for (const TransactionId id : aborted_ids) unsaved_aborted_ids_.erase(id);
                   });
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "manager/commit_index.h"
 #include "manager/manager_state.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
@@ -30,6 +31,8 @@ class ManagerStore {
   TransactionId GetFirstRetainedId() const { return first_retained_id_; }
   // Never waits for the disk. Instead it returns nothing, and reads the outcome for a later call.
   Result<std::optional<TransactionOutcome>> FindOutcome(TransactionId transaction_id);
+  // Passes entries as in CommitIndex to `done`, at once or later. Requires: `lsn` is retained.
+  void ReadCommitEntries(Lsn lsn, size_t max_size, Function<void(std::string)> done);
   bool IsLoadingOutcomes() const { return !loading_ids_.empty(); }
   bool IsSaving() const { return running_save_count_ > 0; }
   Duration GetStallTime() const { return worker_->GetStallTime(); }
@@ -56,6 +59,7 @@ class ManagerStore {
   NodeEnvironment& environment_;
   ManagerState state_;
   DeltaLog deltas_;
+  CommitIndex commit_index_;
   LogIndex applied_index_ = 0;
   LogIndex durable_index_ = 0;
   HashSet<TransactionId> unsaved_aborted_ids_;

@@ -58,7 +58,8 @@ Result<group_protocol::HeartbeatReply> BuildHeartbeatReply(
       .dropped_through_version = heartbeat.dropped_through_version,
       .committed_write_term = state.GetWriteIndexes(group).committed_term,
       .committed_write_index = state.GetWriteIndexes(group).committed_index,
-      .last_commit_version = state.GetCatalog().GetLastCommitVersion()};
+      .last_commit_version = state.GetCatalog().GetLastCommitVersion(),
+      .slot_retention = state.GetChangeLog().ComputeRetention()};
 
   if (const auto& layout = state.GetLayout();
       layout != nullptr && layout->revision > heartbeat.resize.revision)

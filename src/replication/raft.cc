@@ -140,8 +140,8 @@ void Raft::RewriteDurableState() {
   needs_frame_ = true;
 }
 
-void Raft::EvictThrough(LogIndex index, size_t max_cache_size) {
-  log_.EvictThrough(std::min(index, replicated_index_), 0);
+void Raft::EvictThrough(LogIndex index, size_t max_cache_size, bool keeps_replicated_entries) {
+  if (!keeps_replicated_entries) log_.EvictThrough(std::min(index, replicated_index_), 0);
   log_.EvictThrough(index, max_cache_size);
 }
 

@@ -136,7 +136,7 @@ class Raft {
 
   // These require: `index` is at most GetApplicableIndex().
   void DiscardThrough(LogIndex index) { log_.DiscardThrough(index); }
-  void EvictThrough(LogIndex index, size_t max_cache_size);
+  void EvictThrough(LogIndex index, size_t max_cache_size, bool keeps_replicated_entries);
   // Unlike EvictThrough(), keeps entries that all members have.
   void LimitCache(size_t max_cache_size) {
     log_.EvictThrough(GetApplicableIndex(), max_cache_size);

@@ -71,21 +71,39 @@ class GroupMember final : public ReplicatedLog,
     return {raft_.GetLog().GetBase().index, raft_.GetApplicableIndex(), applied_index_,
             state_machine_.GetDurableIndex()};
   }
-  Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index,
+  Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index, LogIndex last_index,
                                                         size_t max_size) const override {
+    last_index = std::min(last_index, raft_.GetApplicableIndex());
+    if (first_index >= raft_.GetLog().GetFirstCachedIndex()) {
+      std::vector<LogEntry> entries;
+      for (const EntryView& entry : raft_.GetLog().GetEntries(first_index, last_index, max_size))
+        entries.push_back({entry.term, std::string(entry.payload)});
+      return [entries = std::move(entries)]() mutable { return std::move(entries); };
+    }
     // A cached read of the last segment could race with the direct writes to it.
     return PrepareLogRead(LogDirectory(environment_, environment_.file_system.GetUncachedView()),
-                          store_.GetIndex(), first_index, raft_.GetApplicableIndex(), max_size);
+                          store_.GetIndex(), first_index, last_index, max_size);
   }
-  void HoldEntries(LogIndex first_index, uint64_t max_size) override {
-    first_held_index_ = first_index;
-    max_held_size_ = max_size;
+  uint64_t GetSizeAfter(LogIndex index) const override {
+    return store_.GetIndex().GetSizeAfter(index);
+  }
+  void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) override {
+    (holder == LogHolder::kArchive ? archive_hold_ : slot_hold_) = {first_index, max_size};
   }
   void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) override {
     seeding_.CreateLocalCheckpoint(directory, std::move(done));
   }
 
  private:
+  struct Hold {
+    bool KeepsEntry(LogIndex index, uint64_t log_size) const {
+      return index >= first_index && log_size <= max_size;
+    }
+
+    LogIndex first_index = 0;
+    uint64_t max_size = 0;
+  };
+
   struct HeldMessage {
     MemberIndex receiver = 0;
     std::string bytes;
@@ -167,8 +185,8 @@ class GroupMember final : public ReplicatedLog,
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
   Term min_term_ = 0;
-  LogIndex first_held_index_ = 0;
-  uint64_t max_held_size_ = 0;
+  Hold archive_hold_;
+  Hold slot_hold_;
   LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
 
   std::string encoding_buffer_;
@@ -350,7 +368,8 @@ void GroupMember::UpdateStateMachine() {
   }
   if (!raft_.IsPrimary() || promoted_term_ != raft_.GetTerm()) Demote();
   ApplyEntries();
-  raft_.EvictThrough(std::min(applied_index_, raft_.GetApplicableIndex()), options_.max_cache_size);
+  raft_.EvictThrough(std::min(applied_index_, raft_.GetApplicableIndex()), options_.max_cache_size,
+                     /*keeps_replicated_entries=*/slot_hold_.max_size > 0);
 }
 
 void GroupMember::Demote() {
@@ -489,7 +508,8 @@ void GroupMember::TruncateLog() {
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
     if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
-    if (*end_index >= first_held_index_ && index.GetSizeAfter(0) <= max_held_size_) break;
+    if (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) break;
+    if (slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

@@ -131,6 +131,8 @@ struct LogBounds {
   LogIndex durable_index = 0;
 };
 
+enum class LogHolder : uint8_t { kArchive, kSlots };
+
 struct Checkpoint {
   LogIndex index = 0;
   LogIndex required_index = 0;  // It has no effect of a later entry.
@@ -178,13 +180,16 @@ class ReplicatedLog {
 
   virtual LogBounds GetBounds() const = 0;
   // Returns a blocking call, for any thread, that reads about `max_size` bytes of committed entries
-  // from `first_index` on, and at least one. It fails if they are damaged or have been removed.
-  // Requires: GetBounds() includes `first_index`.
+  // from `first_index` to `last_index`, and at least one. It fails if they are damaged or have been
+  // removed. Requires: GetBounds() includes `first_index`.
   virtual Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index,
+                                                                LogIndex last_index,
                                                                 size_t max_size) const = 0;
+  // The bytes of the segments that may have an entry after `index`.
+  virtual uint64_t GetSizeAfter(LogIndex index) const = 0;
   // Keeps the entries from `first_index` on while the log has at most `max_size` bytes. It replaces
-  // the previous hold, and is neither durable nor replicated.
-  virtual void HoldEntries(LogIndex first_index, uint64_t max_size) = 0;
+  // the previous hold of `holder`, and is neither durable nor replicated.
+  virtual void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) = 0;
   // As in ReplicatedStateMachine. Fails while this member installs a checkpoint.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) = 0;
 };

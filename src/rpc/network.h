@@ -28,6 +28,7 @@ enum class Service : uint8_t {
   kPeerRelay,       // A trunk between two relays.
   kIdentity,        // Asks which process listens at a node's address. Closes with OK on an answer.
   kImport,          // From a data primary to that of the group to which it moves buckets.
+  kChangeLog,       // From a coordinator to a manager or a data node, for replication slots.
 };
 
 inline constexpr size_t kMaxLinkMessageSize = size_t{256} << 20;

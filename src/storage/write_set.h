@@ -10,23 +10,31 @@
 
 #include "common/codec.h"
 #include "txn/identifiers.h"
+#include "txn/row_change.h"
 
 namespace snapshard {
 
 // The encoding of an optional row with its bucket starts with a varint. Bit 0 is set if the row
 // follows, and the next 13 bits hold the bucket plus one, or 0 for kUnknownBucket.
+// kExtensionTag is set if the enclosing record has further fields.
+inline constexpr uint64_t kExtensionTag = 1 << 14;
+
 inline void EncodeTaggedValue(Encoder& encoder, std::optional<std::string_view> value,
-                              BucketId bucket) {
-  encoder.WriteVarint((bucket == kUnknownBucket ? 0 : 2 * (bucket + 1)) + (value ? 1 : 0));
+                              BucketId bucket, bool has_extension = false) {
+  encoder.WriteVarint((bucket == kUnknownBucket ? 0 : 2 * (bucket + 1)) + (value ? 1 : 0) +
+                      (has_extension ? kExtensionTag : 0));
   if (value) encoder.Write(*value);
 }
 
-inline void DecodeTaggedValue(Decoder& decoder, std::optional<std::string_view>& value,
+// Returns `has_extension`.
+inline bool DecodeTaggedValue(Decoder& decoder, std::optional<std::string_view>& value,
                               BucketId& bucket) {
-  const uint64_t header = decoder.ReadVarint();
+  const uint64_t tagged_header = decoder.ReadVarint();
+  const uint64_t header = tagged_header & ~kExtensionTag;
   if (header / 2 > kUnknownBucket) decoder.Fail();
   bucket = header < 2 ? kUnknownBucket : header / 2 - 1;
   value = header % 2 == 0 ? std::nullopt : std::optional(decoder.Read<std::string_view>());
+  return header != tagged_header;
 }
 
 // A version of a row. Its key writer is the last transaction that inserted the row or wrote it
@@ -48,6 +56,7 @@ struct RowWrite {
   // What the writer knew of the row that it replaced. It spares write-back a read of that row.
   uint64_t predecessor = kUnknownPredecessor;
   BucketId bucket = kUnknownBucket;  // A lock marker has none.
+  RowChange change;
 
   static constexpr uint64_t kUnknownPredecessor = 0;
   static constexpr uint64_t kNoPredecessor = 1;  // Higher values are this plus the distance of IDs.
@@ -77,13 +86,19 @@ struct RowWrite {
 
   void EncodeTo(Encoder& encoder) const {
     encoder.Write(key);
-    EncodeTaggedValue(encoder, value, bucket);
+    EncodeTaggedValue(encoder, value, bucket, change.IsPublished());
+    if (change.IsPublished()) [[unlikely]]
+      encoder.Write(std::tie(change.kind, change.old_row));
     encoder.Write(key_writer_offset);
     encoder.Write(predecessor);
   }
   void DecodeFrom(Decoder& decoder) {
     decoder.Read(key);
-    DecodeTaggedValue(decoder, value, bucket);
+    change = {};
+    if (DecodeTaggedValue(decoder, value, bucket)) [[unlikely]] {
+      decoder.Read(change.kind);
+      decoder.Read(change.old_row);
+    }
     decoder.Read(key_writer_offset);
     decoder.Read(predecessor);
   }

@@ -352,6 +352,8 @@ struct Response {
   uint64_t vote_index = 0;
   // Of a vote: the log up to this index holds all that the transaction has logged, if anything.
   uint64_t write_index = 0;
+  // Of a vote after writes to a published table: the first_index and change_size of its position.
+  std::optional<std::pair<uint64_t, uint64_t>> published_writes;
   Term logged_term = 0;  // Of a vote: as in group_protocol::Heartbeat.
   // A large response is subject to flow control, so later replies can overtake it. A vote must
   // precede its CopyNotice.
@@ -365,7 +367,7 @@ struct Response {
   std::vector<TransactionId> handover_ids;
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
-                   predecessor_ids, timestamp, handover_ids)
+                   predecessor_ids, timestamp, handover_ids, published_writes)
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.

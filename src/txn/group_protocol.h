@@ -15,6 +15,15 @@
 
 namespace snapshard::group_protocol {
 
+// What the replication slots need of the groups' logs.
+struct SlotRetention {
+  uint64_t epoch = 0;  // It increases whenever `confirmed_version` gains or loses its value.
+  // No slot needs a commit up to this version. Nothing if there is no usable slot.
+  std::optional<SnapshotVersion> confirmed_version;
+
+  SNAPSHARD_FIELDS(epoch, confirmed_version)
+};
+
 // Sent by a primary when it is promoted, about four times a second afterwards, and at once when a
 // decision is late. The first one of a term registers the sender as the group's primary.
 struct Heartbeat {
@@ -44,11 +53,13 @@ struct Heartbeat {
   ResizeReport resize;
   bool lists_all_transactions = false;  // In unresolved_ids, for the seal.
   bool needs_catalog = false;
+  // The slots that have confirmed no more than this version exceed the group's backlog limit.
+  std::optional<SnapshotVersion> slot_overflow_version;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
                    max_logged_id, history_position, write_history_positions, reported_aborts,
-                   resize, lists_all_transactions, needs_catalog)
+                   resize, lists_all_transactions, needs_catalog, slot_overflow_version)
 };
 
 struct FinishedTransaction {
@@ -97,13 +108,14 @@ struct HeartbeatReply {
   // `version`, which is not below the heartbeat's revision.
   bool has_all_outcomes = false;
   std::shared_ptr<const CatalogDelta> catalog;  // For needs_catalog, from the empty image.
+  SlotRetention slot_retention;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
                    is_other_member_registered, committed_write_term, committed_write_index,
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
                    wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
-                   has_all_outcomes, catalog)
+                   has_all_outcomes, catalog, slot_retention)
 };
 
 }  // namespace snapshard::group_protocol

@@ -62,8 +62,12 @@ struct WritePosition {
   GroupId group = 0;
   Term term = 0;
   uint64_t index = 0;
+  // These are 0 unless it has written a published table there.
+  uint64_t first_index = 0;
+  uint64_t change_size = 0;  // An upper bound on the bytes of those writes.
 
   SNAPSHARD_FIELDS(group, term, index)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<4>(first_index), AddedIn<4>(change_size))
 };
 
 struct Commit {

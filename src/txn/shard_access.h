@@ -16,6 +16,7 @@
 #include "common/status.h"
 #include "common/task.h"
 #include "txn/identifiers.h"
+#include "txn/row_change.h"
 
 namespace snapshard {
 
@@ -92,17 +93,17 @@ class ShardAccess {
   // Locks `key` in kUpdate mode and writes `value`, unless the key has a row in the newest
   // committed state, visible or not, or among the transaction's writes: then it returns false,
   // and may not have locked `key`.
-  virtual Task<Result<bool>> Insert(std::string_view key, std::string_view value,
-                                    BucketId bucket) = 0;
+  virtual Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
+                                    RowChange change) = 0;
   // Buffers a row, or a deletion for std::nullopt. Returns 54000 past the transaction size limit.
   // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a
   // non-unique index entry, on its row.
-  virtual Status Write(std::string_view key, std::optional<std::string_view> value,
-                       BucketId bucket) = 0;
+  virtual Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+                       RowChange change) = 0;
   // As Write() of a deletion, for an index entry whose writers all lock its row and detect their
   // conflicts there. So no trace of the deletion is kept for old snapshots that miss the entry.
   virtual Status DeleteUnlockedEntry(std::string_view key, BucketId bucket) {
-    return Write(key, std::nullopt, bucket);
+    return Write(key, std::nullopt, bucket, {});
   }
   // Lets the request's later writes have up to kMaxRestoredRowSize bytes each.
   virtual void RaiseRowSizeLimit() {}

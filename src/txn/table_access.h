@@ -40,6 +40,11 @@ class TableAccessSet {
       return (access.kinds & TableAccess::kRead) != 0;
     });
   }
+  bool HasWrite(ObjectId table_id) const {
+    return std::ranges::any_of(accesses_, [&](const TableAccess& access) {
+      return access.table_id == table_id && (access.kinds & TableAccess::kWrite) != 0;
+    });
+  }
 
   void Add(const TableAccess& added) {
     for (TableAccess& access : accesses_) {

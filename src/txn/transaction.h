@@ -207,6 +207,8 @@ class Transaction {
   // Directly follows the success of one of these, and precedes the requests of each plan. The
   // commit is validated by these records, so their catalog may be older than the snapshot.
   virtual void RecordTableAccess(const TableAccess& access) = 0;
+  // Whether such a record has TableAccess::kWrite, even if its command was rolled back.
+  virtual bool HasWrittenTable(ObjectId /*table_id*/) const { return false; }
   // A query may return what the catalog says. If the snapshot misses an earlier holder of a row
   // lock, later queries and the commit then succeed only if the catalog is unchanged.
   virtual void RecordCatalogRead() = 0;

@@ -69,6 +69,9 @@ class DistributedTransaction final : public Transaction {
   }
   Task<Status> WaitForTables(const TableAccessSet& accesses) override;
   void RecordTableAccess(const TableAccess& access) override { locks_.RecordTableAccess(access); }
+  bool HasWrittenTable(ObjectId table_id) const override {
+    return locks_.GetTableAccesses().HasWrite(table_id);
+  }
   Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;

@@ -88,7 +88,8 @@ class GroupClient final : private LinkHandler {
   CopyTracker& GetCopyTracker() { return copy_tracker_; }
   // Requires: `vote` has arrived on the current link.
   session_protocol::WritePosition GetWritePosition(const data_protocol::Response& vote) const {
-    return {route_.group, vote.logged_term, vote.write_index};
+    const auto [first_index, change_size] = vote.published_writes.value_or(std::pair(0, 0));
+    return {route_.group, vote.logged_term, vote.write_index, first_index, change_size};
   }
 
   // Dropped unless the link is open.

@@ -38,13 +38,13 @@ class EntryWriter {
   Task<Status> Insert(const IndexEntry& entry, RowView row) const {
     CO_RETURN_IF_ERROR(index_.CheckAcceptsKeys());
     CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                        co_await shard_.Insert(entry.key, entry.value, entry.bucket));
+                        co_await shard_.Insert(entry.key, entry.value, entry.bucket, {}));
     if (is_inserted) co_return {};
     if (entry.is_unique) co_return table_.MakeDuplicateError(index_, row, false, state_.context);
     // The entry belongs to the row that had this row key before the current command. Its deletion
     // is in a later batch, and skips the entry once it is written here.
     CO_ASSIGN_OR_RETURN(std::ignore, co_await LockEntry(entry, LockWaitPolicy::kWait));
-    co_return shard_.Write(entry.key, entry.value, entry.bucket);
+    co_return shard_.Write(entry.key, entry.value, entry.bucket, {});
   }
 
   Task<Status> Delete(const IndexEntry& entry) const {
@@ -56,7 +56,7 @@ class EntryWriter {
     if (locked.is_written_by_current_command) co_return {};
     // During a build, the key can belong to a duplicate of a row that has no entry yet.
     if (locked.value && !HaveSameRowKey(*locked.value, entry.value)) co_return {};
-    co_return shard_.Write(entry.key, std::nullopt, entry.bucket);
+    co_return shard_.Write(entry.key, std::nullopt, entry.bucket, {});
   }
 
   Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
@@ -79,7 +79,7 @@ class EntryWriter {
  private:
   Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row) const {
     CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                        co_await shard_.Insert(entry.key, entry.value, entry.bucket));
+                        co_await shard_.Insert(entry.key, entry.value, entry.bucket, {}));
     if (is_inserted || !entry.is_unique) co_return {};
     CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
     if (locked.value && HaveSameRowKey(*locked.value, entry.value)) co_return {};
@@ -311,12 +311,12 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                           co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
     }
     if (keeps_row_key) {
-      CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket));
+      CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket, {}));
     } else {
-      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket));
+      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, {}));
       if (has_new_row) {
         CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                            co_await shard.Insert(key_, value_, table.ComputeBucket(row_)));
+                            co_await shard.Insert(key_, value_, table.ComputeBucket(row_), {}));
         if (!is_inserted) co_return MakeDuplicateRowError();
       }
     }

@@ -58,8 +58,9 @@ class PointExecution final : public FragmentExecution {
   Task<Status> Insert(const Operation& operation, const std::string& key) {
     const Row row = CreateRow(operation.amount);
     const std::string value = Encode(row);
-    CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                        co_await access_.Insert(key, value, GetTestBucket(operation.key.group)));
+    CO_ASSIGN_OR_RETURN(
+        const bool is_inserted,
+        co_await access_.Insert(key, value, GetTestBucket(operation.key.group), {}));
     if (is_inserted) {
       observations_.push_back(
           {.key = operation.key, .is_locked = true, .is_written = true, .written_row = row});
@@ -82,10 +83,10 @@ class PointExecution final : public FragmentExecution {
         observation.row && (type == OperationType::kAdd || type == OperationType::kDelete);
     if (!observation.is_written) co_return Status();
     if (type == OperationType::kDelete)
-      co_return access_.Write(key, std::nullopt, GetTestBucket(operation.key.group));
+      co_return access_.Write(key, std::nullopt, GetTestBucket(operation.key.group), {});
     observation.written_row = CreateRow(observation.row->balance + operation.amount);
     co_return access_.Write(key, Encode(*observation.written_row),
-                            GetTestBucket(operation.key.group));
+                            GetTestBucket(operation.key.group), {});
   }
 
   PointArguments arguments_;

@@ -48,11 +48,11 @@ class ScriptExecution final : public FragmentExecution {
     }
     if (name == "insert") {
       CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                          co_await access_.Insert(key, words[2], /*bucket=*/0));
+                          co_await access_.Insert(key, words[2], /*bucket=*/0, {}));
       co_return is_inserted ? "ok" : "exists";
     }
     if (name == "erase") {
-      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0));
+      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0, {}));
       co_return "ok";
     }
     co_return co_await LockRow(key, words);
@@ -69,9 +69,9 @@ class ScriptExecution final : public FragmentExecution {
     CO_ASSIGN_OR_RETURN(const LockedRow row, co_await access_.Lock(key, mode, policy));
     if (row.is_skipped) co_return "skipped";
     if (row.value && name == "update")
-      CO_RETURN_IF_ERROR(access_.Write(key, words[2], /*bucket=*/0));
+      CO_RETURN_IF_ERROR(access_.Write(key, words[2], /*bucket=*/0, {}));
     if (row.value && name == "delete")
-      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0));
+      CO_RETURN_IF_ERROR(access_.Write(key, std::nullopt, /*bucket=*/0, {}));
     co_return FormatValue(row.value);
   }
 
@@ -80,7 +80,7 @@ class ScriptExecution final : public FragmentExecution {
     for (int index = 0, count = std::stoi(words[2]); index < count; ++index) {
       const std::string key = EncodeScriptKey(fmt::format("{}{:05}", words[1], index));
       CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                          co_await access_.Insert(key, words[3], /*bucket=*/0));
+                          co_await access_.Insert(key, words[3], /*bucket=*/0, {}));
       inserted_count += is_inserted ? 1 : 0;
     }
     co_return std::to_string(inserted_count);

@@ -84,15 +84,15 @@ Task<Result<LockedRow>> MemoryShard::ProbeRow(std::string_view key) {
 }
 
 Task<Result<bool>> MemoryShard::Insert(std::string_view key, std::string_view value,
-                                       BucketId bucket) {
+                                       BucketId bucket, RowChange /*change*/) {
   cluster_.locked_key_count += group_.locked_keys.emplace(key).second;
   if (Find(key, UINT32_MAX)) co_return false;
-  CO_RETURN_IF_ERROR(Write(key, value, bucket));
+  CO_RETURN_IF_ERROR(Write(key, value, bucket, {}));
   co_return true;
 }
 
 Status MemoryShard::Write(std::string_view key, std::optional<std::string_view> value,
-                          BucketId bucket) {
+                          BucketId bucket, RowChange /*change*/) {
   CHECK_EQ(cluster_.key_buckets_.emplace(key, bucket).first->second, bucket);
   CHECK(!value || bucket == kReplicatedBucket ||
         &cluster_.groups[bucket % cluster_.groups.size()] == &group_);

@@ -84,10 +84,11 @@ class MemoryShard final : public ShardAccess {
   Task<Result<LockedRow>> ProbeRow(std::string_view key) override;
   Task<Result<bool>> ProbeLock(std::string_view key, LockMode mode) override;
   void UndoLock(std::string_view /*key*/, LockMode /*mode*/) override {}
-  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket) override;
+  Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
+                            RowChange change) override;
   // Aborts if `key` has had another bucket, or if a row is written to the wrong group.
-  Status Write(std::string_view key, std::optional<std::string_view> value,
-               BucketId bucket) override;
+  Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
+               RowChange change) override;
 
  private:
   friend class MemoryCursor;
