@@ -261,7 +261,7 @@ void ManagerState::AddToChangeLog(const Commit& commit, Step& step) {
 }
 
 bool ManagerState::MayHaveLostWrites(const Commit& commit) const {
-  for (const auto& [group, term, index] : commit.write_positions) {
+  for (const auto& [group, term, index, first_index, change_size] : commit.write_positions) {
     const auto& indexes = GetWriteIndexes(group).initial_indexes;
     if (indexes.size() == WriteIndexes::kMaxTermCount && term < indexes.begin()->first) return true;
     for (auto later = indexes.upper_bound(term); later != indexes.end(); ++later) {
