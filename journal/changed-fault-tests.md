@@ -93,3 +93,10 @@ A model-labelled review, by a reviewer who wrote neither change.
 |---|---|---|
 | The removal of the handovers (f8230094, ea9f519d) | At least as strict as 67159d07: each of its edges remains, and each READ COMMITTED statement has a snapshot before its response. `tests/faults`, the workloads and the limits are unchanged. Every rejected history stays rejected, two of them by an earlier check | Read only. An independent checker with the same rule found 17 violations in 7,900 transactions of 904e18fb on real processes, and none in 18,873 of 5a3ba08e |
 | `CheckAfterALockSeesTheHead` became `OtherSessionSeesTheHeadAfterALockingRead` (f40d8f29) | Stricter for the lock, which must now wait. **It dropped** the check that the same transaction's next read sees the holder, and f8230094 dropped that for updates too. The reviewer added it to every case of `CommittingHolderTest` without an error | Read only |
+
+## A parent that is inserted after a rewrite
+
+Seeds 900764 and 901045 of 7a4642eb were valid histories that the SQL checker rejected. A transaction rewrote `parents` and then got `23503`. The parent's inserter and deleter had
+both sent their commits, but waited for the table until that transaction had ended. The checker assumed that a missing parent with a possible deleter had been deleted.
+It now requires that only if the insertion is known to precede the statement. If the parent is seen later, it requires the insertion to follow the statement.
+`InsertionAndDeletionCommitAfterARewrite` has both cases, and all earlier invalid histories are still rejected.
