@@ -5,11 +5,22 @@
 namespace snapshard {
 namespace {
 
-Status ReportUnrepeatableRun(const Status& outcome, bool is_catalog_current) {
+// Whether `error` may come from the constraint of an online build that has been removed since.
+bool MayNameRemovedConstraint(const Error& error, const sql::Catalog& catalog,
+                              const CatalogImage& latest_catalog) {
+  return std::ranges::any_of(catalog.ListTablesWithBuilds(), [&](const auto* table) {
+    return table->name == error.table_name &&
+           latest_catalog.HasChangedSince(table->id, catalog.GetVersion());
+  });
+}
+
+Status ReportUnrepeatableRun(const Status& outcome, const sql::Catalog& catalog,
+                             const CatalogImage& latest_catalog) {
   // These errors do not depend on the snapshot.
   if (outcome.HasCode(sql_state::kDeadlockDetected) ||
-      (is_catalog_current && (outcome.HasCode(sql_state::kUniqueViolation) ||
-                              outcome.HasCode(sql_state::kForeignKeyViolation))))
+      ((outcome.HasCode(sql_state::kUniqueViolation) ||
+        outcome.HasCode(sql_state::kForeignKeyViolation)) &&
+       !MayNameRemovedConstraint(outcome.GetError(), catalog, latest_catalog)))
     return outcome;
   return MakeError(sql_state::kSerializationFailure,
                    "could not serialize access due to a concurrent change, and the statement "
@@ -66,7 +77,7 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
     }
     if (!can_repeat_statement_) {
       const auto latest_catalog = host_.GetTransactionService().GetCachedCatalog();
-      co_return ReportUnrepeatableRun(outcome, latest_catalog->version == catalog_->GetVersion());
+      co_return ReportUnrepeatableRun(outcome, *catalog_, *latest_catalog);
     }
     variables_.RestoreState(variables);
     if (pending_checks_ != nullptr) pending_checks_->RestoreState(checks);
