@@ -100,3 +100,10 @@ Seeds 900764 and 901045 of 7a4642eb were valid histories that the SQL checker re
 both sent their commits, but waited for the table until that transaction had ended. The checker assumed that a missing parent with a possible deleter had been deleted.
 It now requires that only if the insertion is known to precede the statement. If the parent is seen later, it requires the insertion to follow the statement.
 `InsertionAndDeletionCommitAfterARewrite` has both cases, and all earlier invalid histories are still rejected.
+
+A model-labelled review by another reviewer agreed that the checker was wrong, but found the change **weaker than needed**. It accepted a missing parent whose insertion was acknowledged between
+the rewriter's snapshot and its rewrite, although a rewrite copies the newest rows. The earlier rule now applies whenever the insertion is known to precede the rewrite's request.
+`RewriteMissesAParentThatIsNewerThanItsSnapshot` failed before that. Nobody else has reviewed it.
+
+The same reviewer tested [the fix of seed 840539](bugs/ddl/removed_index_rejects_update.md) on real processes. A unique index build was canceled while a statement waited for a row, and another writer then changed its next row.
+Of 84 combinations of index, statement, isolation level and pipelining, 904e18fb gave a false `23505` in six, and 2b1dd0e9 in none.

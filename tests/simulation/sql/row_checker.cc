@@ -111,20 +111,31 @@ class StatementChecker {
     if (parent.outcome != Outcome::kCommitted || IsDeletedByReader(parent) ||
         reader_.IsOwnToken(parent.row.token) || deleters.empty())
       return CheckAbsence(parent);
-    // The parent was either not inserted yet, or deleted. A later observer rules out the latter.
-    bool is_inserted = order_.GetVisibility(record_, *parent.transaction) == true;
-    for (const StatementRecord* observer : parent.observers) {
-      if (observer->request_event > rewrite_event)
-        return order_.RequireVisibility(record_, *parent.transaction, false, parent.row.token);
-      is_inserted |= observer->response_event < reader_.start_event;
+    if (!IsInsertedBeforeRewrite(parent)) {
+      // The parent was either not inserted yet, or deleted. A later observer rules out the latter.
+      const bool has_later_observer = std::ranges::any_of(
+          parent.observers,
+          [&](const StatementRecord* observer) { return observer->request_event > rewrite_event; });
+      if (!has_later_observer) return {};
+      return order_.RequireVisibility(record_, *parent.transaction, false, parent.row.token);
     }
-    if (!is_inserted) return {};
     // Whichever transaction has deleted the parent, no snapshot after the rewrite contains it.
     RETURN_IF_ERROR(order_.RequireCommitBefore(*parent.transaction, rewrite_event));
     for (const StatementRecord* observer : parent.observers)
       RETURN_IF_ERROR(order_.RequireSnapshotBefore(*observer, rewrite_event));
     return deleters.size() == 1 ? order_.RequireCommitBefore(*deleters.front(), rewrite_event)
                                 : Status();
+  }
+
+  bool IsInsertedBeforeRewrite(const RowVersion& parent) const {
+    const EventNumber request_event = parents_rewrite_->request_event;
+    const TransactionRecord& inserter = *parent.transaction;
+    return order_.GetVisibility(record_, inserter) == true ||
+           (inserter.outcome == Outcome::kCommitted && inserter.end_event < request_event) ||
+           std::ranges::any_of(parent.observers, [&](const StatementRecord* observer) {
+             return observer->transaction_number != inserter.number &&
+                    observer->response_event < request_event;
+           });
   }
 
   void AddOwnChanges(const StatementRecord& earlier) {
