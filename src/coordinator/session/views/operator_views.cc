@@ -3,6 +3,7 @@
 #include <map>
 
 #include "coordinator/session/query/query_execution.h"
+#include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
 
 namespace snapshard {
@@ -30,20 +31,27 @@ Task<Result<Rows>> ReadNodes(SessionState& session) {
   co_return rows;
 }
 
+Task<Status> AddGroupActivity(TransactionService& service, GroupId group,
+                              std::map<GroupId, GroupActivity>& activities) {
+  Result<GroupActivity> activity = co_await service.GetGroupActivity(group);
+  if (activity.IsOk()) activities[group] = *std::move(activity);
+  co_return Status();
+}
+
 // An operator needs these views most during an outage, so an unreachable group is only a warning.
 Task<Result<std::map<GroupId, GroupActivity>>> CollectGroupActivity(SessionState& session) {
   std::map<GroupId, GroupActivity> activities;
-  for (GroupId group = 0; group < session.block.GetTransaction().GetGroupCount(); ++group) {
-    Result<GroupActivity> activity = co_await session.interrupter.RunInterruptibly(
-        session.host.GetTransactionService().GetGroupActivity(group));
-    CO_RETURN_IF_ERROR(session.interrupter.GetReason());
-    if (activity.IsOk()) {
-      activities[group] = *std::move(activity);
-    } else {
-      session.SendNotice(
-          pgwire::Severity::kWarning,
-          MakeError(sql_state::kWarning, "group {} is unreachable: its rows are missing", group));
-    }
+  const GroupId group_count = session.block.GetTransaction().GetGroupCount();
+  const auto add_group = [&](size_t group) {
+    return AddGroupActivity(session.host.GetTransactionService(), group, activities);
+  };
+  CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(
+      RunConcurrently(session.host.GetLoop(), group_count, add_group)));
+  for (GroupId group = 0; group < group_count; ++group) {
+    if (activities.contains(group)) continue;
+    session.SendNotice(
+        pgwire::Severity::kWarning,
+        MakeError(sql_state::kWarning, "group {} is unreachable: its rows are missing", group));
   }
   co_return activities;
 }
