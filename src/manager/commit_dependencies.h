@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <vector>
 
 #include "common/fields.h"
+#include "common/hash_map.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::manager {
@@ -37,15 +37,18 @@ class CommitDependencies {
   }
   // The result includes commits whose transactions have been aborted meanwhile.
   std::vector<DeferredCommit> TakeDeferredCommits(TransactionId predecessor_id) {
-    auto entry = deferred_commits_.extract(predecessor_id);
-    return entry ? std::move(entry.mapped()) : std::vector<DeferredCommit>();
+    const auto entry = deferred_commits_.find(predecessor_id);
+    if (entry == deferred_commits_.end()) return {};
+    std::vector<DeferredCommit> commits = std::move(entry->second);
+    deferred_commits_.erase(entry);
+    return commits;
   }
 
   SNAPSHARD_FIELDS(aborted_ids_, deferred_commits_)
 
  private:
   std::set<TransactionId> aborted_ids_;                                    // The highest ones.
-  std::map<TransactionId, std::vector<DeferredCommit>> deferred_commits_;  // By predecessor.
+  HashMap<TransactionId, std::vector<DeferredCommit>> deferred_commits_;  // By predecessor.
 };
 
 }  // namespace snapshard::manager

@@ -207,8 +207,8 @@ void ManagerState::Apply(const ChangeLayout& command, Step& step) {
   routes_version_ = step.version;
   for (const auto& position : command.write_positions) RecordWriteIndex(position);
   // A group that has left can return with empty disks.
-  write_indexes_.erase(write_indexes_.lower_bound(layout_->GetActiveGroupCount()),
-                       write_indexes_.end());
+  erase_if(write_indexes_,
+           [&](const auto& entry) { return entry.first >= layout_->GetActiveGroupCount(); });
   reported_indexes_.erase(reported_indexes_.lower_bound(layout_->GetActiveGroupCount()),
                           reported_indexes_.end());
 }
@@ -262,6 +262,8 @@ void ManagerState::AddToChangeLog(const Commit& commit, Step& step) {
 bool ManagerState::MayHaveLostWrites(const Commit& commit) const {
   for (const auto& [group, term, index, first_index, change_size] : commit.write_positions) {
     const auto& indexes = GetWriteIndexes(group).initial_indexes;
+    if (indexes.upper_bound(term) == indexes.end()) [[likely]]
+      continue;
     if (indexes.size() == WriteIndexes::kMaxTermCount && term < indexes.begin()->first) return true;
     for (auto later = indexes.upper_bound(term); later != indexes.end(); ++later) {
       if (later->second < index) return true;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/fields.h"
+#include "common/hash_map.h"
 #include "manager/catalog_state.h"
 #include "manager/change_log_state.h"
 #include "manager/command.h"
@@ -81,6 +82,10 @@ class ManagerState {
   size_t GetInFlightCount() const { return in_flight_.GetSize(); }
   bool IsInFlight(TransactionId transaction_id) const {
     return in_flight_.Contains(transaction_id);
+  }
+  // As in CommitDependencies.
+  bool MayHaveAborted(TransactionId transaction_id) const {
+    return dependencies_.MayHaveAborted(transaction_id);
   }
   bool IsSkipped(TransactionId transaction_id) const;
   TransactionId GetSkippedEndId() const {
@@ -174,7 +179,7 @@ class ManagerState {
   CatalogState catalog_;
   GlobalLockTable locks_;
   CommitDependencies dependencies_;
-  std::map<GroupId, WriteIndexes> write_indexes_;
+  HashMap<GroupId, WriteIndexes> write_indexes_;
   std::optional<NodeId> state_loss_reporter_;
   HistoryIndex history_;
   std::map<TransactionId, TransactionId> skipped_ranges_;  // The first ID of each, by its end.

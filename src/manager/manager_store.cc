@@ -44,6 +44,7 @@ Status ManagerStore::Load() {
                    Decode<std::tuple<LogIndex, ManagerState>>(*bytes));
   durable_index_ = applied_index_;
   deltas_.Reset(state_.GetVersion());
+  loaded_xmax_ = state_.GetXmax();
   unsaved_aborted_ids_.clear();
   commit_index_ = {};
   ASSIGN_OR_RETURN(const auto id_bytes, store_->Get(Keyspace::kMetadata, kFirstRetainedIdKey));
@@ -61,6 +62,8 @@ Result<std::optional<TransactionOutcome>> ManagerStore::FindOutcome(TransactionI
   if (state_.IsInFlight(transaction_id)) return TransactionOutcome::kInProgress;
   if (transaction_id < first_retained_id_) return TransactionOutcome::kForgotten;
   if (unsaved_aborted_ids_.contains(transaction_id)) return TransactionOutcome::kAborted;
+  if (transaction_id >= loaded_xmax_ && !state_.MayHaveAborted(transaction_id))
+    return TransactionOutcome::kCommitted;
   if (const auto entry = loaded_outcomes_.find(transaction_id); entry != loaded_outcomes_.end()) {
     return entry->second;
   }

@@ -65,6 +65,8 @@ class ManagerStore {
   HashSet<TransactionId> unsaved_aborted_ids_;
   TransactionId first_retained_id_ = kInvalidTransactionId;
   TransactionId saved_first_retained_id_ = kInvalidTransactionId;
+  // A state of an earlier release may lack the recent aborts below its xmax.
+  TransactionId loaded_xmax_ = kFirstTransactionId;
   HashSet<TransactionId> loading_ids_;
   HashMap<TransactionId, TransactionOutcome> loaded_outcomes_;
   int running_save_count_ = 0;
