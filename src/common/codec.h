@@ -274,6 +274,8 @@ class Decoder {
   }
 
  private:
+  static constexpr size_t kMaxReservedSize = size_t{32} << 10;
+
   uint64_t ReadLongVarint() {
     uint64_t value = 0;
     const size_t max_size = std::min<size_t>(input_.size(), 10);
@@ -342,13 +344,20 @@ class Decoder {
     const uint64_t count = ReadVarint();
     // An element takes at least one byte, so `count` cannot cause unbounded allocation.
     if (count > input_.size()) return Fail();
+    using Element = typename Container::value_type;
+    constexpr bool kIsStructVector = codec_internal::kIsInstance<Container, std::vector> &&
+                                     requires(Element element) { element.GetFields(); };
+    if constexpr (kIsStructVector)
+      container.reserve(std::min<size_t>(count, kMaxReservedSize / sizeof(Element)));
     for (uint64_t index = 0; index < count && !has_failed_; ++index) {
       if constexpr (requires { typename Container::mapped_type; }) {
         Read(container[Read<typename Container::key_type>()]);
       } else if constexpr (requires { typename Container::key_type; }) {
         container.insert(Read<typename Container::key_type>());
+      } else if constexpr (kIsStructVector) {
+        Read(container.emplace_back());
       } else {
-        container.push_back(Read<typename Container::value_type>());
+        container.push_back(Read<Element>());
       }
     }
   }

@@ -100,6 +100,14 @@ using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, R
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
                              RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot>;
 
+// Appends the encoding of a Command that holds the Batch whose encoding is `encoded_batch`.
+inline void AppendEncodedBatch(std::string_view encoded_batch, std::string& step) {
+  constexpr size_t kBatchIndex = 1;
+  static_assert(std::same_as<std::variant_alternative_t<kBatchIndex, Command>, Batch>);
+  Encoder(step).WriteVarint(kBatchIndex);
+  step.append(encoded_batch);
+}
+
 // Keeps the begins of one step within kMaxDeltaBeginCount.
 inline constexpr size_t kMaxStepCommandCount =
     kMaxDeltaBeginCount / session_protocol::kMaxBatchBeginCount;

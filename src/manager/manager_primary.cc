@@ -286,7 +286,11 @@ Status ManagerPrimary::HandleHeartbeat(Connection& connection, std::string_view 
 }
 
 void ManagerPrimary::AppendToStep(Command command, PendingRequest request) {
-  Encoder(next_step_bytes_).Write(command);
+  if (auto* submit = std::get_if<SubmitBatch>(&request.request)) {
+    AppendEncodedBatch(std::exchange(submit->encoded_batch, {}), next_step_bytes_);
+  } else {
+    Encoder(next_step_bytes_).Write(command);
+  }
   next_step_.commands.push_back(std::move(command));
   next_step_.requests.push_back(std::move(request));
 }

@@ -15,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/codec.h"
 #include "common/fields.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
@@ -144,8 +145,17 @@ struct SubmitBatch {
   std::vector<TransactionId> outcome_queries;
   std::vector<Route> unreachable_routes;
   std::vector<TransactionId> export_queries;
+  std::string_view encoded_batch;  // After decoding, the part of the input that holds `batch`.
 
   SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries)
+
+  void DecodeFrom(Decoder& decoder) {
+    encoded_batch = decoder.GetRemainingBytes();
+    decoder.Read(batch);
+    encoded_batch.remove_suffix(decoder.GetRemainingBytes().size());
+    std::apply([&](Batch& /*batch*/, auto&... fields) { (decoder.Read(fields), ...); },
+               GetFields());
+  }
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.
