@@ -146,10 +146,12 @@ void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
 }
 
 bool Topology::HasRelays(NodeId node) const {
-  // A host with a single event loop has nothing to share.
+  // A host with a single event loop has nothing to share. But a relay also runs TLS and the socket
+  // calls, which would be half of a manager's work.
   const auto entry = host_indexes_.find(node);
   return entry != host_indexes_.end() &&
-         (nodes_by_host_[entry->second].size() > 1 || node.role == NodeRole::kCoordinator);
+         (nodes_by_host_[entry->second].size() > 1 || node.role == NodeRole::kCoordinator ||
+          (node.role == NodeRole::kManager && HasManyCoordinatorHosts()));
 }
 
 }  // namespace snapshard::routing

@@ -33,6 +33,7 @@ class Topology {
  public:
   static constexpr size_t kRandomForwarderCount = 3;
   static constexpr size_t kMaxSmallHostCount = 64;
+  static constexpr size_t kMaxFewCoordinatorHostCount = 32;
 
   explicit Topology(const std::map<NodeId, std::string>& hosts);
 
@@ -40,6 +41,7 @@ class Topology {
   // messages to share packets.
   bool IsLarge() const { return nodes_by_host_.size() > kMaxSmallHostCount; }
   size_t GetCoordinatorHostCount() const { return coordinator_host_indexes_.size(); }
+  bool HasManyCoordinatorHosts() const { return GetCoordinatorHostCount() > kMaxFewCoordinatorHostCount; }
 
   // False also if one of the nodes is unknown.
   bool AreOnDifferentHosts(NodeId left, NodeId right) const;

@@ -22,6 +22,16 @@ Topology BuildTopologyWithHostPerNode(uint16_t coordinator_count) {
   return Topology(hosts);
 }
 
+TEST(TopologyTest, ManagerUsesItsRelayOnlyWithManyCoordinators) {
+  const NodeId manager{NodeRole::kManager};
+  const auto list_relays = [&](uint16_t coordinator_count) {
+    const Topology topology = BuildTopologyWithHostPerNode(coordinator_count);
+    return topology.GetRoutes(GetCoordinator(0), manager).front().relays;
+  };
+  EXPECT_EQ(list_relays(32), std::vector{GetCoordinator(0)});
+  EXPECT_EQ(list_relays(33), (std::vector{GetCoordinator(0), manager}));
+}
+
 TEST(TopologyTest, CrashInALargeClusterProbesFewHosts) {
   const NodeId member{NodeRole::kData, 100, 0};
   for (const uint16_t coordinator_count : {1, 100}) {
