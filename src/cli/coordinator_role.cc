@@ -70,10 +70,10 @@ Result<SessionServerOptions> BuildSessionOptions(const SharedConfig& shared_conf
 
 // What one loop of a coordinator runs. It shares no transaction state with the others.
 struct CoordinatorLoop {
-  CoordinatorLoop(NodeLoop& node_loop, uint64_t process_incarnation, SessionServerGroup& group,
+  CoordinatorLoop(NodeLoop& node_loop, ProcessIdentity identity, SessionServerGroup& group,
                   SessionServerOptions options)
       : loop(*node_loop.loop),
-        transactions(node_loop.environment, {options.loop_index, process_incarnation}),
+        transactions(node_loop.environment, std::move(identity)),
         sessions(node_loop.environment, transactions, group, std::move(options)) {}
 
   SystemEventLoop& loop;
@@ -90,6 +90,9 @@ class CoordinatorRole final : public Role {
     cluster::ReserveDescriptorTable();
     RETURN_IF_ERROR(ApplyConfig(*config.Get()));
     const uint64_t process_incarnation = GenerateSecureInteger();
+    // Sharing makes a loop wait for another one's turn, which pays only if the manager is the bound.
+    const auto shared_deltas = loops.size() > 1 && config.GetTopology()->HasManyCoordinatorHosts()
+        ? std::make_shared<coordinator::SharedDeltas>() : nullptr;
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.get_login_policy = [this] {
@@ -99,7 +102,8 @@ class CoordinatorRole final : public Role {
       options.loop_index = loops_.size();
       options.max_session_count = ChooseMaxSessionCount(
           *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);
-      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, process_incarnation,
+      const ProcessIdentity identity{options.loop_index, process_incarnation, shared_deltas};
+      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, identity,
                                                          session_group_, std::move(options)));
     }
     const Address address =

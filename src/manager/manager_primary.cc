@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "manager/replies.h"
+#include "manager/sent_deltas.h"
 #include "rpc/transfer_monitor.h"
 
 namespace snapshard::manager {
@@ -71,6 +72,8 @@ class ManagerPrimary::Connection final : public LinkHandler {
   int pending_request_count = 0;
   std::optional<OpenSession> deferred_open_request;  // Until the state is confirmed.
   SnapshotVersion sent_version = 0;
+  std::optional<uint64_t> delta_sharing_incarnation;
+  std::shared_ptr<SentDeltas> sent_deltas;  // Of all links with that incarnation.
   HistoryId peer_history_id = 0;  // Of its CheckHistory.
   bool has_sent_history_id = false;
   bool has_history_mismatch = false;  // The peer knows a state that this primary lacks.
@@ -131,6 +134,7 @@ void ManagerPrimary::AcceptLink(Service service, std::unique_ptr<Link> link) {
 
 void ManagerPrimary::CloseConnection(Connection& connection) {
   const SessionId session_id = connection.session_id;
+  if (connection.sent_deltas) *connection.sent_deltas = {};
   connections_.erase(ConnectionId{connection.id});
   const auto serves_session = [&](auto& entry) { return entry.second->session_id == session_id; };
   if (session_id != 0 && std::ranges::none_of(connections_, serves_session)) {
@@ -188,12 +192,25 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSess
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::CheckHistory request) {
   connection.peer_history_id = request.position.history_id;
+  if (request.delta_sharing_incarnation)
+    StartSharingDeltas(connection, *request.delta_sharing_incarnation);
   if (!CheckPosition(connection.link->GetPeer(), request.position)) {
     ReportHistoryMismatch(connection, {connection.id, request});
   } else if (request.position.history_id != 0) {
     ConfirmState();
   }
   return {};
+}
+
+void ManagerPrimary::StartSharingDeltas(Connection& connection, uint64_t process_incarnation) {
+  connection.delta_sharing_incarnation = process_incarnation;
+  // A new link may replace one that has lost replies.
+  const auto sent_deltas = std::make_shared<SentDeltas>();
+  for (const auto& [id, other] : connections_) {
+    if (other->delta_sharing_incarnation == process_incarnation &&
+        other->link->GetPeer() == connection.link->GetPeer())
+      other->sent_deltas = sent_deltas;
+  }
 }
 
 void ManagerPrimary::ReportHistoryMismatch(Connection& connection, PendingRequest request) {
@@ -215,10 +232,14 @@ HistoryTransition ManagerPrimary::BuildTransition(HistoryId previous_id) const {
   return {history_id_, {previous_id, store_.GetState().FindLastVersion(previous_id).value_or(0)}};
 }
 
-void ManagerPrimary::AddHistoryId(Connection& connection,
+void ManagerPrimary::AdaptUpdate(Connection& connection,
                                   session_protocol::StateUpdate& update) const {
   if (!std::exchange(connection.has_sent_history_id, true))
     update.history = BuildTransition(connection.peer_history_id);
+  if (auto* deltas = std::get_if<DeltaRange>(&update.snapshot); deltas && connection.sent_deltas) {
+    *deltas = connection.sent_deltas->OmitSentDeltas(*deltas, store_.GetDeltas(),
+                                                     store_.GetState().GetVersion());
+  }
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnapshot request) {
@@ -230,7 +251,7 @@ Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReadSnap
   connection.sent_version = std::max(connection.sent_version, request.known_version);
   session_protocol::SnapshotRead reply{.epoch = log_.GetEpoch(),
                                        .update = BuildStateUpdate(store_, connection.sent_version)};
-  AddHistoryId(connection, reply.update);
+  AdaptUpdate(connection, reply.update);
   SendInParts(*connection.link, std::move(reply));
   return {};
 }
@@ -425,7 +446,7 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
   const GlobalLockTable& locks = store_.GetState().GetLocks();
   const std::pair revision(request.batch.session_id, locks.GetRevision(request.batch.session_id));
   auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
-  if (applied != nullptr) AddHistoryId(connection, applied->update);
+  if (applied != nullptr) AdaptUpdate(connection, applied->update);
   if (applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
     applied->locks->version = store_.GetState().GetVersion();

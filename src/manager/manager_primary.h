@@ -86,7 +86,9 @@ class ManagerPrimary {
   void ConfirmState();
   // No reply leaves before this holds.
   bool IsHistoryIdApplied() const { return store_.GetState().GetHistoryId() == history_id_; }
-  void AddHistoryId(Connection& connection, session_protocol::StateUpdate& update) const;
+  // Adds the history ID if the link lacks it, and omits the deltas that its process has been sent.
+  void AdaptUpdate(Connection& connection, session_protocol::StateUpdate& update) const;
+  void StartSharingDeltas(Connection& connection, uint64_t process_incarnation);
   // A node that reaches this primary only through a standby counts for that standby.
   void RecordContact(NodeId node);
   void CloseConnection(Connection& connection);

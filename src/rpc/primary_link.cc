@@ -29,11 +29,16 @@ PrimaryLink::PrimaryLink(EventLoop& loop, Network& network, NodeId first_member,
   connect_timer_->Start(Duration::zero());
 }
 
-void PrimaryLink::Reconnect() {
-  if (!link_) return;
+void PrimaryLink::ReconnectToSameMember() {
   link_.reset();
   reply_timer_->Cancel();
   is_reply_expected_ = false;
+  connect_timer_->Start(Duration::zero());
+}
+
+void PrimaryLink::Reconnect() {
+  if (!link_) return;
+  ReconnectToSameMember();
   peer_.index = (peer_.index + 1) % kMemberCount;
   ++failure_count_;
   const auto rotation_count = static_cast<int64_t>(failure_count_ / kMemberCount);

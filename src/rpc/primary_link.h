@@ -58,6 +58,8 @@ class PrimaryLink final : private LinkHandler {
 
   // Abandons the current member without HandleClose().
   void Reconnect();
+  // Replaces the current connection without HandleClose().
+  void ReconnectToSameMember();
 
  private:
   void Connect();

@@ -176,7 +176,11 @@ struct KeepSession {};
 // The first request of a link. Answered only if the manager's history lacks `position`.
 struct CheckHistory {
   HistoryPosition position;
-  SNAPSHARD_FIELDS(position)
+  // Updates may omit the deltas that this primary has sent on another link of the same coordinator
+  // with this process_incarnation.
+  std::optional<uint64_t> delta_sharing_incarnation;
+
+  SNAPSHARD_FIELDS(position, delta_sharing_incarnation)
 };
 
 using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot,

@@ -14,7 +14,7 @@ DistributedTransactionService::DistributedTransactionService(NodeEnvironment& en
              [this](auto operation) { proxy_.SendLockOperation(std::move(operation)); }),
       proxy_(environment,
              {environment.node_id.index, identity.loop_index, identity.process_incarnation},
-             snapshots_, *this),
+             snapshots_, *this, std::move(identity.shared_deltas)),
       cluster_{environment.loop, proxy_,     locks_,           snapshots_,
                groups_,          predictor_, probe_forwarders_} {
   HandleLayout();

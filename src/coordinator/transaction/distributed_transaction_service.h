@@ -16,6 +16,8 @@ struct ProcessIdentity {
   uint16_t loop_index = 0;
   // Random at each start of the process, and the same for all its loops.
   uint64_t process_incarnation = 0;
+  // The same for all its loops. If it is null, the manager sends every delta to each of them.
+  std::shared_ptr<coordinator::SharedDeltas> shared_deltas;
 };
 
 // The transaction layer of one event loop of a coordinator. It outlives its transactions and tasks.

@@ -21,6 +21,8 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
+// After this long, the loop that should pass on a delta has stalled or lost its link.
+constexpr Duration kSharedDeltaTimeout = 300ms;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -48,6 +50,12 @@ Duration GetPredecessorTimeout(Duration lock_timeout) {
 Error MakePredecessorTimeoutError(Duration lock_timeout) {
   if (GetPredecessorTimeout(lock_timeout) != lock_timeout) return MakePredecessorError();
   return MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+}
+
+session_protocol::StateUpdate* FindUpdate(session_protocol::Reply& reply) {
+  if (auto* applied = std::get_if<BatchApplied>(&reply)) return &applied->update;
+  auto* read = std::get_if<session_protocol::SnapshotRead>(&reply);
+  return read == nullptr ? nullptr : &read->update;
 }
 
 }  // namespace
@@ -98,7 +106,7 @@ class ManagerProxy::BatchAwaiter {
 };
 
 ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-                           SnapshotCache& snapshots, ProxyObserver& observer)
+                           SnapshotCache& snapshots, ProxyObserver& observer, std::shared_ptr<SharedDeltas> shared_deltas)
     : environment_(environment),
       loop_(environment.loop),
       identity_(identity),
@@ -107,6 +115,13 @@ ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::Proxy
       link_(loop_, environment.network, {.role = NodeRole::kManager}, Service::kManagerSession,
             *this),
       reader_(environment, link_, snapshots_),
+      shared_deltas_(std::move(shared_deltas)),
+      shared_delta_timer_(loop_.CreateTimer([this] {
+        LogWarning("reconnecting to the manager: another loop has not passed on its deltas");
+        DiscardReplies();
+        HandleReplyTimeout();
+        link_.ReconnectToSameMember();
+      })),
       send_next_batches_(environment, [this] { SendNextBatches(); }),
       tick_timer_(loop_.CreateTimer([this] { Tick(); })) {
   tick_timer_->Start(kTickInterval);
@@ -392,9 +407,10 @@ void ManagerProxy::Tick() {
 }
 
 void ManagerProxy::HandleOpen() {
-  partial_reply_.clear();
-  reader_.Reset();
-  link_.Send(session_protocol::Request(session_protocol::CheckHistory{GetHistoryPosition()}));
+  DiscardReplies();
+  session_protocol::CheckHistory request{.position = GetHistoryPosition()};
+  if (shared_deltas_) request.delta_sharing_incarnation = identity_.process_incarnation;
+  link_.Send(session_protocol::Request(request));
   SendOutstandingRequests();
 }
 
@@ -402,14 +418,61 @@ void ManagerProxy::HandleReplyTimeout() {
   link_.Send(session_protocol::Request(session_protocol::KeepSession{}));
 }
 
-void ManagerProxy::HandleClose(const Status& /*reason*/) { reader_.Reset(); }
+void ManagerProxy::HandleClose(const Status& /*reason*/) { DiscardReplies(); }
+
+void ManagerProxy::DiscardReplies() {
+  partial_reply_.clear();
+  waiting_replies_.clear();
+  shared_delta_timer_->Cancel();
+  reader_.Reset();
+}
 
 void ManagerProxy::HandleMessage(std::string_view message) {
+  if (waiting_replies_.empty()) {
+    if (HandleReply(message)) return;
+    shared_delta_timer_->Start(kSharedDeltaTimeout);
+  }
+  waiting_replies_.emplace_back(message);
+}
+
+void ManagerProxy::HandleWaitingReplies() {
+  if (waiting_replies_.empty() || !HandleReply(waiting_replies_.front())) return;
+  shared_delta_timer_->Cancel();
+  waiting_replies_.pop_front();
+  for (const std::string& message : std::exchange(waiting_replies_, {})) {
+    if (link_.IsOpen()) HandleMessage(message);
+  }
+}
+
+bool ManagerProxy::AddSharedDeltas(session_protocol::StateUpdate& update, std::string& buffer) {
+  auto* deltas = std::get_if<DeltaRange>(&update.snapshot);
+  if (shared_deltas_ == nullptr || deltas == nullptr) return true;
+  const HistoryId history_id = update.history.value_or(history_).history_id;
+  const SnapshotVersion version = snapshots_.GetLatest().GetVersion();
+  const DeltaRange received_deltas = *deltas;
+  if (deltas->first_version > version + 1) {
+    const auto resume = lifetime_.Guard([this] { HandleWaitingReplies(); });
+    auto bytes = shared_deltas_->ReadDeltas(history_id, version, deltas->first_version - 1,
+                                            identity_.loop_index,
+                                            [&loop = loop_, resume] { loop.Post(resume); });
+    if (!bytes) return false;
+    buffer = *std::move(bytes);
+    *deltas = {version + 1, buffer.append(deltas->bytes)};
+  }
+  shared_deltas_->AddDeltas(history_id, received_deltas);
+  return true;
+}
+
+bool ManagerProxy::HandleReply(std::string_view message) {
   auto reply = Decode<session_protocol::Reply>(message);
   if (!reply.IsOk()) {
     LogWarning("bad reply from {}: {}", link_.GetPeer().GetName(), reply.GetStatus().ToString());
-    return link_.Reconnect();
+    link_.Reconnect();
+    return true;
   }
+  std::string delta_buffer;
+  if (auto* update = FindUpdate(*reply); update && !AddSharedDeltas(*update, delta_buffer))
+    return false;
   std::visit(Overloaded{
                  [&](const session_protocol::SessionOpened& opened) {
                    session_id_ = opened.session_id;
@@ -436,6 +499,7 @@ void ManagerProxy::HandleMessage(std::string_view message) {
              },
              *reply);
   if (session_id_ == 0 || !outstanding_batches_.empty()) link_.ExpectReply();
+  return true;
 }
 
 void ManagerProxy::RecordTransition(const HistoryTransition& transition) {

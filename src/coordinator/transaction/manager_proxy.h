@@ -8,11 +8,13 @@
 #include "coordinator/transaction/id_pool.h"
 #include "coordinator/transaction/outcome_watches.h"
 #include "coordinator/transaction/paced_manager_call.h"
+#include "coordinator/transaction/shared_deltas.h"
 #include "coordinator/transaction/snapshot_cache.h"
 #include "coordinator/transaction/snapshot_reader.h"
 #include "coordinator/transaction/table_uses.h"
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
+#include "runtime/lifetime.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::coordinator {
@@ -51,7 +53,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   static constexpr std::chrono::seconds kTimeout{15};
 
   ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-               SnapshotCache& snapshots, ProxyObserver& observer);
+               SnapshotCache& snapshots, ProxyObserver& observer, std::shared_ptr<SharedDeltas> shared_deltas = nullptr);
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
@@ -114,6 +116,12 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void HandleReplyTimeout() override;
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
+  void DiscardReplies();
+  // Returns false, without an effect, if the reply needs deltas that another loop has yet to receive.
+  bool HandleReply(std::string_view message);
+  void HandleWaitingReplies();
+  // Prepends the deltas that the manager has sent to other loops. `update` then refers to `buffer`.
+  bool AddSharedDeltas(session_protocol::StateUpdate& update, std::string& buffer);
   void RecordTransition(const HistoryTransition& transition);
   void HandleHistoryMismatch();
   void HandleSessionExpired();
@@ -137,6 +145,10 @@ class ManagerProxy final : private PrimaryLinkHandler {
   std::deque<std::shared_ptr<PendingBatch>> unsent_batches_;
   std::deque<std::shared_ptr<PendingBatch>> outstanding_batches_;
   std::string partial_reply_;
+  std::shared_ptr<SharedDeltas> shared_deltas_;
+  std::deque<std::string> waiting_replies_;  // The first one waits for `shared_deltas_`.
+  std::unique_ptr<Timer> shared_delta_timer_;
+  Lifetime lifetime_;
   TransactionId skipped_end_id_ = kInvalidTransactionId;
   bool is_batch_requested_ = true;
   bool is_report_due_ = true;

@@ -45,8 +45,9 @@ Task<Status> SettleOutcome(Client client, AttemptRecord& attempt) {
 Coordinator::Coordinator(NodeEnvironment& environment, uint16_t loop_count, History& history)
     : loop_(environment.loop), history_(history) {
   const uint64_t incarnation = loop_.GenerateRandom();
+  const auto shared_deltas = std::make_shared<coordinator::SharedDeltas>();
   for (uint16_t index = 0; index < loop_count; ++index) {
-    services_.emplace_back(environment, ProcessIdentity{index, incarnation});
+    services_.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas});
   }
 }
 

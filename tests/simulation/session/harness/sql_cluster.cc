@@ -37,8 +37,9 @@ struct SqlCoordinator final : Application {
     std::vector<uint16_t> coordinator_indexes(options.coordinator_count);
     std::iota(coordinator_indexes.begin(), coordinator_indexes.end(), 0);
     const uint64_t incarnation = environment.loop.GenerateRandom();
+    const auto shared_deltas = std::make_shared<coordinator::SharedDeltas>();
     for (uint16_t index = 0; index < options.loop_count; ++index) {
-      services.emplace_back(environment, ProcessIdentity{index, incarnation});
+      services.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas});
       servers.emplace_back(
           environment, services.back(), group,
           SessionServerOptions{.get_coordinator_indexes = [=] { return coordinator_indexes; },
