@@ -15,6 +15,7 @@ constexpr Duration kMaxReconnectDelay = 250ms;
 // another, and a silent link has already taken 2 s to close.
 constexpr Duration kNewPrimaryTimeout = 1s;
 constexpr Duration kReconnectTimeout = 250ms;
+constexpr auto kMaxDecisionDelay = 20ms;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 
@@ -70,16 +71,16 @@ bool GroupClient::IsUnreachable() const {
          environment_.loop.GetTime() >= unreachable_time_;
 }
 
-void GroupClient::Send(const data_protocol::Request& request) {
+void GroupClient::Send(const data_protocol::Request& request, std::chrono::milliseconds max_delay) {
   if (!is_open_) return;
   if (std::exchange(sent_history_id_, history_.history_id) != history_.history_id) {
     link_->Send(data_protocol::Request(data_protocol::SetHistory{history_}));
   }
-  link_->Send(request);
+  max_delay == 0s ? link_->Send(request) : link_->SendWithin(request, max_delay);
 }
 
-void GroupClient::SendDecision(const data_protocol::Decide& decision) {
-  if (is_open_) return Send(decision);
+void GroupClient::SendDecision(const data_protocol::Decide& decision, bool is_urgent) {
+  if (is_open_) return Send(decision, is_urgent ? 0ms : kMaxDecisionDelay);
   // A ReleaseRows could be dropped before the reservation exists.
   queued_decisions_.emplace_back(decision).reserves_rows = false;
 }
