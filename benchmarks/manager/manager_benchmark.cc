@@ -88,7 +88,8 @@ class NodeStub {
 class ProxyDriver final : private coordinator::ProxyObserver {
  public:
   ProxyDriver(const Options& options, NodeEnvironment& environment, uint16_t loop_index,
-              size_t driver_count, GroupId group_count, std::shared_ptr<coordinator::SharedDeltas> shared_deltas)
+              size_t driver_count, GroupId group_count,
+              std::shared_ptr<coordinator::SharedDeltas> shared_deltas)
       : options_(options),
         loop_(environment.loop),
         max_held_count_(options.in_flight_count / driver_count),
@@ -176,7 +177,8 @@ class ProxyDriver final : private coordinator::ProxyObserver {
   for (const auto& [node_id, node] : config->nodes) {
     if (node_id.role == NodeRole::kCoordinator) {
       NodeEnvironment& environment = nodes.emplace_back(shared_config, node_id).GetEnvironment();
-      const auto shared_deltas = options.shares_deltas ? std::make_shared<coordinator::SharedDeltas>() : nullptr;
+      const auto shared_deltas =
+          options.shares_deltas ? std::make_shared<coordinator::SharedDeltas>() : nullptr;
       for (uint16_t index = 0; index < options.proxy_count; ++index)
         drivers.emplace_back(options, environment, index, driver_count,
                              config->GetInitialGroupCount(), shared_deltas);
@@ -216,7 +218,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--config", options.config_file, "cluster.toml")->required();
   application.add_option("--proxies", options.proxy_count, "Of each coordinator")
       ->check(CLI::PositiveNumber);
-  application.add_flag("--share-deltas", options.shares_deltas, "Among the proxies of a coordinator");
+  application.add_flag("--share-deltas", options.shares_deltas,
+                       "Among the proxies of a coordinator");
   application.add_option("--in-flight", options.in_flight_count, "Transactions that are held open");
   application.add_option("--clients", options.client_count, "Concurrent begins and commits");
   application.add_option("--rate", options.rate, "Transactions per second; 0 is a closed loop");

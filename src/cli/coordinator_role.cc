@@ -90,9 +90,11 @@ class CoordinatorRole final : public Role {
     cluster::ReserveDescriptorTable();
     RETURN_IF_ERROR(ApplyConfig(*config.Get()));
     const uint64_t process_incarnation = GenerateSecureInteger();
-    // Sharing makes a loop wait for another one's turn, which pays only if the manager is the bound.
+    // Sharing makes a loop wait for another one's turn, which pays only if the manager is the
+    // bound.
     const auto shared_deltas = loops.size() > 1 && config.GetTopology()->HasManyCoordinatorHosts()
-        ? std::make_shared<coordinator::SharedDeltas>() : nullptr;
+                                   ? std::make_shared<coordinator::SharedDeltas>()
+                                   : nullptr;
     for (const auto& node_loop : loops) {
       ASSIGN_OR_RETURN(SessionServerOptions options, BuildSessionOptions(config, *node_loop->loop));
       options.get_login_policy = [this] {
@@ -103,8 +105,8 @@ class CoordinatorRole final : public Role {
       options.max_session_count = ChooseMaxSessionCount(
           *config.Get(), loops.size(), SessionServerOptions::kMaxExcessConnectionCount);
       const ProcessIdentity identity{options.loop_index, process_incarnation, shared_deltas};
-      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, identity,
-                                                         session_group_, std::move(options)));
+      loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, identity, session_group_,
+                                                         std::move(options)));
     }
     const Address address =
         config.Get()->GetListenAddress(node_id_, config.Get()->nodes.at(node_id_).sql_port);

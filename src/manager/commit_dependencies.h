@@ -47,7 +47,7 @@ class CommitDependencies {
   SNAPSHARD_FIELDS(aborted_ids_, deferred_commits_)
 
  private:
-  std::set<TransactionId> aborted_ids_;                                    // The highest ones.
+  std::set<TransactionId> aborted_ids_;                                   // The highest ones.
   HashMap<TransactionId, std::vector<DeferredCommit>> deferred_commits_;  // By predecessor.
 };
 

@@ -74,7 +74,7 @@ class ManagerPrimary::Connection final : public LinkHandler {
   SnapshotVersion sent_version = 0;
   std::optional<uint64_t> delta_sharing_incarnation;
   std::shared_ptr<SentDeltas> sent_deltas;  // Of all links with that incarnation.
-  HistoryId peer_history_id = 0;  // Of its CheckHistory.
+  HistoryId peer_history_id = 0;            // Of its CheckHistory.
   bool has_sent_history_id = false;
   bool has_history_mismatch = false;  // The peer knows a state that this primary lacks.
   std::pair<SessionId, uint64_t> sent_lock_revision;  // Of the last LockView.
@@ -233,7 +233,7 @@ HistoryTransition ManagerPrimary::BuildTransition(HistoryId previous_id) const {
 }
 
 void ManagerPrimary::AdaptUpdate(Connection& connection,
-                                  session_protocol::StateUpdate& update) const {
+                                 session_protocol::StateUpdate& update) const {
   if (!std::exchange(connection.has_sent_history_id, true))
     update.history = BuildTransition(connection.peer_history_id);
   if (auto* deltas = std::get_if<DeltaRange>(&update.snapshot); deltas && connection.sent_deltas) {

@@ -94,7 +94,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   WindowSizer window_sizer_;
   DeferredCall send_call_;
   Duration max_send_delay_{};
-  std::unique_ptr<Timer> send_timer_;  // Null if this channel delays no output.
+  std::unique_ptr<Timer> send_timer_;       // Null if this channel delays no output.
   std::optional<TimePoint> send_deadline_;  // Set while send_timer_ runs.
 
   uint64_t generation_ = 0;

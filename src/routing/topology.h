@@ -41,7 +41,9 @@ class Topology {
   // messages to share packets.
   bool IsLarge() const { return nodes_by_host_.size() > kMaxSmallHostCount; }
   size_t GetCoordinatorHostCount() const { return coordinator_host_indexes_.size(); }
-  bool HasManyCoordinatorHosts() const { return GetCoordinatorHostCount() > kMaxFewCoordinatorHostCount; }
+  bool HasManyCoordinatorHosts() const {
+    return GetCoordinatorHostCount() > kMaxFewCoordinatorHostCount;
+  }
 
   // False also if one of the nodes is unknown.
   bool AreOnDifferentHosts(NodeId left, NodeId right) const;

@@ -58,8 +58,8 @@ class Link {
   // Queues a copy of `message`; the queue is written once per turn. Valid before the connection is
   // established, and ignored after it has closed. Requires: size <= kMaxLinkMessageSize.
   virtual void SendBytes(std::string_view message) = 0;
-  // Messages that are sent from now on may wait this long to share a packet with later ones. They do
-  // so only between a coordinator and a data node of a large cluster.
+  // Messages that are sent from now on may wait this long to share a packet with later ones. They
+  // do so only between a coordinator and a data node of a large cluster.
   virtual void SetMaxSendDelay(std::chrono::milliseconds /*delay*/) {}
   // The bytes that a message sent now would wait behind on this node.
   virtual size_t GetQueuedSize() const { return 0; }

@@ -106,7 +106,8 @@ class ManagerProxy::BatchAwaiter {
 };
 
 ManagerProxy::ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-                           SnapshotCache& snapshots, ProxyObserver& observer, std::shared_ptr<SharedDeltas> shared_deltas)
+                           SnapshotCache& snapshots, ProxyObserver& observer,
+                           std::shared_ptr<SharedDeltas> shared_deltas)
     : environment_(environment),
       loop_(environment.loop),
       identity_(identity),

@@ -53,7 +53,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   static constexpr std::chrono::seconds kTimeout{15};
 
   ManagerProxy(NodeEnvironment& environment, session_protocol::ProxyIdentity identity,
-               SnapshotCache& snapshots, ProxyObserver& observer, std::shared_ptr<SharedDeltas> shared_deltas = nullptr);
+               SnapshotCache& snapshots, ProxyObserver& observer,
+               std::shared_ptr<SharedDeltas> shared_deltas = nullptr);
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
@@ -117,7 +118,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void HandleMessage(std::string_view message) override;
   void HandleClose(const Status& reason) override;
   void DiscardReplies();
-  // Returns false, without an effect, if the reply needs deltas that another loop has yet to receive.
+  // Returns false, without an effect, if the reply needs deltas that another loop has yet to
+  // receive.
   bool HandleReply(std::string_view message);
   void HandleWaitingReplies();
   // Prepends the deltas that the manager has sent to other loops. `update` then refers to `buffer`.

@@ -51,7 +51,8 @@ void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
     // An abort at the manager would release locks on which the client relies until its next error.
     for (const Participant& participant : attempt_.participants) {
       participant.client->SendDecision(
-          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()}, /*is_urgent=*/true);
+          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()},
+          /*is_urgent=*/true);
     }
   }
   early_prepare_timer_->Start(kEarlyPrepareTimeout);

@@ -68,10 +68,9 @@ struct IsolatedLoops {
 
 TEST(SharedDeltasTest, LoopReconnectsIfAnotherDoesNotPassDeltasOn) {
   SimulatedCluster cluster;
-  SimulatedNode& node =
-      cluster.simulation.AddNode(GetCoordinatorId(2), [](NodeEnvironment& environment) {
-        return std::make_unique<IsolatedLoops>(environment);
-      });
+  SimulatedNode& node = cluster.simulation.AddNode(
+      GetCoordinatorId(2),
+      [](NodeEnvironment& environment) { return std::make_unique<IsolatedLoops>(environment); });
   CHECK_OK(node.Start());
   for (size_t index = 0; index < 10; ++index) {
     auto begin = node.Get<IsolatedLoops>()->services[index % 2].Begin();
