@@ -21,8 +21,9 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-// After this long, the loop that should pass on a delta has stalled or lost its link.
-constexpr Duration kSharedDeltaTimeout = 300ms;
+// After this long, the loop that should pass on a delta has stalled or lost its link. It exceeds a
+// change of route, and is below the expiry of a silent session.
+constexpr Duration kSharedDeltaTimeout = 1s;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
