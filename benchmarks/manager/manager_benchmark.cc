@@ -45,7 +45,7 @@ struct Options {
 class NodeStub {
  public:
   NodeStub(const cli::SharedConfig& config, NodeId node_id)
-      : policy_(config, node_id, [](const Status& reason) { CHECK_OK(reason); }),
+      : policy_(config, node_id, [](const Status& reason) { Panic(reason.ToString()); }),
         node_loop_(config, policy_, BuildCredentials(config, node_id, /*is_relay=*/false)),
         relay_loop_(config, policy_, BuildCredentials(config, node_id, /*is_relay=*/true)),
         relay_(relay_loop_.routing_environment),
