@@ -82,11 +82,8 @@ void CoordinatorLink::HandleClose(const Status&) {
 
 void CoordinatorLink::SendReply(const protocol::Reply& reply) {
   const auto* response = std::get_if<protocol::Response>(&reply);
-  if (response == nullptr || !response->IsLarge()) [[likely]] {
-    constexpr std::chrono::milliseconds kCopyNoticeWait{3};
-    const bool precedes_copy_notice = response != nullptr && response->vote_index != 0;
-    return precedes_copy_notice ? link_->SendWithin(reply, kCopyNoticeWait) : link_->Send(reply);
-  }
+  if (response == nullptr || !response->IsLarge()) [[likely]]
+    return link_->Send(reply);
   // The queue's memory is not that of the request that happens to be running.
   const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
   large_responses_.AddResponse(*response);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <string>
 #include <string_view>
@@ -37,8 +36,6 @@ class LinkStream {
   virtual void SetHandler(ByteStreamHandler& handler) = 0;
   // Appends `bytes` to the output queue, which is written in TurnPhase::kOutput.
   virtual void Write(std::string_view bytes) = 0;
-  // As in Link.
-  virtual void SetMaxSendDelay(std::chrono::milliseconds /*delay*/) {}
   // The number of written bytes that the stream still holds.
   virtual size_t GetQueuedSize() const = 0;
   // Whether the peer's host has yet to acknowledge written bytes. If the stream is closed

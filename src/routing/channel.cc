@@ -47,8 +47,6 @@ Channel::Channel(RoutingNetwork& network, uint64_t id, NodeId peer)
       delays_acknowledgements_(IsSparseChannel(network.environment_, peer)),
       send_call_(network.environment_.loop, TurnPhase::kOutput, [this] { SendSegments(); }) {
   network_.Register(id, *this);
-  if (delays_acknowledgements_ && network.environment_.get_topology()->HasManyCoordinatorHosts())
-    send_timer_ = network.environment_.loop.CreateTimer([this] { send_call_.Schedule(); });
 }
 
 Channel::~Channel() {
@@ -123,14 +121,8 @@ std::optional<NodeId> Channel::GetForwarder() const {
 }
 
 void Channel::Write(std::string_view bytes) {
-  const bool may_wait = max_send_delay_ > 0s && send_timer_ != nullptr &&
-                        (send_deadline_ || !window_.HasUnsentBytes());
   window_.Append(bytes);
-  if (!may_wait) return send_call_.Schedule();
-  const TimePoint deadline = network_.environment_.loop.GetTime() + max_send_delay_;
-  if (send_deadline_ && *send_deadline_ <= deadline) return;
-  send_deadline_ = deadline;
-  send_timer_->Start(max_send_delay_);
+  send_call_.Schedule();
 }
 
 void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
@@ -147,7 +139,7 @@ void Channel::HandleSegment(const Segment& segment) {
   const std::optional<std::string_view> bytes = window_.Receive(segment);
   if (!bytes) return ReportClose("segment outside the window");
   window_sizer_.RecordInput(window_, network_.environment_.loop);
-  if (!send_deadline_ || window_.MustAcknowledge()) send_call_.Schedule();
+  send_call_.Schedule();
   if (!bytes->empty()) handler_->HandleInput(*bytes);
 }
 
@@ -359,7 +351,6 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
 }
 
 void Channel::SendSegments() {
-  if (std::exchange(send_deadline_, std::nullopt)) send_timer_->Cancel();
   if (!circuit_) return;
   const size_t size =
       std::min<uint64_t>(window_sizer_.GetSize(window_),

@@ -38,7 +38,6 @@ class Channel final : public LinkStream, private CircuitHandler {
 
   void SetHandler(ByteStreamHandler& handler) override { handler_ = &handler; }
   void Write(std::string_view bytes) override;
-  void SetMaxSendDelay(std::chrono::milliseconds delay) override { max_send_delay_ = delay; }
   size_t GetQueuedSize() const override { return window_.GetUnacknowledgedSize(); }
   std::string GetPeerAddress() const override { return peer_.GetName(); }
 
@@ -93,9 +92,6 @@ class Channel final : public LinkStream, private CircuitHandler {
   SlidingWindow window_;
   WindowSizer window_sizer_;
   DeferredCall send_call_;
-  Duration max_send_delay_{};
-  std::unique_ptr<Timer> send_timer_;       // Null if this channel delays no output.
-  std::optional<TimePoint> send_deadline_;  // Set while send_timer_ runs.
 
   uint64_t generation_ = 0;
   Route route_;

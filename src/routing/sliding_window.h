@@ -29,7 +29,6 @@ class SlidingWindow {
   // Makes TakeSegment() acknowledge at least `size` bytes of input, even if there is no output.
   void RequestAcknowledgement(uint64_t size) { must_acknowledge_ |= size > reported_size_; }
 
-  bool MustAcknowledge() const { return must_acknowledge_; }
   bool HasUnsentBytes() const { return sent_size_ < output_offset_ + output_.size(); }
   uint64_t GetSentSize() const { return sent_size_; }
   uint64_t GetAcknowledgedSize() const { return acknowledged_size_; }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -58,9 +57,6 @@ class Link {
   // Queues a copy of `message`; the queue is written once per turn. Valid before the connection is
   // established, and ignored after it has closed. Requires: size <= kMaxLinkMessageSize.
   virtual void SendBytes(std::string_view message) = 0;
-  // Messages that are sent from now on may wait this long to share a packet with later ones. They
-  // do so only between a coordinator and a data node of a large cluster.
-  virtual void SetMaxSendDelay(std::chrono::milliseconds /*delay*/) {}
   // The bytes that a message sent now would wait behind on this node.
   virtual size_t GetQueuedSize() const { return 0; }
   // The bytes that have arrived of an incomplete message.
@@ -74,13 +70,6 @@ class Link {
     Encoder(encoding_buffer_).Write(message);
     SendBytes(encoding_buffer_);
     if (encoding_buffer_.capacity() > kMaxRetainedCapacity) std::string().swap(encoding_buffer_);
-  }
-
-  template <typename Message>
-  void SendWithin(const Message& message, std::chrono::milliseconds max_delay) {
-    SetMaxSendDelay(max_delay);
-    Send(message);
-    SetMaxSendDelay({});
   }
 
  private:

@@ -25,9 +25,6 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   void HandleInterval();
 
   void SendBytes(std::string_view message) override;
-  void SetMaxSendDelay(std::chrono::milliseconds delay) override {
-    if (stream_ != nullptr) stream_->SetMaxSendDelay(delay);
-  }
   size_t GetQueuedSize() const override {
     return stream_ == nullptr ? 0 : stream_->GetQueuedSize() + early_output_.size();
   }

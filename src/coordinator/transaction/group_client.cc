@@ -15,7 +15,6 @@ constexpr Duration kMaxReconnectDelay = 250ms;
 // another, and a silent link has already taken 2 s to close.
 constexpr Duration kNewPrimaryTimeout = 1s;
 constexpr Duration kReconnectTimeout = 250ms;
-constexpr auto kMaxDecisionDelay = 20ms;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 
@@ -71,16 +70,16 @@ bool GroupClient::IsUnreachable() const {
          environment_.loop.GetTime() >= unreachable_time_;
 }
 
-void GroupClient::Send(const data_protocol::Request& request, std::chrono::milliseconds max_delay) {
+void GroupClient::Send(const data_protocol::Request& request) {
   if (!is_open_) return;
   if (std::exchange(sent_history_id_, history_.history_id) != history_.history_id) {
     link_->Send(data_protocol::Request(data_protocol::SetHistory{history_}));
   }
-  max_delay == 0s ? link_->Send(request) : link_->SendWithin(request, max_delay);
+  link_->Send(request);
 }
 
-void GroupClient::SendDecision(const data_protocol::Decide& decision, bool is_urgent) {
-  if (is_open_) return Send(decision, is_urgent ? 0ms : kMaxDecisionDelay);
+void GroupClient::SendDecision(const data_protocol::Decide& decision) {
+  if (is_open_) return Send(decision);
   // A ReleaseRows could be dropped before the reservation exists.
   queued_decisions_.emplace_back(decision).reserves_rows = false;
 }

@@ -93,9 +93,9 @@ class GroupClient final : private LinkHandler {
   }
 
   // Dropped unless the link is open.
-  void Send(const data_protocol::Request& request, std::chrono::milliseconds max_delay = {});
+  void Send(const data_protocol::Request& request);
   // Kept for the next link if none is open. If it is lost, the primary asks the manager.
-  void SendDecision(const data_protocol::Decide& decision, bool is_urgent);
+  void SendDecision(const data_protocol::Decide& decision);
   // Sends `code` ahead of an Execute, unless the link has carried it.
   void DefineFragment(const FragmentCode& code);
 

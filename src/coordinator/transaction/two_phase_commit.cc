@@ -51,8 +51,7 @@ void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
     // An abort at the manager would release locks on which the client relies until its next error.
     for (const Participant& participant : attempt_.participants) {
       participant.client->SendDecision(
-          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()},
-          /*is_urgent=*/true);
+          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()});
     }
   }
   early_prepare_timer_->Start(kEarlyPrepareTimeout);
@@ -211,10 +210,7 @@ void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
     decision.is_version_exact = finish_version.has_value();
   }
   for (const Participant& participant : attempt_.participants) {
-    // Only a whole transaction learns whether its rows are contended.
-    const bool is_urgent =
-        !decision.is_committed || !attempt_.snapshot.IsWhole() || participant.contention;
-    participant.client->SendDecision(decision, is_urgent);
+    participant.client->SendDecision(decision);
     if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;
     if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
   }

@@ -12,7 +12,6 @@ class NodeNetwork::ObservedLink final : public Link {
     link_->SendBytes(message);
     owner_.network_.ObserveMessage({owner_.environment_.node_id, GetPeer(), service_, message});
   }
-  void SetMaxSendDelay(std::chrono::milliseconds delay) override { link_->SetMaxSendDelay(delay); }
   size_t GetQueuedSize() const override { return link_->GetQueuedSize(); }
   size_t GetPartialInputSize() const override { return link_->GetPartialInputSize(); }
   NodeId GetPeer() const override { return link_->GetPeer(); }

@@ -418,27 +418,6 @@ TEST_F(LargeClusterTest, SparseMessagesCarryTheAcknowledgements) {
   EXPECT_LE(packet_count, kMessageCount + 4);
 }
 
-TEST_F(LargeClusterTest, DelayedMessageLeavesAtTheEarliestDeadline) {
-  const auto send_within = [&](std::chrono::milliseconds max_delay) {
-    connector->link->SendWithin(std::pair(connector->sent_count++, std::string()), max_delay);
-  };
-  const auto count_messages_after = [&](Duration duration) {
-    simulation.RunFor(duration);
-    return acceptor->received_count;
-  };
-  simulation.RunFor(10ms);  // Each tick of the channel also sends all output.
-  send_within(20ms);
-  EXPECT_EQ(count_messages_after(15ms), 0);
-  send_within(20ms);
-  EXPECT_EQ(count_messages_after(10ms), 2);
-  send_within(20ms);
-  send_within(3ms);
-  EXPECT_EQ(count_messages_after(8ms), 4);
-  send_within(20ms);
-  connector->Send();
-  EXPECT_EQ(count_messages_after(5ms), 6);
-}
-
 TEST_F(LargeClusterTest, LinkSurvivesAPartition) {
   simulation.Partition(coordinator, member);
   connector->Send();
