@@ -139,8 +139,8 @@ class Host:
         output_file = self.log_directory / f"{step}.{options.host}.partial"
         output_file.touch()
         try:
-            self.run_snapshard(
-                *("bench", "wallet", "--quiet", *options.bench_options.split()),
+            summary = self.run_snapshard(
+                *("bench", "wallet", "--quiet", "--json", *options.bench_options.split()),
                 *([f"--rate={rate}"] if rate else []),
                 url=url,
                 accounts=options.accounts,
@@ -152,14 +152,15 @@ class Host:
                 report="repeat" if index == 0 else "none",
                 output=output_file,
             )
+            self.publish_file(f"{step}.{options.host}.summary", summary.encode())
         except SystemExit as error:  # The other hosts wait for this one in the next step.
             print(error)
         output_file.rename(output_file.with_suffix(".result"))
 
     def measure_step(self, step: str) -> None:
-        def download_client_files(suffix: str) -> dict[str, bytes]:
+        def download_client_files(suffix: str, timeout_s: int = SKEW_TIMEOUT_S) -> dict[str, bytes]:
             hosts_by_name = {f"{step}.{host}.{suffix}": host for host in self.client_hosts}
-            return self.download_files(hosts_by_name, SKEW_TIMEOUT_S)
+            return self.download_files(hosts_by_name, timeout_s)
 
         step_directory = self.options.output_dir / step
         step_directory.mkdir(parents=True)
@@ -178,6 +179,11 @@ class Host:
             role = self.nodes_by_host[name.removesuffix(".samples")][0]["role"]
             hosts.append((role, [json.loads(line) for line in content.split(b"\n")[:-1]]))
         result["hosts"] = summarize_hosts(hosts, start_time + WARMUP_S, end_time)
+        result["clients"] = {
+            name: json.loads(summary)["types"]["transfer"]
+            for name, summary in download_client_files("summary", 0).items()
+            if summary
+        }
         (self.options.output_dir / f"{step}.json").write_text(json.dumps(result))
         print(f"{step}: {len(result_files)} of {len(self.client_hosts)} clients", end=", ")
         print(format_result(result), flush=True)
