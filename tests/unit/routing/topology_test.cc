@@ -30,6 +30,8 @@ TEST(TopologyTest, ManagerUsesItsRelayOnlyWithManyCoordinators) {
   };
   EXPECT_EQ(list_relays(32), std::vector{GetCoordinator(0)});
   EXPECT_EQ(list_relays(33), (std::vector{GetCoordinator(0), manager}));
+  EXPECT_EQ(BuildTopologyWithHostPerNode(33).GetRoutes(manager, {NodeRole::kManager, 0, 1}),
+            std::vector{Route{RouteKind::kDirect}});
 }
 
 TEST(TopologyTest, CrashInALargeClusterProbesFewHosts) {
