@@ -10,6 +10,7 @@ directory over HTTP, read-only and without authentication, so use a private netw
 import argparse
 import contextlib
 import functools
+import http.client
 import http.server
 import json
 import os
@@ -94,7 +95,7 @@ class HourHost(Host):
                 host_sample = {"time": round(time.time()), **read_host_counters()}
                 node_samples = {}
                 for node in nodes:
-                    with contextlib.suppress(OSError):
+                    with contextlib.suppress(OSError, http.client.HTTPException):
                         node_samples[node["name"]] = read_node_sample(node)
                 print(json.dumps({**host_sample, "nodes": node_samples}), file=output)
 
