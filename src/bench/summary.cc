@@ -230,6 +230,26 @@ json::array ConvertSeries(const RunResult& result) {
   return series;
 }
 
+// Merges the transfers of the `minute_count` measured minutes that end with `last_minute`, from 1.
+json::object ConvertWindow(const RunResult& result, size_t last_minute, size_t minute_count) {
+  Histogram latency_us;
+  const size_t end = result.scenario.warmup_s + 60 * last_minute;
+  for (size_t second = end - 60 * std::min(minute_count, last_minute);
+       second < std::min(end, result.series.size()); ++second) {
+    latency_us.Merge(result.series[second].transfer_latency_us);
+  }
+  return ConvertLatency(latency_us);
+}
+
+json::array ConvertMinutes(const RunResult& result) {
+  json::array minutes;
+  for (size_t minute = 1; minute <= result.scenario.duration_s / 60; ++minute) {
+    minutes.push_back({{"transfer_latency_ms", ConvertWindow(result, minute, 1)},
+                       {"five_minute_transfer_latency_ms", ConvertWindow(result, minute, 5)}});
+  }
+  return minutes;
+}
+
 }  // namespace
 
 std::string FormatProgress(const RunResult& result) {
@@ -293,6 +313,7 @@ std::string FormatJson(const RunResult& result) {
   object["unsettled_outcomes"] = CountUnsettled(verification);
   object["checks"] = ConvertChecks(verification);
   object["series"] = ConvertSeries(result);
+  object["minutes"] = ConvertMinutes(result);
   return json::serialize(object);
 }
 

@@ -3,11 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <boost/json.hpp>
 #include <cmath>
 #include <map>
 #include <set>
 
 #include "bench/results.h"
+#include "bench/summary.h"
 
 namespace snapshard::bench {
 namespace {
@@ -144,6 +146,20 @@ TEST(RunResultTest, ThroughputExcludesWarmUpAndDrainButLatencyIncludesDrain) {
   EXPECT_EQ(result.series.size(), 4);
   EXPECT_EQ(result.measurements.SumMix().commit_count, 2);
   EXPECT_EQ(result.measurements.SumMix().latency_us.GetMaximum(), 30);
+}
+
+TEST(RunResultTest, MinutesMergeTheirMeasuredSeconds) {
+  RunResult result{.scenario = {.warmup_s = 60, .duration_s = 6 * 60 + 30}};
+  for (uint64_t index = 0; index < 7 * 60 + 30; ++index) {
+    Measurements second;
+    second.Get(TransactionType::kTransfer).latency_us.Record(10'000 - index / 60 * 1000);
+    result.AppendSecond(second);
+  }
+  const boost::json::value minutes = boost::json::parse(FormatJson(result)).at("minutes");
+  ASSERT_EQ(minutes.as_array().size(), 6);
+  EXPECT_EQ(minutes.at_pointer("/0/five_minute_transfer_latency_ms/max"), 9.0);
+  EXPECT_EQ(minutes.at_pointer("/5/transfer_latency_ms/max"), 4.0);
+  EXPECT_EQ(minutes.at_pointer("/5/five_minute_transfer_latency_ms/max"), 8.0);
 }
 
 }  // namespace
