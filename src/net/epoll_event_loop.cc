@@ -51,11 +51,7 @@ void WatchedSocket::WatchEvents(uint32_t events) {
   watched_events_ = events;
 }
 
-Duration GetThreadWorkTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec) - polling_time;
-}
+Duration GetThreadWorkTime() { return GetThreadCpuTime() - polling_time; }
 
 std::unique_ptr<SystemEventLoop> SystemEventLoop::Create(const EventLoopOptions& options) {
   return std::make_unique<EpollEventLoop>(options);

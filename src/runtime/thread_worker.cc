@@ -6,7 +6,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <ctime>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -31,9 +33,9 @@ struct SchedulingAttributes {
   uint64_t period_ns = 0;
 };
 
-// Leaves this thread 1.5% of a contended core, so its work still advances under full load. The
-// short time slice, which Linux honors since 6.12, lets a thread that wakes preempt it at once.
-// journal/scan-priority.md has the alternatives.
+// Leaves this thread 1.5% of a core beside one busy thread. The short time slice, which Linux
+// honors since 6.12, lets a thread that wakes preempt it at once. journal/scan-priority.md has the
+// alternatives.
 void LowerThreadPriority() {
   const SchedulingAttributes attributes{.nice_value = 19, .runtime_ns = 100'000};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
@@ -119,11 +121,70 @@ class ThreadWorker final : public Worker {
   std::deque<Item> pending_items_;
 };
 
+// Runs jobs at a low priority, unless they have had less than a tenth of a core. An unprivileged
+// thread cannot regain its priority, so a separate thread makes up the deficit.
+class LowPriorityWorker final : public Worker {
+ public:
+  LowPriorityWorker(EventLoop& loop, const WorkerOptions& options)
+      : loop_(loop),
+        keeps_order_(options.thread_count == 1),
+        low_priority_worker_(loop, options),
+        normal_priority_worker_(loop, {.name = options.name}) {}
+
+  void Submit(Function<void()> job, Function<void()> completion) override {
+    UpdateDeficit();
+    if (job_count_++ == 0 || !keeps_order_)
+      selected_worker_ = deficit_ > Duration() ? &normal_priority_worker_ : &low_priority_worker_;
+    selected_worker_->Submit(
+        [this, job = std::move(job)]() mutable {
+          const Duration start_cpu_time = GetThreadCpuTime();
+          job();
+          uncounted_cpu_time_ += (GetThreadCpuTime() - start_cpu_time).count();
+        },
+        [this, completion = std::move(completion)]() mutable {
+          UpdateDeficit();
+          --job_count_;
+          completion();
+        });
+  }
+
+ private:
+  static constexpr int kInverseMinShare = 10;
+  // Jobs that had enough CPU time keep their low priority through half a second of starvation.
+  static constexpr Duration kMinDeficit = std::chrono::milliseconds(-50);
+  static constexpr Duration kMaxDeficit = std::chrono::seconds(1);
+
+  void UpdateDeficit() {
+    const TimePoint now = loop_.GetTime();
+    if (job_count_ > 0) deficit_ += (now - update_time_) / kInverseMinShare;
+    update_time_ = now;
+    deficit_ -= Duration(uncounted_cpu_time_.exchange(0));
+    deficit_ = std::clamp(deficit_, kMinDeficit, kMaxDeficit);
+  }
+
+  EventLoop& loop_;
+  const bool keeps_order_;
+  size_t job_count_ = 0;  // Submitted and not completed.
+  Duration deficit_ = kMinDeficit;
+  TimePoint update_time_;
+  std::atomic<Duration::rep> uncounted_cpu_time_ = 0;
+  ThreadWorker low_priority_worker_;
+  ThreadWorker normal_priority_worker_;
+  ThreadWorker* selected_worker_ = nullptr;
+};
+
 }  // namespace
 
 void SetThreadName(const std::string& name) { prctl(PR_SET_NAME, name.c_str()); }
 
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 std::unique_ptr<Worker> CreateThreadWorker(EventLoop& loop, const WorkerOptions& options) {
+  if (options.is_low_priority) return std::make_unique<LowPriorityWorker>(loop, options);
   return std::make_unique<ThreadWorker>(loop, options);
 }
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <csignal>
@@ -96,6 +97,47 @@ TEST_F(EventLoopTest, LoopDoesNotWaitForDescheduledWorkerThread) {
     ASSERT_TRUE(RunUntil([&] { return completion_count == 4; }));
   }
   std::signal(SIGUSR1, previous_handler);
+}
+
+// A job that sleeps gets as little CPU time as one on an overloaded machine.
+TEST_F(EventLoopTest, StarvedLowPriorityWorkerUsesNormalPriorityUntilItHasItsShare) {
+  const auto worker = loop->CreateWorker({.name = "test", .is_low_priority = true});
+  std::vector<std::pair<pthread_t, int>> threads;  // Each job's, with its nice value.
+  const auto run_job = [&](auto job) {
+    bool is_complete = false;
+    worker->Submit(
+        [&] {
+          job();
+          threads.emplace_back(pthread_self(), getpriority(PRIO_PROCESS, 0));
+        },
+        [&] { is_complete = true; });
+    EXPECT_TRUE(RunUntil([&] { return is_complete; }));
+  };
+  const auto compute = [] {
+    for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 1000; std::clock() < end;) {
+    }
+  };
+  run_job([] { std::this_thread::sleep_for(milliseconds(600)); });
+  EXPECT_EQ(threads[0].second, 19);
+  run_job(compute);
+  EXPECT_NE(threads[1].first, threads[0].first);
+  EXPECT_EQ(threads[1].second, getpriority(PRIO_PROCESS, 0));
+  while (threads.back() != threads[0] && threads.size() < 2000) run_job(compute);
+  EXPECT_EQ(threads.back(), threads[0]);
+}
+
+TEST_F(EventLoopTest, StarvedLowPriorityWorkerKeepsSubmissionOrder) {
+  const auto worker = loop->CreateWorker({.name = "test", .is_low_priority = true});
+  std::atomic<bool> is_blocked = true;
+  std::vector<int> completed;
+  worker->Submit([&] { is_blocked.wait(true); }, [&] { completed.push_back(0); });
+  RunFor(milliseconds(550));
+  worker->Submit([] {}, [&] { completed.push_back(1); });
+  RunFor(milliseconds(20));
+  is_blocked = false;
+  is_blocked.notify_one();
+  ASSERT_TRUE(RunUntil([&] { return completed.size() == 2; }));
+  EXPECT_THAT(completed, ElementsAre(0, 1));
 }
 
 TEST_F(EventLoopTest, DestroyedWorkerCallsNoFurtherCompletion) {
