@@ -39,6 +39,18 @@ Nodes get a process group of their own but stay in the launcher's session, and s
 That equalled `SCHED_IDLE` side by side, and leaves a scan five times its share of a saturated core (1.5% against 0.3%). The share matters
 beyond the scan: a preempted scan can hold the lock of a cache page, for which write-back or a transaction then waits.
 
+## A minimum share
+
+A report once did not finish within 300 s at a load average of 130. A thread cannot lower its nice value without a privilege, so each low-priority worker now has a
+second pool with one normal thread. The next jobs go there while the worker has had less than a tenth of a core. Times in s on 2 cores with 8 busy processes, for 2 million accounts:
+
+| | Without those processes | 904e18fb | With the minimum share |
+|---|--:|---|---|
+| Totals by region, three times in a row | 0.05 to 0.11 | 14.5, 14.6, 15.0 | 5.8, 0.64, 0.65 |
+| `count(DISTINCT)` | 0.43, 0.75 | Over 30 | 4.9 |
+
+The first report is slow because a job that has been submitted at the low priority stays there until it yields.
+
 ## What remains
 
 - A report on every core still adds about 1.4 ms to the median and 8 ms to the p99. The cause of that rest was not found.

@@ -1,9 +1,9 @@
 #include "bench/workload.h"
 
+#include <boost/json.hpp>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <boost/json.hpp>
 #include <cmath>
 #include <map>
 #include <set>
