@@ -92,12 +92,12 @@ class HourHost(Host):
         with (self.log_directory / f"{self.options.host}.samples").open("a", buffering=1) as output:
             while True:
                 time.sleep(-time.time() % SAMPLE_INTERVAL_S)
-                host_sample = {"time": round(time.time()), **read_host_counters()}
+                host_sample = read_host_counters() | {"time": round(time.time())}
                 node_samples = {}
                 for node in nodes:
                     with contextlib.suppress(OSError, http.client.HTTPException):
                         node_samples[node["name"]] = read_node_sample(node)
-                print(json.dumps({**host_sample, "nodes": node_samples}), file=output)
+                print(json.dumps(dict(host_sample, nodes=node_samples)), file=output)
 
     def run_load(self, start_time: int) -> None:
         options = self.options
