@@ -291,6 +291,18 @@ void LockTable::TransferLastLock(LockOwner& source, LockOwner& target) {
 
 void LockTable::AppendToChains(LockOwner& owner) { MoveHolders(owner, ++last_chain_position_); }
 
+bool LockTable::HasLongQueue(const LockOwner& owner) {
+  constexpr size_t kMaxExaminedLockCount = 8;
+  constexpr int kMinWaiterCount = 3;
+  const size_t lock_count = owner.acquisitions.GetSize();
+  for (size_t index = lock_count - std::min(lock_count, kMaxExaminedLockCount); index < lock_count; ++index) {
+    const auto& waiters = owner.acquisitions[index].lock->waiters;
+    auto waiter = waiters.begin();
+    if (std::ranges::advance(waiter, kMinWaiterCount, waiters.end()) == 0) return true;
+  }
+  return false;
+}
+
 void LockTable::PrioritizeOwner(LockRequest& request) {
   if (request.owner->has_priority) return;  // It keeps its position among those with priority.
   const bool is_waiting = request.is_linked();

@@ -176,6 +176,10 @@ class LockTable {
   // null.
   const LockOwner* FindPrecedingChainMember(std::string_view key, const LockOwner& owner) const;
 
+  // Whether several requests wait for one of the latest locks of `owner`. The time for which it
+  // holds that lock then bounds their throughput.
+  static bool HasLongQueue(const LockOwner& owner);
+
   // Moves `request`, if it waits, and the later requests of its owner to the head of their queues.
   static void PrioritizeOwner(LockRequest& request);
 

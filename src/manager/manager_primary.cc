@@ -246,6 +246,7 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   failure_detector_.RecordSessionActivity(connection.session_id);
   failure_detector_.RecordUnreachableRoutes(connection.session_id,
                                             std::move(submit.unreachable_routes));
+  if (submit.is_urgent) log_.ExpediteBatch();
   // The reply needs only the batch's name.
   Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
   Batch batch = std::exchange(submit.batch, std::move(name));

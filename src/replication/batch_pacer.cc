@@ -11,6 +11,11 @@ constexpr int kDecreaseDivisor = 8;
 
 }  // namespace
 
+void BatchPacer::HandleBatchStart() {
+  has_outstanding_batch_ = true;
+  is_next_batch_urgent_ = false;
+}
+
 void BatchPacer::HandleCommit(bool has_waiting_entries) {
   if (!std::exchange(has_outstanding_batch_, false)) return;
   interval_ +=

@@ -15,16 +15,19 @@ class BatchPacer {
   // A `max_interval` of zero disables pacing.
   explicit BatchPacer(Duration max_interval) : max_interval_(max_interval) {}
 
-  void HandleBatchStart() { has_outstanding_batch_ = true; }
+  // The next batch has an entry for which many clients wait, so it starts without an interval.
+  void ExpediteBatch() { is_next_batch_urgent_ = true; }
+  void HandleBatchStart();
   // All batches are committed. Further calls have no effect until the next batch has started.
   void HandleCommit(bool has_waiting_entries);
   // The minimum time between the starts of two batches.
-  Duration GetInterval() const { return interval_; }
+  Duration GetInterval() const { return is_next_batch_urgent_ ? Duration::zero() : interval_; }
 
  private:
   Duration max_interval_;
   Duration interval_{};
   bool has_outstanding_batch_ = false;
+  bool is_next_batch_urgent_ = false;
 };
 
 }  // namespace snapshard::replication

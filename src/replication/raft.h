@@ -124,6 +124,7 @@ class Raft {
 
   // Requires: IsPrimary().
   LogIndex Propose(std::string payload);
+  void ExpediteBatch() { batch_pacer_.ExpediteBatch(); }
   // Hands over to `target`, or to the most current standby, if that is possible within a timeout.
   void TransferPrimary(std::optional<MemberIndex> target);
   // As in ReplicatedLog.

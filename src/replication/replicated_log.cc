@@ -56,6 +56,7 @@ class GroupMember final : public ReplicatedLog,
               ReplicatedStateMachine& state_machine, OpenedLog opened, LogIndex durable_index);
 
   LogIndex Propose(std::string payload) override;
+  void ExpediteBatch() override { raft_.ExpediteBatch(); }
   MemberState GetState() const override;
   bool AreAllStandbysAvailable() const override { return raft_.AreAllStandbysAvailable(); }
   LogIndex GetSynchronousIndex() const override {

@@ -156,6 +156,8 @@ class ReplicatedLog {
   // is unknown. The entries of one turn share a message and a flush.
   // Requires: GetState() == kPrimary, and 0 < payload.size() <= kMaxLogEntrySize.
   virtual LogIndex Propose(std::string payload) = 0;
+  // Exempts the next batch from `max_batch_interval`. Only latency depends on it.
+  virtual void ExpediteBatch() = 0;
 
   // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
   virtual MemberState GetState() const = 0;

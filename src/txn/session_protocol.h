@@ -144,8 +144,9 @@ struct SubmitBatch {
   std::vector<TransactionId> outcome_queries;
   std::vector<Route> unreachable_routes;
   std::vector<TransactionId> export_queries;
+  bool is_urgent = false;  // One of its commits releases a row with many waiters.
 
-  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries)
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries, is_urgent)
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.

@@ -156,6 +156,7 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
+  attempt_.is_urgent |= response.has_lock_queue && !attempt_.snapshot.IsWhole();
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);

@@ -167,7 +167,7 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout, bool is_urgent) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
@@ -181,6 +181,7 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock
   std::optional<OutcomeWatches::Watch> watch;
   if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
   batch->request.batch.commits.push_back(std::move(commit));
+  batch->request.is_urgent |= is_urgent;
   RequestBatch();
 
   if ((co_await batch.Wait()).IsOk()) {
