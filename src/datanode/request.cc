@@ -187,7 +187,7 @@ Task<> Request::Run() {
     }
     EndLocking(Status());
     context_.transactions.StartPrepare(*transaction_);
-    if (is_urgent_prepare_) context_.log_writer.ExpediteBatch();
+    if (is_urgent_prepare_) context_.transactions.ExpeditePrepares();
     const bool is_awaited = message_.reports_finish ||
                             transaction_->policy != data_protocol::ContentionPolicy::kUndecided;
     if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {

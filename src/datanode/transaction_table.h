@@ -87,6 +87,8 @@ class TransactionTable final : private GroupStateListener {
   // kPrepared, or the transaction ends. Requires: no locking request is running, and the spill
   // queue is empty.
   void StartPrepare(LocalTransaction& transaction);
+  // Exempts the prepares that have been started from the pacing of batches.
+  void ExpeditePrepares() { log_writer_.ExpediteBatch(); }
 
   // False after a spill, whose rows the withdrawal would discard, and for a prepare that would be
   // costly to repeat.
