@@ -25,4 +25,10 @@ void Attempt::PrioritizeLocks() {
     participant.client->Send(data_protocol::PrioritizeLocks{id});
 }
 
+void Attempt::RequestPolling(EventLoop& loop) const {
+  // Covers a statement with its prepare, or a decision, on one machine.
+  constexpr Duration kPollDuration = std::chrono::milliseconds(2);
+  if (is_urgent) loop.RequestPeerPolling(loop.GetTime() + kPollDuration);
+}
+
 }  // namespace snapshard::coordinator

@@ -94,6 +94,8 @@ struct Attempt {
   // Returns `fatal_status`, after it has set that if the attempt has lost a participant, or if
   // `snapshots` shows that the manager has aborted it or replaced the map of its locks.
   Status CheckAlive(const SnapshotCache& snapshots);
+  // If it is urgent, asks the members of the host to busy-poll during its next step.
+  void RequestPolling(EventLoop& loop) const;
   void PrioritizeLocks();  // As in data_protocol, also for later participants.
   bool HasOutstandingLockingRequest() const {
     return unsent_request_count > 0 ||

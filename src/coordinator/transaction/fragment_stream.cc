@@ -157,6 +157,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
   attempt_.is_urgent |= response.has_lock_queue && !attempt_.snapshot.IsWhole();
+  attempt_.RequestPolling(GetClient().GetLoop());
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);

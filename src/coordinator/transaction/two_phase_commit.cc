@@ -113,6 +113,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
 
 session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* catalog_change) {
   state_ = State::kDeciding;
+  attempt_.RequestPolling(cluster_.loop);
   reservations_.Release();
   session_protocol::Commit request = BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(),
                                                         locks_.GetTableAccesses(), catalog_change);
@@ -201,6 +202,7 @@ void TwoPhaseCommit::AbortAttempt(bool reserves_rows) {
 void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
   state_ = State::kFinished;
   locks_.ReleaseAll();
+  attempt_.RequestPolling(cluster_.loop);
   (decision.is_committed ? commit_counter : abort_counter).Increment();
   decision.transaction_id = attempt_.id;
   decision.version = cluster_.snapshots.GetLatest().GetVersion();
