@@ -121,6 +121,13 @@ Task<> Request::DrainSpills() {
   }
 }
 
+bool Request::IsPrepareUrgent() const {
+  // An early prepare is sent before the response that reports the queue of its last request.
+  return is_urgent_prepare_ ||
+         (is_early_prepare_ && transaction_->policy == data_protocol::ContentionPolicy::kUndecided &&
+          LockTable::HasLongQueue(transaction_->owner));
+}
+
 Status Request::CheckTransaction() const {
   RETURN_IF_ERROR(transaction_->failure);
   if (!is_early_prepare_ || TransactionTable::CanWithdrawPrepare(*transaction_)) return {};
@@ -187,7 +194,7 @@ Task<> Request::Run() {
     }
     EndLocking(Status());
     context_.transactions.StartPrepare(*transaction_);
-    if (is_urgent_prepare_) context_.transactions.ExpeditePrepares();
+    if (IsPrepareUrgent()) context_.transactions.ExpeditePrepares();
     const bool is_awaited = message_.reports_finish ||
                             transaction_->policy != data_protocol::ContentionPolicy::kUndecided;
     if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {

@@ -146,6 +146,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   // Whether the effects of the run so far can be undone.
   bool CanRunAgain() const { return !has_produced_chunk_ && transaction_->spills == nullptr; }
   bool MustDrainSpills() const;
+  bool IsPrepareUrgent() const;
   void EndLocking(const Status& status);
   void LeaveTransaction(const Status& status);
 

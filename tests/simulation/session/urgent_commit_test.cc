@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxBatchInterval = 20ms;
+constexpr Duration kMaxBatchInterval = 24ms;
 
 class UrgentCommitTest : public testing::Test {
  protected:
@@ -17,16 +17,16 @@ class UrgentCommitTest : public testing::Test {
                     "CREATE TABLE entries (id bigint PRIMARY KEY);"
                     "INSERT INTO accounts VALUES (1, 0), (2, 0)");
     while (writers_.size() < 300) writers_.push_back(cluster_.LogIn(GetCoordinatorId(1)));
-    for (int count = 0; count < 4000; ++count) RunBackgroundLoad();
+    for (int count = 0; count < 13000; ++count) RunBackgroundLoad();
   }
 
-  // Advances the time by 1 ms, in which every log gets an entry.
+  // Advances the time by 0.5 ms, in which every log gets an entry.
   void RunBackgroundLoad() {
     SqlClient& writer = *writers_[write_count_++ % writers_.size()];
     EXPECT_EQ(writer.TakeReplies().find("error"), std::string::npos);
     writer.SendQuery(fmt::format(
         "INSERT INTO entries VALUES ({0}0), ({0}1), ({0}2), ({0}3), ({0}4), ({0}5)", write_count_));
-    cluster_.simulation.RunFor(write_count_ < 500 ? 200us : 1ms);
+    cluster_.simulation.RunFor(500us);
   }
 
   void WaitForReplies(SqlClient& client) {
@@ -35,18 +35,20 @@ class UrgentCommitTest : public testing::Test {
     EXPECT_EQ(replies.find("error"), std::string::npos) << replies;
   }
 
-  // Returns the mean duration of the COMMIT of a transfer between two groups.
+  // Returns the mean duration of the COMMIT of a transaction on two groups.
   int64_t MeasureCommitUs(int waiter_count) {
-    constexpr int kTransferCount = 20;
+    constexpr int kTransactionCount = 20;
     Duration total_time{};
-    for (int count = 0; count < kTransferCount; ++count) {
-      holder_->SendQuery("BEGIN ISOLATION LEVEL READ COMMITTED;" + FormatAddition(1, 1));
+    for (int count = 0; count < kTransactionCount; ++count) {
+      holder_->SendQuery("BEGIN ISOLATION LEVEL READ COMMITTED;" + FormatAddition(1, 0));
       WaitForReplies(*holder_);
       for (const auto& waiter : std::span(waiters_).first(waiter_count))
         waiter->SendQuery("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM accounts WHERE id = 1 FOR SHARE");
-      for (int step = 0; step < 5 + count; ++step) RunBackgroundLoad();
-      holder_->SendQuery(FormatAddition(2, -1));
-      WaitForReplies(*holder_);
+      for (int step = 0; step < 100 + 2 * count; ++step) RunBackgroundLoad();
+      for (const int account_id : {1, 2}) {
+        holder_->SendQuery(FormatAddition(account_id, 1));
+        WaitForReplies(*holder_);
+      }
       const Duration start_time = cluster_.simulation.GetTime();
       holder_->SendQuery("COMMIT");
       WaitForReplies(*holder_);
@@ -57,7 +59,7 @@ class UrgentCommitTest : public testing::Test {
         WaitForReplies(*waiter);
       }
     }
-    return total_time / kTransferCount / 1us;
+    return total_time / kTransactionCount / 1us;
   }
 
   SqlCluster cluster_{{.replication = {.max_batch_interval = kMaxBatchInterval}}};
