@@ -20,6 +20,7 @@ class LogWriter {
   void Flush() { propose_call_.Schedule(); }
   // Proposes the queued records now, so that the next one starts another entry.
   void EndEntry();
+  void Expedite() { EndEntry(); log_.Expedite(); }
   LogIndex GetLastIndex() const { return last_index_; }
 
  private:

@@ -61,6 +61,7 @@ void Request::StartPrepare(const data_protocol::Prepare& message) {
               .locking_request_count = message.locking_request_count,
               .prepares = true};
   is_early_prepare_ = message.is_early;
+  is_urgent_ = message.is_urgent;
   fatal_error_ = JoinTransaction(/*link_id=*/0);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
   task_ = Run();
@@ -186,6 +187,7 @@ Task<> Request::Run() {
     }
     EndLocking(Status());
     context_.transactions.StartPrepare(*transaction_);
+    if (is_urgent_) context_.transactions.GetLogWriter().Expedite();
     const bool is_awaited = message_.reports_finish ||
                             transaction_->policy != data_protocol::ContentionPolicy::kUndecided;
     if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {
@@ -285,6 +287,12 @@ void Request::SendResponse(Response response) {
   if (transaction_ != nullptr) {
     response.predecessor_ids = transaction_->predecessor_ids;
     response.timestamp = transaction_->timestamp;
+    auto& acquisitions = transaction_->owner.acquisitions;
+    for (size_t index = 0; index < std::min<size_t>(acquisitions.GetSize(), 8); ++index) {
+      uint32_t count = 0;
+      for ([[maybe_unused]] auto& waiter : acquisitions[index].lock->waiters) if (++count == 16) break;
+      response.waiter_count = std::max(response.waiter_count, count);
+    }
     if (transaction_->lock_request.result >= LockResult::kDeadlock)
       response.conflict_mode = transaction_->lock_request.mode;
   }

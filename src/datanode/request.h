@@ -173,6 +173,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   LocalTransaction* transaction_ = nullptr;
 
   bool is_early_prepare_ = false;
+  bool is_urgent_ = false;
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
   bool is_in_trial_ = false;
   bool has_produced_chunk_ = false;  // Outside a trial.

@@ -41,6 +41,7 @@ class TransactionTable final : private GroupStateListener {
 
   const DataNodeOptions& GetOptions() const { return options_; }
   RecentWriters& GetWriters() { return writers_; }
+  LogWriter& GetLogWriter() { return log_writer_; }
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }

@@ -242,7 +242,7 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   failure_detector_.RecordSessionActivity(connection.session_id);
   failure_detector_.RecordUnreachableRoutes(connection.session_id,
                                             std::move(submit.unreachable_routes));
-  // The reply needs only the batch's name.
+  if (submit.is_urgent) log_.Expedite();
   Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
   Batch batch = std::exchange(submit.batch, std::move(name));
   AddCommand(std::move(batch), {connection.id, std::move(submit)});

@@ -1,4 +1,5 @@
 #include "net/epoll_event_loop.h"
+#include "common/knobs.h"
 
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -160,7 +161,7 @@ void EpollEventLoop::WaitForWork(TimePoint now) {
 }
 
 bool EpollEventLoop::PollForWork(TimePoint start_time) {
-  for (TimePoint now = start_time; polling_policy_.ShouldPoll(now);) {
+  for (TimePoint now = start_time; polling_policy_.ShouldPoll(now) || now < own_polling_deadline;) {
     PollSockets(/*may_sleep=*/false);
     if (!pending_events_.empty() || !posted_callbacks_.IsEmpty() ||
         (!timers_.empty() && timers_.begin()->GetDeadline() <= now) ||

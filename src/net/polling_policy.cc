@@ -1,4 +1,5 @@
 #include "net/polling_policy.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 #include <cstdint>
@@ -28,7 +29,7 @@ bool PollingPolicy::ShouldPoll(TimePoint now) {
     // The count includes the other loops that poll.
     has_spare_cores_ = count_runnable_threads_() <= core_count_ * 3 / 4;
   }
-  return has_spare_cores_;
+  return GetKnob(12) == 1 ? core_count_ > 0 : GetKnob(12) == 2 ? is_manager_process : has_spare_cores_;
 }
 
 }  // namespace snapshard

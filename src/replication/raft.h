@@ -124,6 +124,9 @@ class Raft {
 
   // Requires: IsPrimary().
   LogIndex Propose(std::string payload);
+  void Expedite() { is_urgent_ = true; }
+  bool is_urgent_ = false;
+  Duration urgent_time_{};
   // Hands over to `target`, or to the most current standby, if that is possible within a timeout.
   void TransferPrimary(std::optional<MemberIndex> target);
   // As in ReplicatedLog.

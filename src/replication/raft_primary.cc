@@ -1,4 +1,5 @@
 #include <algorithm>
+#include "common/knobs.h"
 #include <utility>
 
 #include "common/check.h"
@@ -81,6 +82,7 @@ void Raft::ProducePrimaryBatch() {
   }
   if (CanStartFlush()) {
     batch_pacer_.HandleBatchStart();
+    if (std::exchange(is_urgent_, false)) urgent_time_ = now_;
     StartFlush();
   }
   UpdatePlacement();
@@ -99,7 +101,11 @@ void Raft::ResignAsPrimary() {
 
 std::optional<Duration> Raft::GetNextBatchTime() const {
   if (is_flushing_ || written_index_ == log_.GetLast().index) return std::nullopt;
-  if (written_index_ <= commit_index_) return flush_start_time_ + batch_pacer_.GetInterval();
+  if (is_urgent_ && GetKnob(10)) return flush_start_time_;
+  if (written_index_ <= commit_index_) {
+    if (GetKnob(2) || (is_urgent_ && GetKnob(1))) return flush_start_time_;
+    return std::max(flush_start_time_ + std::max(batch_pacer_.GetInterval(), GetKnobTime(11)), urgent_time_ + GetKnobTime(is_manager_process ? 3 : 4));
+  }
   // Pipelined batches are half a round trip apart, which bounds the packets when flushes are fast.
   std::optional<Duration> round_trip_time;
   for (const Peer& peer : peers_) {

@@ -1,4 +1,5 @@
 #include "replication/replicated_log.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 #include <utility>
@@ -56,6 +57,7 @@ class GroupMember final : public ReplicatedLog,
               ReplicatedStateMachine& state_machine, OpenedLog opened, LogIndex durable_index);
 
   LogIndex Propose(std::string payload) override;
+  void Expedite() override { raft_.Expedite(); batch_call_.Schedule(); }
   MemberState GetState() const override;
   bool AreAllStandbysAvailable() const override { return raft_.AreAllStandbysAvailable(); }
   LogIndex GetSynchronousIndex() const override {
@@ -205,6 +207,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
   });
   Listen(Service::kCheckpoint,
          [this](std::unique_ptr<Link> link) { seeding_.Serve(std::move(link)); });
+  is_manager_process = environment.node_id.role == NodeRole::kManager;
   timer_->Start(Duration::zero());
 }
 
@@ -277,6 +280,7 @@ void GroupMember::WriteLog(const LogWrite& write) {
     size_since_flush_request_ += size;
     Step([&] {
       flush_histogram.Record(clock_reading_ - flush_start_time_);
+      AddSample(is_manager_process ? 3 : 4, clock_reading_ - flush_start_time_);
       has_unreported_flush_ = true;
     });
   });

@@ -154,6 +154,7 @@ class ReplicatedLog {
   // is unknown. The entries of one turn share a message and a flush.
   // Requires: GetState() == kPrimary, and 0 < payload.size() <= kMaxLogEntrySize.
   virtual LogIndex Propose(std::string payload) = 0;
+  virtual void Expedite() = 0;
 
   // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().
   virtual MemberState GetState() const = 0;

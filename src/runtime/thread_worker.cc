@@ -1,4 +1,5 @@
 #include "runtime/thread_worker.h"
+#include "common/knobs.h"
 
 #include <sched.h>
 #include <semaphore.h>
@@ -19,6 +20,7 @@
 namespace snapshard {
 namespace {
 
+thread_local bool is_flush_thread = false;
 // The first version of the argument of sched_setattr(2), which glibc does not declare.
 struct SchedulingAttributes {
   uint32_t size = sizeof(SchedulingAttributes);
@@ -71,6 +73,7 @@ class ThreadWorker final : public Worker {
 
   void RunJobs(const WorkerOptions& options) {
     SetThreadName(options.name);
+    is_flush_thread = options.name == "log-flush";
     if (options.is_low_priority) LowerThreadPriority();
     while (std::optional<Item> item = TakeItem()) {
       item->job();
@@ -79,7 +82,12 @@ class ThreadWorker final : public Worker {
   }
 
   std::optional<Item> TakeItem() {
-    while (sem_wait(&semaphore_) != 0) {  // EINTR
+    bool has_item = false;
+    if (is_flush_thread) {
+      const auto end = std::chrono::steady_clock::now() + GetKnobTime(is_manager_process ? 7 : 8);
+      while (std::chrono::steady_clock::now() < end && !(has_item = sem_trywait(&semaphore_) == 0)) std::this_thread::yield();
+    }
+    while (!has_item && sem_wait(&semaphore_) != 0) {  // EINTR
     }
     if (is_stopping_) return std::nullopt;
     const std::lock_guard lock(mutex_);

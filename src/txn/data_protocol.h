@@ -232,7 +232,8 @@ struct Prepare {
   uint32_t locking_request_count = 0;
   // It may be withdrawn. A large transaction is refused, and stays as it is.
   bool is_early = false;
-  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early)
+  bool is_urgent = false;
+  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early, is_urgent)
 };
 
 // Makes the transaction active again after an early Prepare, which has been answered or cancelled,
@@ -352,7 +353,8 @@ struct Response {
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
   OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
-  SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
+  uint32_t waiter_count = 0;
+  SNAPSHARD_FIELDS(waiter_count, request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
                    predecessor_ids, timestamp)
 };

@@ -141,7 +141,8 @@ struct SubmitBatch {
   std::vector<Route> unreachable_routes;
   std::vector<TransactionId> export_queries;
 
-  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries)
+  bool is_urgent = false;
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries, is_urgent)
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.

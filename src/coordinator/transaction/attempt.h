@@ -74,6 +74,8 @@ struct Attempt {
   bool has_overlapping_requests = false;
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
   bool has_sent_final_request = false;
+  bool is_urgent = false;
+  std::optional<TimePoint> grant_time;
   bool has_priority = false;  // Set by PrioritizeLocks().
   Status request_failure;     // Of a locking request whose command has not been rolled back.
   data_protocol::OrderTimestamp timestamp = 0;  // The highest that a group has reported.

@@ -1,4 +1,5 @@
 #include "coordinator/transaction/fragment_stream.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 
@@ -156,6 +157,9 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
+  attempt_.is_urgent |= !attempt_.snapshot.IsWhole() && response.waiter_count >= GetKnob(0);
+  if (response.waiter_count >= 16 && !attempt_.grant_time) attempt_.grant_time = std::chrono::steady_clock::now();
+  if (attempt_.is_urgent) proxy_.RequestPolling();
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
     return Fail(status, /*is_fatal=*/true);

@@ -1,4 +1,5 @@
 #include "coordinator/transaction/manager_proxy.h"
+#include "common/knobs.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -229,6 +230,11 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock
   co_return error;
 }
 
+void ManagerProxy::RequestPolling() const {
+  if (GetKnob(5)) loop_.RequestPeerPolling(loop_.GetTime() + GetKnobTime(5));
+  if (GetKnob(6)) own_polling_deadline = loop_.GetTime() + GetKnobTime(6);
+}
+void ManagerProxy::Expedite() { AddItem(0)->request.is_urgent = true; RequestPolling(); }
 void ManagerProxy::CommitReadOnly(TransactionId transaction_id) {
   AddItem(kItemSize)->request.batch.read_only_commit_ids.push_back(transaction_id);
 }

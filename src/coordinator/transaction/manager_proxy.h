@@ -74,6 +74,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // The abort is 55P03 if a predecessor was undecided for `lock_timeout`, unless that is 0.
   Task<Status> Commit(session_protocol::Commit commit, Duration lock_timeout = {});
   // Rides on the next batch without causing one: nobody waits for this outcome.
+  void RequestPolling() const;
+  void Expedite();
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);
 

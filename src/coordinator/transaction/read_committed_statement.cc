@@ -1,4 +1,5 @@
 #include "coordinator/transaction/read_committed_statement.h"
+#include "common/knobs.h"
 
 #include "common/metrics.h"
 #include "coordinator/transaction/probe_forwarder.h"
@@ -71,6 +72,7 @@ Task<bool> ReadCommittedStatement::WaitAfterDeadlock(AwaitedLock lock) {
 }
 
 void ReadCommittedStatement::RequestConfirmation() {
+  if (GetKnob(9)) return;
   confirmation_status_.reset();
   confirmation_task_ = ReceiveConfirmation();
   confirmation_task_.Start();

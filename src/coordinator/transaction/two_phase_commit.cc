@@ -1,4 +1,5 @@
 #include "coordinator/transaction/two_phase_commit.h"
+#include "common/knobs.h"
 
 #include <algorithm>
 #include <list>
@@ -97,10 +98,18 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
 
   const TimePoint decision_start_time = cluster_.loop.GetTime();
+  if (attempt_.is_urgent) cluster_.proxy.Expedite();
   Status status =
       co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()), context_.lock_timeout);
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
+  if (attempt_.is_urgent) cluster_.proxy.RequestPolling();
+  if (attempt_.grant_time) {
+    AddSample(0, start_time - *attempt_.grant_time);
+    AddSample(1, decision_start_time - start_time);
+    AddSample(2, cluster_.loop.GetTime() - decision_start_time);
+  }
+  if (attempt_.is_urgent) own_polling_deadline = {};
   HandleOutcome(status);
   CO_RETURN_IF_ERROR(status);
   for (const Participant& participant : attempt_.participants) {
@@ -150,7 +159,7 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
     calls.emplace_back(
         *participant.client,
         data_protocol::Prepare{.transaction_id = attempt_.id,
-                               .locking_request_count = participant.locking_request_count},
+                               .locking_request_count = participant.locking_request_count, .is_urgent = attempt_.is_urgent},
         context_);
     return {};
   };
