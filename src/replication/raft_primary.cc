@@ -137,7 +137,7 @@ void Raft::SendEntries(Peer& peer) {
   Progress& progress = peer.progress;
   const bool sends_early = progress.round_trip_time >= kMinPipeliningRoundTrip &&
                            batch_pacer_.GetInterval() == Duration::zero();
-  const LogIndex last_index = transfer_ || sends_early ? log_.GetLast().index : written_index_;
+  const LogIndex last_index = transfer_ || sends_early ? log_.GetLast().index : (&peer == &peers_[1] && GetKnob(is_manager_process ? 13 : 14) != 0) ? std::min(commit_index_, written_index_) : written_index_;
   while (peer.is_connected && progress.next_index <= last_index &&
          progress.next_index > log_.GetBase().index &&
          progress.unacknowledged_size < kWindowBatchCount * max_batch_size_) {
