@@ -295,7 +295,8 @@ bool LockTable::HasLongQueue(const LockOwner& owner) {
   constexpr size_t kMaxExaminedLockCount = 8;
   constexpr int kMinWaiterCount = 3;
   const size_t lock_count = owner.acquisitions.GetSize();
-  for (size_t index = lock_count - std::min(lock_count, kMaxExaminedLockCount); index < lock_count; ++index) {
+  for (size_t index = lock_count - std::min(lock_count, kMaxExaminedLockCount); index < lock_count;
+       ++index) {
     const auto& waiters = owner.acquisitions[index].lock->waiters;
     auto waiter = waiters.begin();
     if (std::ranges::advance(waiter, kMinWaiterCount, waiters.end()) == 0) return true;

@@ -124,7 +124,8 @@ Task<> Request::DrainSpills() {
 bool Request::IsPrepareUrgent() const {
   // An early prepare is sent before the response that reports the queue of its last request.
   return is_urgent_prepare_ ||
-         (is_early_prepare_ && transaction_->policy == data_protocol::ContentionPolicy::kUndecided &&
+         (is_early_prepare_ &&
+          transaction_->policy == data_protocol::ContentionPolicy::kUndecided &&
           LockTable::HasLongQueue(transaction_->owner));
 }
 

@@ -146,9 +146,10 @@ struct SubmitBatch {
   std::vector<Route> unreachable_routes;
   std::vector<TransactionId> export_queries;
   std::string_view encoded_batch;  // After decoding, the part of the input that holds `batch`.
-  bool is_urgent = false;  // One of its commits releases a row with many waiters.
+  bool is_urgent = false;          // One of its commits releases a row with many waiters.
 
-  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries, is_urgent)
+  SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries,
+                   is_urgent)
 
   void DecodeFrom(Decoder& decoder) {
     encoded_batch = decoder.GetRemainingBytes();

@@ -61,7 +61,8 @@ void EarlyPrepares::SendPrepare(const Participant& participant, LatestRequest& l
       *participant.client,
       data_protocol::Prepare{.transaction_id = attempt_.id,
                              .locking_request_count = participant.locking_request_count,
-                             .is_early = true, .is_urgent = attempt_.is_urgent},
+                             .is_early = true,
+                             .is_urgent = attempt_.is_urgent},
       context_);
   early_prepare_counter.Increment();
 }

@@ -184,7 +184,8 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout, bool is_urgent) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout,
+                                  bool is_urgent) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);

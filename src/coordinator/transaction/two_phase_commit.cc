@@ -97,8 +97,8 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
 
   const TimePoint decision_start_time = cluster_.loop.GetTime();
-  Status status =
-      co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()), context_.lock_timeout, attempt_.is_urgent);
+  Status status = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()),
+                                                 context_.lock_timeout, attempt_.is_urgent);
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);
@@ -151,7 +151,8 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
     calls.emplace_back(
         *participant.client,
         data_protocol::Prepare{.transaction_id = attempt_.id,
-                               .locking_request_count = participant.locking_request_count, .is_urgent = attempt_.is_urgent},
+                               .locking_request_count = participant.locking_request_count,
+                               .is_urgent = attempt_.is_urgent},
         context_);
     return {};
   };

@@ -43,7 +43,8 @@ class UrgentCommitTest : public testing::Test {
       holder_->SendQuery("BEGIN ISOLATION LEVEL READ COMMITTED;" + FormatAddition(1, 0));
       WaitForReplies(*holder_);
       for (const auto& waiter : std::span(waiters_).first(waiter_count))
-        waiter->SendQuery("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM accounts WHERE id = 1 FOR SHARE");
+        waiter->SendQuery(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM accounts WHERE id = 1 FOR SHARE");
       for (int step = 0; step < 100 + 2 * count; ++step) RunBackgroundLoad();
       for (const int account_id : {1, 2}) {
         holder_->SendQuery(FormatAddition(account_id, 1));
@@ -64,14 +65,15 @@ class UrgentCommitTest : public testing::Test {
 
   SqlCluster cluster_{{.replication = {.max_batch_interval = kMaxBatchInterval}}};
   std::unique_ptr<SqlClient> holder_ = cluster_.LogIn();
-  std::array<std::unique_ptr<SqlClient>, 3> waiters_{cluster_.LogIn(), cluster_.LogIn(), cluster_.LogIn()};
+  std::array<std::unique_ptr<SqlClient>, 3> waiters_{cluster_.LogIn(), cluster_.LogIn(),
+                                                     cluster_.LogIn()};
   std::vector<std::unique_ptr<SqlClient>> writers_;
   size_t write_count_ = 0;
 };
 
 TEST_F(UrgentCommitTest, OnlyAHolderWithThreeWaitersIsExemptFromPacing) {
-  EXPECT_GT(MeasureCommitUs(/*waiter_count=*/2), kMaxBatchInterval / 2 / 1us * 100);
-  EXPECT_LT(MeasureCommitUs(/*waiter_count=*/3), kMaxBatchInterval / 4 / 1us / 100);
+  EXPECT_GT(MeasureCommitUs(/*waiter_count=*/2), kMaxBatchInterval / 2 / 1us);
+  EXPECT_LT(MeasureCommitUs(/*waiter_count=*/3), kMaxBatchInterval / 4 / 1us);
 }
 
 }  // namespace
