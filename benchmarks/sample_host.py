@@ -15,7 +15,7 @@ from pathlib import Path
 
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 PROBE_INTERVAL_S = 0.01
-BUSIEST_THREAD_COUNT = 5
+BUSIEST_NAME_COUNT = 8
 
 
 def read_host_counters() -> Counter[str]:
@@ -29,14 +29,15 @@ def read_host_counters() -> Counter[str]:
     return counters
 
 
-def read_thread_times() -> Counter[str]:
-    """Returns the clock ticks of each thread, by name and ID."""
-    ticks: Counter[str] = Counter()
+def read_thread_times() -> Counter[tuple[str, str]]:
+    """Returns the clock ticks of each thread, by its name without a number, and its ID."""
+    ticks: Counter[tuple[str, str]] = Counter()
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             for thread in (process / "task").iterdir():
                 name, fields = (thread / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
-                ticks[f"{name}:{thread.name}"] = sum(map(int, fields.split()[11:13]))
+                key = re.sub(r"/.*|-\d+$", "", name), thread.name
+                ticks[key] = sum(map(int, fields.split()[11:13]))
     return ticks
 
 
@@ -71,12 +72,14 @@ def main() -> None:
         stall_ms = measure_longest_stall_ms(second + 1)
         previous_counters, counters = counters, read_host_counters()
         previous_thread_times, thread_times = thread_times, read_thread_times()
-        busiest_threads = (thread_times - previous_thread_times).most_common(BUSIEST_THREAD_COUNT)
+        ticks_by_name: Counter[str] = Counter()
+        for (name, _), ticks in (thread_times - previous_thread_times).items():
+            ticks_by_name[name] += ticks
         sample = {
             "time": second,
             "stall_ms": stall_ms,
             **(counters - previous_counters),
-            "threads": dict(busiest_threads),
+            "threads": dict(ticks_by_name.most_common(BUSIEST_NAME_COUNT)),
             "nodes": [read_metrics(address, arguments.metrics) for address in arguments.addresses],
         }
         print(json.dumps(sample), flush=True)
