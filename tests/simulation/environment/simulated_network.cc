@@ -205,6 +205,7 @@ void SimulatedNetwork::Endpoint::Accept() {
     return ScheduleDelivery(kMaxRetransmissionDelay);
   }
   if (!is_listening || !target->acceptors.contains(service)) return Close();
+  if (host->refused_connectors.contains(peer_host)) return Close();
   incoming_.pop_front();
   target->acceptors[service](target->CreateLink(shared_from_this()));
   ScheduleDelivery(Duration::zero());

@@ -19,6 +19,8 @@ struct Host {
   bool has_power = true;
   // Packets to these hosts are lost, and retransmitted until they pass or the link closes.
   std::set<const Host*> blocked_receivers;
+  // A filter refuses new connections from these hosts.
+  std::set<const Host*> refused_connectors;
   // Added to the delay of each packet that the host sends.
   Duration extra_delay{};
 };
