@@ -31,11 +31,10 @@ constexpr size_t kDirectWindowSize = size_t{4} << 20;
 Counter route_change_counter("node_route_changes_total",
                              "Moves of an outgoing link to another route.");
 
-// The number of these channels is the product of the numbers of event loops and groups.
-bool IsSparseChannel(const RoutingEnvironment& environment, NodeId peer) {
-  const NodeRole role = environment.node_id.role;
-  return role != peer.role && role != NodeRole::kManager && peer.role != NodeRole::kManager &&
-         environment.get_topology()->IsLarge();
+// The number of such channels is the product of the numbers of event loops and groups, and the
+// close of one aborts transactions.
+bool AreCoordinatorAndDataNode(NodeRole left, NodeRole right) {
+  return left != right && left != NodeRole::kManager && right != NodeRole::kManager;
 }
 
 }  // namespace
@@ -44,7 +43,10 @@ Channel::Channel(RoutingNetwork& network, uint64_t id, NodeId peer)
     : network_(network),
       id_(id),
       peer_(peer),
-      delays_acknowledgements_(IsSparseChannel(network.environment_, peer)),
+      carries_transactions_(
+          AreCoordinatorAndDataNode(network.environment_.node_id.role, peer.role)),
+      delays_acknowledgements_(carries_transactions_ &&
+                               network.environment_.get_topology()->IsLarge()),
       send_call_(network.environment_.loop, TurnPhase::kOutput, [this] { SendSegments(); }) {
   network_.Register(id, *this);
 }
@@ -196,14 +198,18 @@ void Channel::HandleProbeFailure(const Probe& probe) {
     if (is_immediate && probe.is_confirmation) return ProbeRouteAfter(kind);
     return StartProbe(probe.route, /*is_confirmation=*/is_immediate);
   }
+  const bool awaits_all_forwarders = carries_transactions_ && generation_ > 0;
   if (kind == RouteKind::kDirect) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or
-    // a firewall can also refuse, so the forwarders get a short time to reach it.
-    if (!allows_forwarding_ || network_.HasForwardingFailed(peer_)) return ReportClose("refused");
+    // a firewall can also refuse, so the forwarders get a short time to reach it. Transactions wait
+    // for every forwarder, up to the link's own timeout: the manager reports a crash to them
+    // anyway.
+    if (!allows_forwarding_ || (!awaits_all_forwarders && network_.HasForwardingFailed(peer_)))
+      return ReportClose("refused");
     if (!refusal_timer_) {
       refusal_timer_ =
           network_.environment_.loop.CreateTimer([this] { ReportForwardingFailure(); });
-      refusal_timer_->Start(kRefusalTimeout);
+      if (!awaits_all_forwarders) refusal_timer_->Start(kRefusalTimeout);
       if (generation_ > 0 && probe.tick_count < kSlowTickLimit) ProbeAllThirdHosts();
     }
     ProbeForwardedRoutes();

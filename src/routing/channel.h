@@ -86,6 +86,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   RoutingNetwork& network_;
   const uint64_t id_;
   const NodeId peer_;
+  const bool carries_transactions_;
   const bool delays_acknowledgements_;
   std::array<StreamSizes, 2> sizes_at_ticks_;  // The latest first.
   ByteStreamHandler* handler_ = nullptr;

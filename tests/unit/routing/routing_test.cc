@@ -435,11 +435,32 @@ TEST_F(LargeClusterTest, CrashClosesTheLinkAtOnce) {
   EXPECT_TRUE(simulation.RunUntil([&] { return !connector->link; }, 30ms));
 }
 
-TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
+TEST_F(LargeClusterTest, LinkSurvivesARefusalIfAllForwardersAreSlow) {
+  for (SimulatedNode& node : simulation.GetNodes()) {
+    if (&node != &coordinator && &node != &member) node.Pause();
+  }
+  coordinator.GetHost().refused_connectors = {&member.GetHost()};
+  member.GetHost().refused_connectors = {&coordinator.GetHost()};
+  simulation.GetNetwork().BreakLinksBetween(coordinator.GetHost(), member.GetHost());
+  connector->Send();
+  simulation.RunFor(900ms);
+  for (SimulatedNode& node : simulation.GetNodes()) node.Resume();
+  EXPECT_TRUE(simulation.RunUntil([&] { return acceptor->received_count == 1; }, 500ms));
+}
+
+TEST(WritePacerTest, LimitsWritesByTheRoundTrips) {
   const struct {
     std::vector<Duration> round_trips;
     int expected_write_count;
-  } kTestCases[] = {{{}, 1000}, {{100us}, 1000}, {{2ms}, 101}, {{2ms, 30ms}, 101}, {{80ms}, 51}};
+  } kTestCases[] = {{{}, 1000},
+                    {{100us}, 1000},
+                    {{2ms}, 101},
+                    {{2ms, 30ms}, 101},
+                    {{80ms}, 51},
+                    {{1ms, 6ms, 6ms}, 51},
+                    {{1ms, 6ms, 6ms, 6ms, 6ms, 3ms, 3ms, 3ms}, 101},
+                    {{500us, 30ms, 30ms}, 101},
+                    {{100us, 6ms, 6ms}, 1000}};
   for (const auto& test_case : kTestCases) {
     WritePacer pacer;
     for (const Duration round_trip : test_case.round_trips) pacer.RecordRoundTrip(round_trip);
