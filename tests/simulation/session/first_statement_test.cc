@@ -82,6 +82,40 @@ std::string RunPreparedStatement(SqlClient& client) {
   return client.AwaitReplies();
 }
 
+TEST(QueuedTransactionTest, BeginsProvisionally) {
+  constexpr int kClientCount = 64;
+  for (const bool is_interactive : {false, true}) {
+    SqlCluster cluster(ClusterOptions{.coordinator_count = 1, .loop_count = 1});
+    ASSERT_EQ(cluster.LogIn()->RunQuery("CREATE TABLE t (id int PRIMARY KEY, n int)"),
+              "CREATE TABLE;Z;");
+    std::vector<std::unique_ptr<SqlClient>> clients;
+    for (int id = 0; id < kClientCount; ++id) {
+      clients.push_back(cluster.LogIn());
+      ASSERT_EQ(clients.back()->RunQuery(
+                    fmt::format("PREPARE first AS UPDATE t SET n = 1 WHERE id = {}", id)),
+                "PREPARE;Z;");
+    }
+    // All statements arrive in one turn, which admits only a quarter of them.
+    const auto run_burst = [&] {
+      if (is_interactive) {
+        for (const auto& client : clients) client->SendQuery("ROLLBACK; BEGIN");
+        for (const auto& client : clients) client->AwaitReplies();
+      }
+      SimulatedNode& coordinator = cluster.deployment.GetNode(GetCoordinatorId(0));
+      coordinator.Pause();
+      for (const auto& client : clients) SendPreparedStatement(*client);
+      cluster.simulation.RunFor(std::chrono::milliseconds(2));
+      coordinator.Resume();
+      for (const auto& client : clients) ASSERT_EQ(client->AwaitReplies(), "UPDATE 0;Z;");
+    };
+    for (int count = 0; count < 30; ++count) run_burst();
+    const int initial_count = GetEventCount(/*is_interactive=*/false);
+    run_burst();
+    EXPECT_EQ(GetEventCount(/*is_interactive=*/false) - initial_count, kClientCount)
+        << is_interactive;
+  }
+}
+
 // The second parameter says whether the transaction is interactive, or has arrived whole.
 class FirstStatementTest : public testing::TestWithParam<std::tuple<TestCase, bool>> {};
 

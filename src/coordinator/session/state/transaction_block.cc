@@ -93,28 +93,35 @@ void TransactionBlock::MarkWhole() {
   transaction_->SetContentionHandler([this] { admission_.Release(); });
 }
 
+bool TransactionBlock::TryAcquireAdmission() {
+  if (HasSnapshot() || !pending_error_.IsOk()) return true;
+  if (transaction_ == nullptr) ForgetUnrelatedConflict();
+  // A retry's first attempt has been through the queue.
+  if (transaction_ != nullptr || conflict_ != nullptr) admission_.Acquire();
+  return admission_.TryAcquire();
+}
+
+Task<Status> TransactionBlock::WaitForAdmission() {
+  const auto measurement = stage_clock_.MeasureStage(kQueueStage);
+  CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
+  co_return interrupter_.GetReason();
+}
+
 Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   if (HasSnapshot()) co_return co_await ConfirmSnapshot();
   CO_RETURN_IF_ERROR(pending_error_);
   snapshot_input_position_ = connection_.GetInputEndPosition();
   const bool is_whole = test_is_whole_();
+  if (!TryAcquireAdmission()) CO_RETURN_IF_ERROR(co_await WaitForAdmission());
   if (is_whole && allows_provisional && BeginProvisionally()) {
     MarkWhole();
     co_return interrupter_.GetReason();
   }
   Status status;
   if (transaction_ != nullptr) {
-    admission_.Acquire();
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     status = co_await interrupter_.RunInterruptibly(transaction_->Retry());
   } else {
-    ForgetUnrelatedConflict();
-    if (conflict_ != nullptr) {
-      admission_.Acquire();  // Its first attempt has been through the queue.
-    } else if (!admission_.TryAcquire()) {
-      const auto measurement = stage_clock_.MeasureStage(kQueueStage);
-      CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(admission_.WaitForAdmission()));
-    }
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
   }

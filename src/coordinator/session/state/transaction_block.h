@@ -106,6 +106,11 @@ class TransactionBlock {
   bool NeedsSnapshot() const {
     return !HasSnapshot() || is_snapshot_expired_ || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
   }
+  // After false, the caller calls WaitForAdmission(). Both precede the choice of a provisional
+  // snapshot, or a transaction that has queued would need a further round trip and prolong the
+  // overload.
+  bool TryAcquireAdmission();
+  Task<Status> WaitForAdmission();
   // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
   // Requires: NeedsSnapshotForDdlOrLock(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot(bool allows_provisional = false);

@@ -149,8 +149,11 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
-  if (position.is_awaited && portal.prepared->plan->request_pattern.is_single_round &&
-      session.block.TakeProvisionalSnapshot()) {
+  const bool may_run_provisionally =
+      position.is_awaited && portal.prepared->plan->request_pattern.is_single_round;
+  if (may_run_provisionally && !session.block.TryAcquireAdmission())
+    CO_RETURN_IF_ERROR(co_await session.block.WaitForAdmission());
+  if (may_run_provisionally && session.block.TakeProvisionalSnapshot()) {
     CO_ASSIGN_OR_RETURN(const bool has_result, co_await RunProvisionally(session, portal));
     if (has_result) co_return Status();
   }
