@@ -13,7 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration kRoundTimeout = 250ms;
 // How far a witness may lag behind the primary before the other standby is asked.
 constexpr Duration kLateWitnessDelay = 3ms;
-constexpr size_t kMaxOutstandingRoundCount = 4;
+// Beyond this many outstanding rounds, further ones are kMinRoundInterval apart. A fixed limit
+// alone is used up in a burst, after which begins wait for most of a long round trip.
+constexpr size_t kMaxUnpacedRoundCount = 4;
+constexpr Duration kMinRoundInterval = 1500us;
+constexpr size_t kMaxOutstandingRoundCount = 16;
 
 }  // namespace
 
@@ -26,6 +30,7 @@ struct SnapshotReader::Round {
   }
 
   uint64_t number = 0;
+  TimePoint start_time;
   Condition ended;
   std::shared_ptr<const SharedSnapshot> snapshot;
 };
@@ -59,10 +64,17 @@ const std::shared_ptr<SnapshotReader::Round>& SnapshotReader::RequestRound() {
 
 void SnapshotReader::StartRound() {
   if (next_round_ == nullptr || outstanding_rounds_.size() >= kMaxOutstandingRoundCount) return;
+  const TimePoint now = environment_.loop.GetTime();
+  // The next begin or reply tries again.
+  if (outstanding_rounds_.size() >= kMaxUnpacedRoundCount &&
+      now - outstanding_rounds_.back()->start_time < kMinRoundInterval) {
+    return;
+  }
   const bool is_primary_late = primary_reply_.round_number < last_failed_round_number_;
   if (is_primary_late || !primary_link_.IsOpen()) return FailRounds();
   if (outstanding_rounds_.empty()) timeout_timer_->Start(kRoundTimeout);
   next_round_->number = ++last_round_number_;
+  next_round_->start_time = now;
   outstanding_rounds_.push_back(std::exchange(next_round_, nullptr));
   primary_link_.Send(session_protocol::Request(
       session_protocol::ReadSnapshot{.known_version = snapshots_.GetLatest().GetVersion()}));

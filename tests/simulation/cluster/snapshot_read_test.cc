@@ -125,6 +125,19 @@ TEST_F(SnapshotReaderTest, CallerDoesNotJoinTheOutstandingRound) {
   EXPECT_TRUE(second.IsDone());
 }
 
+TEST_F(SnapshotReaderTest, LongRoundTripHasMoreRoundsThanABurst) {
+  std::vector<Read> reads;
+  const auto count_rounds = [&](int read_count, Duration interval) {
+    for (; read_count > 0; --read_count, simulation_.RunFor(interval))
+      reads.emplace_back(reader_->Read()).Start();
+    simulation_.RunFor(kStepTime);
+    return simulation_.GetNodes()[0].Get<SilentManager>()->handler.messages.size();
+  };
+  EXPECT_EQ(count_rounds(10, std::chrono::microseconds(100)), 4);
+  EXPECT_EQ(count_rounds(6, milliseconds(2)), 10);
+  EXPECT_EQ(count_rounds(20, milliseconds(2)), 16);
+}
+
 TEST_F(SnapshotReaderTest, EarlierReplyOfTheWitnessDoesNotCompleteALaterRound) {
   const Read first = StartRead();
   const Read second = StartRead();
