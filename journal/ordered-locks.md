@@ -59,6 +59,8 @@ That excludes a large cost, but not one of a few percent.
 - Foreign key checks and `FOR UPDATE` on five hot rows stopped all commits, without any fault. A model-run test on real processes found it; neither simulation has that mix. A younger transaction formed the same
   cycle in every attempt. Only first attempts now have their claims revoked, so a retry becomes a deadlock's victim and reserves the row. That ends the stall, but no simulated schedule reproduced it,
   so the exact interleaving is inferred.
+- That rule then stalled three hot rows for 1.3 s. The oldest transaction had reserved one row, and waited for 20 retries' claims on another, of which each probe ended only one per 100 ms.
+  A transaction now accepts eight revocations. In 40 seeds of `TransactionThatLocksOneGroupAtATimeKeepsTheOrder`, the fewest commits rose from 135 to 1,575, and the median from 1,280 to 1,840. With two, the fewest were 236.
 - `INSERT ... ON CONFLICT DO NOTHING` left the chain: its trial read the undecided row, and then probed it with a shared lock. The restart that prevents this had looked redundant.
 
 ## Limits

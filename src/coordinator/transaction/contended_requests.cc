@@ -238,11 +238,9 @@ Status MakeDryRunError() {
 }
 
 void RevokeClaims(Attempt& attempt, WaitContext& context) {
-  // A revoked retry would take its shared locks again at once, and several could starve the waiter.
-  // As a deadlock's victim it reserves the row instead.
-  if (attempt.id != attempt.age) return;
   if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
-      std::ranges::none_of(attempt.participants, IsWaitingInTrial))
+      std::ranges::none_of(attempt.participants, IsWaitingInTrial) ||
+      !context.retry_policy.AcceptRevocation())
     return;
   attempt.fatal_status =
       MakeError(sql_state::kSerializationFailure,

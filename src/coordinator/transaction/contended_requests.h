@@ -30,7 +30,8 @@ void EndFailedAttempt(Attempt& attempt, WaitContext& context);
 // Ends the attempt before a dry run, and a dry run that has found no error.
 Status MakeDryRunError();
 
-// Fails a first attempt if one of its trials waits for a lock. It has then passed no lock on.
+// Fails the attempt if one of its trials waits for a lock, and its RetryPolicy accepts that. It has
+// then passed no lock on.
 void RevokeClaims(Attempt& attempt, WaitContext& context);
 // Ends the waits of an attempt that can no longer commit. Its chains stay closed until it aborts,
 // so if it kept waiting for another closed chain, the chains would drain one after the other.

@@ -13,6 +13,9 @@ constexpr Duration kMaxRetryBackoff = 100ms;
 // A session repeats attempts for 20 s, so a longer backoff only delays its error.
 constexpr Duration kMaxLossBackoff = 10s;
 constexpr uint32_t kMaxDryRunCount = 4;
+// A revoked attempt takes its shared locks again at once, and several could starve the waiter. As a
+// deadlock's victim it reserves the row instead, but each probe finds only one victim.
+constexpr uint32_t kMaxRevocationCount = 8;
 
 }  // namespace
 
@@ -25,6 +28,8 @@ bool RetryPolicy::RequestDryRun() {
   if (needs_dry_run_) ++dry_run_count_;
   return needs_dry_run_;
 }
+
+bool RetryPolicy::AcceptRevocation() { return revocation_count_++ < kMaxRevocationCount; }
 
 bool RetryPolicy::ShouldReserveLockedRows(const FailureCauses& causes) const {
   // The victim of a deadlock must release its locks, as must an attempt whose successor waits.

@@ -39,6 +39,8 @@ class RetryPolicy {
   void RecordOutdatedOrderedRun() { has_outdated_ordered_run_ = true; }
   // Makes the next attempt a dry run. Returns false after several, which have all succeeded.
   bool RequestDryRun();
+  // Whether the attempt gives up its claims for an older waiter, without a proof of a deadlock.
+  bool AcceptRevocation();
 
   // Whether the abort turns the attempt's row locks into reservations for the next one.
   bool ShouldReserveLockedRows(const FailureCauses& causes) const;
@@ -59,6 +61,7 @@ class RetryPolicy {
  private:
   uint32_t retry_count_ = 0;
   uint32_t dry_run_count_ = 0;
+  uint32_t revocation_count_ = 0;
   bool needs_dry_run_ = false;
   bool has_outdated_ordered_run_ = false;
   bool is_id_exposed_ = false;
