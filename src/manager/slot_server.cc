@@ -120,10 +120,13 @@ void SlotServer::Handle(Server::Caller caller, const change_log_protocol::ReadCo
         caller,
         {.end_lsn = end_lsn, .catalog = std::make_shared<CatalogDelta>(catalog.ComputeDelta({}))});
   }
+  ManagerReply reply{.end_lsn = end_lsn,
+                     .version = store_.GetState().GetVersion(),
+                     .time_us = change_log.GetTimeUs()};
   store_.ReadCommitEntries(request.lsn, std::min<size_t>(request.max_size, kMaxReadSize),
-                           lifetime_.Guard([this, caller, end_lsn](std::string entries) {
-                             server_.SendReply(caller,
-                                               {.end_lsn = end_lsn, .entries = std::move(entries)});
+                           lifetime_.Guard([this, caller, reply](std::string entries) mutable {
+                             reply.entries = std::move(entries);
+                             server_.SendReply(caller, reply);
                            }));
 }
 

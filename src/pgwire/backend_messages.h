@@ -15,6 +15,7 @@ namespace snapshard::pgwire {
 namespace backend {
 inline constexpr char kBindComplete = '2';
 inline constexpr char kCloseComplete = '3';
+inline constexpr char kCopyBothResponse = 'W';
 inline constexpr char kCopyData = 'd';
 inline constexpr char kCopyDone = 'c';
 inline constexpr char kCopyInResponse = 'G';

@@ -118,6 +118,9 @@ struct SlotStatus {
 struct ManagerReply {
   Status status;
   Lsn end_lsn = 0;
+  // For ReadCommits: those of the manager's last step.
+  SnapshotVersion version = 0;
+  int64_t time_us = 0;
   // For ReadCommits: consecutive encoded CommitEntries, which may start before the requested one.
   std::string entries;
   std::shared_ptr<const CatalogDelta> catalog;  // From the empty image.
@@ -126,7 +129,8 @@ struct ManagerReply {
   uint64_t hold_epoch = 0;  // As in SlotRetention.
   GroupId active_group_count = 0;
 
-  SNAPSHARD_FIELDS(status, end_lsn, entries, catalog, slots, hold_epoch, active_group_count)
+  SNAPSHARD_FIELDS(status, end_lsn, version, time_us, entries, catalog, slots, hold_epoch,
+                   active_group_count)
 };
 
 // The log entries that have the writes of a committed transaction.

@@ -29,7 +29,8 @@ def run_postgresql():
         run("initdb", "--username=postgres", "--pwfile=password", "--auth=scram-sha-256",
             "--encoding=UTF8", "--locale=C", "--no-sync")
         run("pg_ctl", "start", "--log=server.log", "-o",
-            f"-h 127.0.0.1 -p {port} -k '' -c fsync=off -c timezone=UTC -c max_connections=200")
+            f"-h 127.0.0.1 -p {port} -k '' -c fsync=off -c timezone=UTC -c max_connections=200 "
+            "-c wal_level=logical -c wal_retrieve_retry_interval=200")
         try:
             yield f"postgresql://postgres:{PASSWORD}@127.0.0.1:{port}/postgres"
         finally:

@@ -222,6 +222,17 @@ const RoleDefinition* Catalog::FindRole(std::string_view name) const {
   return roles_.FindOrDefault(name);
 }
 
+const PublicationDefinition* Catalog::FindPublication(std::string_view name) const {
+  return publications_.FindOrDefault(name);
+}
+
+std::vector<const PublicationDefinition*> Catalog::ListPublications() const {
+  std::vector<const PublicationDefinition*> publications;
+  publications_.VisitAll(
+      [&](std::string_view, const auto* publication) { publications.push_back(publication); });
+  return publications;
+}
+
 const UserTypeDefinition* Catalog::FindType(ObjectId schema_id, std::string_view name) const {
   return types_.FindOrDefault({schema_id, name});
 }
@@ -311,6 +322,9 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [](std::monostate) {}, [](const DatabaseDefinition&) {},
           [&](const SchemaDefinition& schema) { update(schemas_, schema.name, &schema); },
           [&](const RoleDefinition& role) { update(roles_, role.name, &role); },
+          [&](const PublicationDefinition& publication) {
+            update(publications_, publication.name, &publication);
+          },
           [&](const UserTypeDefinition& type) {
             update(types_, std::pair(type.schema_id, std::string_view(type.name)), &type);
           },

@@ -25,9 +25,10 @@ inline constexpr ObjectId kFirstUserObjectId = 16384;
 
 // std::monostate only occupies its ID: that of a sequence's counter, or of the dropped schema
 // "public", which otherwise exists without being stored.
-using CatalogObject = std::variant<std::monostate, SchemaDefinition, TableDefinition,
-                                   ViewDefinition, SequenceDefinition, RoleDefinition,
-                                   UserTypeDefinition, DatabaseDefinition, RoutineDefinition>;
+using CatalogObject =
+    std::variant<std::monostate, SchemaDefinition, TableDefinition, ViewDefinition,
+                 SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition,
+                 RoutineDefinition, PublicationDefinition>;
 
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
@@ -122,6 +123,8 @@ class Catalog {
   std::shared_ptr<const TableDefinition> GetTable(ObjectId id) const;
   const SchemaDefinition* FindSchema(std::string_view name) const;
   const RoleDefinition* FindRole(std::string_view name) const;
+  const PublicationDefinition* FindPublication(std::string_view name) const;
+  std::vector<const PublicationDefinition*> ListPublications() const;
   const UserTypeDefinition* FindType(ObjectId schema_id, std::string_view name) const;
   // Those of all schemas.
   std::vector<const RoutineDefinition*> ListRoutines(std::string_view name) const;
@@ -167,6 +170,7 @@ class Catalog {
   // The views and pointers point into `entries_`.
   PersistentMap<std::string_view, const SchemaDefinition*> schemas_;
   PersistentMap<std::string_view, const RoleDefinition*> roles_;
+  PersistentMap<std::string_view, const PublicationDefinition*> publications_;
   PersistentMap<std::pair<ObjectId, std::string_view>, Relation> relations_by_name_;
   PersistentMap<std::pair<ObjectId, std::string_view>, const UserTypeDefinition*> types_;
   PersistentMap<ObjectId, Relation> relations_by_id_;

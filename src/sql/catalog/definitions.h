@@ -309,6 +309,28 @@ struct PartitionBound {
   SNAPSHARD_FIELDS(is_default, values, lower, upper)
 };
 
+enum PublishedAction : uint8_t {
+  kPublishInsert = 1 << 0,
+  kPublishUpdate = 1 << 1,
+  kPublishDelete = 1 << 2,
+  kPublishTruncate = 1 << 3,
+};
+// In the order of the bits of PublishedAction.
+inline constexpr std::array<std::string_view, 4> kPublishedActionNames = {"insert", "update",
+                                                                          "delete", "truncate"};
+
+struct PublicationDefinition : OwnedObject {
+  bool is_for_all_tables = false;
+  std::set<ObjectId> member_ids;  // Tables and schemas, some of which may have been dropped.
+  uint8_t actions = kPublishInsert | kPublishUpdate | kPublishDelete | kPublishTruncate;
+  bool is_via_partition_root = false;
+
+  SNAPSHARD_OBJECT_FIELDS(is_for_all_tables, member_ids, actions, is_via_partition_root)
+};
+
+// The values of pg_class.relreplident.
+enum class ReplicaIdentity : uint8_t { kDefault = 'd', kFull = 'f', kIndex = 'i', kNothing = 'n' };
+
 struct TableDefinition : OwnedObject {
   StorageId storage_id = 0;
   std::vector<ColumnDefinition> columns;
@@ -334,6 +356,10 @@ struct TableDefinition : OwnedObject {
   bool has_row_security = false;
   bool forces_row_security = false;
   std::vector<PolicyDefinition> policies;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  ObjectId identity_index_id = 0;  // For ReplicaIdentity::kIndex.
+  uint8_t published_actions = 0;   // Derived from all publications.
+  StorageId truncation_id = 0;     // The storage that the last TRUNCATE created, or 0.
   // Not encoded: in the target of a statement, these fail for a new row that its policies reject.
   ExpressionPtr insertion_check;
   ExpressionPtr update_check;
@@ -356,7 +382,8 @@ struct TableDefinition : OwnedObject {
                           indexes, checks, foreign_keys, incoming_foreign_keys)
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
                          parent_id, bound, partition_condition, has_row_security,
-                         forces_row_security, policies)
+                         forces_row_security, policies, replica_identity, identity_index_id,
+                         published_actions, truncation_id)
 };
 
 struct NamedColumn {
@@ -476,8 +503,10 @@ struct RoleDefinition {
   // "SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>", in base64, or empty.
   std::string password_verifier;
   std::vector<std::string> parent_roles;  // It inherits their privileges.
+  bool can_replicate = false;
 
   SNAPSHARD_FIELDS(id, name, is_superuser, can_login, password_verifier, parent_roles)
+  SNAPSHARD_ADDED_FIELDS(can_replicate)
 };
 
 }  // namespace snapshard::sql

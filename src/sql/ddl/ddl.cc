@@ -36,7 +36,7 @@ Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlConte
   reads.Add({table_id, TableAccess::kRead});
   const auto table = context.catalog->GetTable(table_id);
   if (!table->indexes.empty() || !table->foreign_keys.empty() || !table->triggers.empty() ||
-      !context.transaction.CanAccessTables(reads)) {
+      table->published_actions != 0 || !context.transaction.CanAccessTables(reads)) {
     co_return false;
   }
   const Status check = co_await context.run_with_timeout(

@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "common/computation.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/publications.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
 
@@ -41,6 +42,7 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   // A text view would not follow the changes of the statement.
   ApplyChange(PlanViewResolution(*catalog_).change);
   const size_t max_size = std::max(kMaxCatalogSize, catalog_->GetEncodedSize());
+  const Catalog old_catalog = *catalog_;
   const Status status = std::visit([&](const auto& node) { return Apply(node); }, statement.node);
   // The statement may have created the object of a literal.
   if (status.IsOk()) ApplyChange(PlanViewResolution(*catalog_).change);
@@ -48,6 +50,7 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(CheckPartitionedTables());
+  RETURN_IF_ERROR(CheckPublishedWrites(old_catalog));
   if (catalog_->GetEncodedSize() <= max_size) return {};
   return MakeError(
       sql_state::kProgramLimitExceeded,
@@ -91,7 +94,13 @@ void DdlEditor::AddAffectedTable(ObjectId id) {
 
 void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
   const auto* table = std::get_if<TableDefinition>(&object);
-  if (table != nullptr && table->IsPartitioned()) return StorePartitionedTable(*table);
+  if (table != nullptr && table->IsPartitioned()) {
+    const auto old_table = catalog_->GetTable(id);
+    StorePartitionedTable(*table);
+    // The partitions belong to the publications of their parent's schema.
+    if (old_table != nullptr && old_table->schema_id != table->schema_id) UpdatePublishedTables();
+    return;
+  }
   StoreUnchanged(id, object);
   if (table == nullptr || table->parent_id == 0) return;
   TableDefinition parent = CopyTable(table->parent_id);
@@ -101,7 +110,18 @@ void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
 }
 
 void DdlEditor::StoreUnchanged(ObjectId id, const CatalogObject& object) {
-  ApplyChange({.definitions = {{id, Encode(object)}}});
+  const auto* table = std::get_if<TableDefinition>(&object);
+  const auto is_current = [&](const TableDefinition& definition) {
+    return definition.published_actions == ComputePublishedActions(*catalog_, definition);
+  };
+  if (table == nullptr ||
+      (is_current(*table) && std::ranges::all_of(table->partitions, is_current)))
+    return ApplyChange({.definitions = {{id, Encode(object)}}});
+  TableDefinition copy = *table;
+  copy.published_actions = ComputePublishedActions(*catalog_, copy);
+  for (TableDefinition& partition : copy.partitions)
+    partition.published_actions = ComputePublishedActions(*catalog_, partition);
+  ApplyChange({.definitions = {{id, Encode(CatalogObject(std::move(copy)))}}});
 }
 
 void DdlEditor::StoreTable(TableDefinition table) {

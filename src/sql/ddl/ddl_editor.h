@@ -11,6 +11,7 @@
 #include "common/scoped_value.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/ddl/row_work.h"
+#include "txn/transaction.h"
 
 namespace snapshard::sql {
 
@@ -30,6 +31,7 @@ class DdlEditor {
     std::string_view administrator_name;
     std::optional<SequencePosition> sequence_position;  // For ALTER SEQUENCE: the current one.
     std::span<const Type> parameter_types;
+    const Transaction* transaction = nullptr;  // That of the statement, if there is one.
   };
 
   DdlEditor(const Catalog& catalog, const Options& options)
@@ -67,6 +69,7 @@ class DdlEditor {
   BindContext GetBindContext() const;
   // Also updates the partitions or the parent of a table.
   void Store(ObjectId id, const CatalogObject& object);
+  // Derives only the `published_actions` of a table.
   void StoreUnchanged(ObjectId id, const CatalogObject& object);
   // Also updates the copies of its foreign keys in the tables that they reference.
   void StoreTable(TableDefinition table);
@@ -296,6 +299,17 @@ class DdlEditor {
   Status BindPolicyExpression(const TableDefinition& table, const ast::ExpressionPointer& node,
                               ExpressionPtr& expression) const;
   void RemovePoliciesIf(ObjectId table_id, absl::FunctionRef<bool(const ExpressionPtr&)> predicate);
+
+  // publications.cc
+  Status Apply(const ast::PublicationCommand& statement);
+  Status DropPublications(const ast::PublicationCommand& statement);
+  Status ChangeMembers(const ast::PublicationCommand& statement,
+                       PublicationDefinition& publication);
+  // Stores each table whose `published_actions` are outdated.
+  void UpdatePublishedTables();
+  Status SetReplicaIdentity(TableDefinition table, const ast::AlterTableAction& action);
+  // Fails if the feed could not decode the transaction's earlier writes under the new catalog.
+  Status CheckPublishedWrites(const Catalog& old_catalog) const;
 
   // extensions.cc
   Status Apply(const ast::ExtensionCommand& statement);

@@ -245,6 +245,8 @@ void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDef
   if (!is_rewritten) return;
   ApplyChange({.consumed_table_ids = {partition.id}});
   ReplaceStorage(partition);
+  if (parent.truncation_id != old_parent.truncation_id)
+    partition.truncation_id = partition.storage_id;
 }
 
 bool DdlEditor::NameInheritedIndex(TableDefinition& table, const IndexDefinition& index) {

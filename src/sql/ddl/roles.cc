@@ -49,6 +49,7 @@ std::vector<const OwnedObject*> ListOwnedObjects(const Catalog& catalog) {
   std::ranges::copy(catalog.List<SequenceDefinition>(), std::back_inserter(objects));
   std::ranges::copy(catalog.List<UserTypeDefinition>(), std::back_inserter(objects));
   std::ranges::copy(catalog.List<RoutineDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.ListPublications(), std::back_inserter(objects));
   return objects;
 }
 
@@ -101,7 +102,7 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
   const Result<std::string> existing_name = ResolveRole(statement.name);
   const bool is_self = existing_name.IsOk() && *existing_name == options_.access.role;
   if (statement.is_new || !is_self || statement.is_superuser || statement.can_login ||
-      !statement.parent_roles.empty()) {
+      statement.can_replicate || !statement.parent_roles.empty()) {
     RETURN_IF_ERROR(CheckSuperuser(statement.is_new ? "create role" : "alter role"));
   }
   RoleDefinition role{.name = statement.name};
@@ -116,6 +117,7 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
   }
   role.is_superuser = statement.is_superuser.value_or(role.is_superuser);
   role.can_login = statement.can_login.value_or(role.can_login);
+  role.can_replicate = statement.can_replicate.value_or(role.can_replicate);
   if (statement.password) {
     ASSIGN_OR_RETURN(role.password_verifier, MakeVerifier(*statement.password));
   }

@@ -199,7 +199,9 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   // check that is not valid.
   auto target = std::make_shared<TableDefinition>(*work.catalog->GetTable(table_id));
   target->triggers.clear();
-  const auto remove_constraints = [](TableDefinition& table) {
+  const auto remove_constraints = [&](TableDefinition& table) {
+    // The feed has sent the rows of a committed table, and ignores the old storage of a new one.
+    if (work.catalog->IsCommitted(table.id)) table.published_actions = 0;
     table.foreign_keys.clear();
     table.incoming_foreign_keys.clear();
     std::erase_if(table.checks, [](const CheckDefinition& check) {

@@ -100,6 +100,7 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kDisableRowSecurity:
     case kForceRowSecurity:
     case kExemptOwnerFromRowSecurity:
+    case kSetReplicaIdentity:
     case kSetOwner:
       return Pass::kOther;
   }
@@ -176,6 +177,8 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   if (action.kind == ActionKind::kValidateConstraint) {
     return ValidateConstraint(std::move(table), action.name);
   }
+  if (action.kind == ActionKind::kSetReplicaIdentity)
+    return SetReplicaIdentity(std::move(table), action);
   if (action.kind >= ActionKind::kEnableRowSecurity &&
       action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {
     (action.kind < ActionKind::kForceRowSecurity ? table.has_row_security

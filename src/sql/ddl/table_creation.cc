@@ -312,6 +312,7 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
     }
     ApplyChange({.consumed_table_ids = {table.id}});
     ReplaceStorage(table);
+    table.truncation_id = table.storage_id;
     StoreTable(std::move(table));
     if (!statement.is_restart_identity) continue;
     for (const ObjectId id : ListOwnedSequences(ids[index])) {

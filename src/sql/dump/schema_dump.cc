@@ -7,6 +7,7 @@
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/restorable_definition.h"
@@ -18,10 +19,10 @@
 namespace snapshard::sql {
 namespace {
 
-std::string FormatPrivileges(PrivilegeMask privileges) {
+std::string FormatBitNames(uint32_t mask, std::span<const std::string_view> bit_names) {
   std::vector<std::string_view> names;
-  for (size_t bit = 0; bit < kPrivilegeNames.size(); ++bit) {
-    if ((privileges >> bit & 1) != 0) names.push_back(kPrivilegeNames[bit]);
+  for (size_t bit = 0; bit < bit_names.size(); ++bit) {
+    if ((mask >> bit & 1) != 0) names.push_back(bit_names[bit]);
   }
   return fmt::to_string(fmt::join(names, ", "));
 }
@@ -34,7 +35,8 @@ class SchemaDumper {
     for (const RoleDefinition* role : catalog_.List<RoleDefinition>()) {
       const std::string name = QuoteIdentifier(role->name);
       before_.push_back(fmt::format(
-          "CREATE ROLE {}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
+          "CREATE ROLE {}{}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
+          role->can_replicate ? " REPLICATION" : "",
           role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
       for (const std::string& parent : role->parent_roles) {
         after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
@@ -102,6 +104,36 @@ class SchemaDumper {
                                       FormatName(partition),
                                       FormatPartitionBound(catalog_, partition)));
       }
+    }
+  }
+
+  void AddPublications() {
+    for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
+      if (table->replica_identity == ReplicaIdentity::kDefault) continue;
+      std::string identity = HasReplicaIdentity(*table) ? "FULL" : "NOTHING";
+      if (const IndexDefinition* index = FindIdentityIndex(*table))
+        identity = "USING INDEX " + QuoteIdentifier(index->name);
+      after_.push_back(
+          fmt::format("ALTER TABLE {} REPLICA IDENTITY {}", FormatName(*table), identity));
+    }
+    for (const PublicationDefinition* publication : catalog_.ListPublications()) {
+      const std::string name = QuoteIdentifier(publication->name);
+      after_.push_back(fmt::format(
+          "CREATE PUBLICATION {}{} WITH (publish = '{}', publish_via_partition_root = {})", name,
+          publication->is_for_all_tables ? " FOR ALL TABLES" : "",
+          FormatBitNames(publication->actions, kPublishedActionNames),
+          publication->is_via_partition_root));
+      std::vector<std::string> members;
+      for (const ObjectId id : publication->member_ids) {
+        if (const auto* table = catalog_.Find<TableDefinition>(id))
+          members.push_back("TABLE " + FormatName(*table));
+        if (const auto* schema = catalog_.Find<SchemaDefinition>(id))
+          members.push_back("TABLES IN SCHEMA " + QuoteIdentifier(schema->name));
+      }
+      AddAttributes("PUBLICATION", name, *publication);
+      if (!members.empty())
+        after_.push_back(
+            fmt::format("ALTER PUBLICATION {} ADD {}", name, fmt::join(members, ", ")));
     }
   }
 
@@ -205,8 +237,9 @@ class SchemaDumper {
     }
     for (const auto& [role, privileges] : object.grants) {
       if (privileges == 0) continue;
-      const std::string clause = fmt::format("{} ON {} {}", FormatPrivileges(privileges),
-                                             kind == "VIEW" ? "TABLE" : kind, name);
+      const std::string clause =
+          fmt::format("{} ON {} {}", FormatBitNames(privileges, kPrivilegeNames),
+                      kind == "VIEW" ? "TABLE" : kind, name);
       after_.push_back(role == kRevokedFromOwner
                            ? fmt::format("REVOKE {} FROM {}", clause, FormatGrantee(object.owner))
                            : fmt::format("GRANT {} TO {}", clause, FormatGrantee(role)));
@@ -259,6 +292,7 @@ SchemaDump DumpSchema(const Catalog& catalog, const SequenceCounters& counters,
   dumper.AddSchemas();
   dumper.AddTypes();
   dumper.AddRelations();
+  dumper.AddPublications();
   for (const SequenceDefinition* sequence : catalog.List<SequenceDefinition>())
     dumper.AddSequenceState(*sequence, counters.at(sequence->id));
   return std::move(dumper).Finish(administrator);

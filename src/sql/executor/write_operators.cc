@@ -5,6 +5,7 @@
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
+#include "sql/executor/published_change.h"
 #include "sql/executor/row_limits.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
@@ -286,6 +287,8 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     bool has_new_row = operation_.kind != WriteKind::kDelete;
 
     BucketId old_bucket = 0;
+    const bool is_published = definition.published_actions != 0;
+    RowChange change;
     if (has_old_row) {
       const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
       Task<Result<LockedRow>> lock = has_new_row && AssignsUniqueColumn()
@@ -293,6 +296,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                                          : shard.Lock(old_key, mode, LockWaitPolicy::kWait);
       CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await lock);
       if (!locked.value || locked.is_written_by_current_command) co_return false;
+      if (is_published) {
+        CO_ASSIGN_OR_RETURN(change, DescribePublishedChange(locked));
+      }
       CO_RETURN_IF_ERROR(has_new_row || has_entries
                              ? table.DecodeRow(*locked.value, row_)
                              : table.DecodeDistributionColumn(*locked.value, row_));
@@ -311,18 +317,29 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
                           co_await shard.Lock(old_key, LockMode::kUpdate, LockWaitPolicy::kWait));
     }
     if (keeps_row_key) {
-      CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket, {}));
+      CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket, change));
     } else {
-      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, {}));
+      if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, change));
       if (has_new_row) {
+        if (is_published) change = {RowChange::Kind::kNewRow};
         CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                            co_await shard.Insert(key_, value_, table.ComputeBucket(row_), {}));
+                            co_await shard.Insert(key_, value_, table.ComputeBucket(row_), change));
         if (!is_inserted) co_return MakeDuplicateRowError();
       }
     }
     if (has_entries) CO_RETURN_IF_ERROR(co_await UpdateEntries(has_old_row, old_key, has_new_row));
     if (operation_.is_counted) ++state_.affected_row_count;
     co_return true;
+  }
+
+  Result<RowChange> DescribePublishedChange(const LockedRow& old_row) {
+    if (change_builder_ == nullptr) change_builder_ = std::make_unique<PublishedChangeBuilder>();
+    // An update that moves the row deletes it here, so it needs the old keys.
+    return change_builder_->DescribeChange(
+        *partition_, operation_.kind == WriteKind::kUpdate ? kPublishUpdate : kPublishDelete,
+        old_row, [&](ColumnPosition position) {
+          return !operation_.moving_positions.empty() || AssignsColumn(position);
+        });
   }
 
   // An update stays in its partition, because the partition column is a moving position.
@@ -462,6 +479,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
   Row row_;
   std::string key_;
   std::string value_;
+  std::unique_ptr<PublishedChangeBuilder> change_builder_;
 };
 
 class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {

@@ -210,6 +210,7 @@ struct AlterTableAction {
     kExemptOwnerFromRowSecurity,
     kAttachPartition,
     kDetachPartition,
+    kSetReplicaIdentity,
     kSetOwner
   };
   Kind kind = Kind::kAddColumn;
@@ -222,6 +223,7 @@ struct AlterTableAction {
   char trigger_mode = 'O';  // As pg_trigger.tgenabled. An empty `name` denotes all triggers.
   Partition partition;
   bool includes_foreign_keys = false;  // TRIGGER ALL.
+  char replica_identity = 'd';         // As pg_class.relreplident. `name` is that of the index.
 };
 
 struct AlterTable {
@@ -264,6 +266,7 @@ struct DefineRole {
   bool is_new = false;
   std::optional<bool> is_superuser;
   std::optional<bool> can_login;
+  std::optional<bool> can_replicate;
   std::optional<std::string> password;  // Empty removes the password.
   NameList parent_roles;                // IN ROLE.
 };
@@ -367,6 +370,28 @@ struct PolicyCommand {
   bool is_permissive = true;
 };
 
+struct PublicationCommand {
+  enum class Kind : uint8_t {
+    kCreate,
+    kAddMembers,
+    kDropMembers,
+    kSetMembers,
+    kRename,
+    kSetOwner,
+    kComment,
+    kDrop
+  };
+  Kind kind = Kind::kCreate;
+  NameList names;        // Only a DROP has several.
+  std::string argument;  // The new name, owner or comment.
+  bool has_if_exists = false;
+  bool is_for_all_tables = false;
+  std::vector<QualifiedName> tables;
+  NameList schemas;  // An empty name is CURRENT_SCHEMA.
+  // SET (options) is a kAddMembers without members.
+  std::vector<std::pair<std::string, std::string>> options;
+};
+
 struct Reindex {
   ObjectName object;
 };
@@ -384,7 +409,8 @@ struct Ddl {
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,
                GrantExecution, CreateTrigger, AlterTrigger, DoBlock, CreateCompositeType,
-               ExtensionCommand, Reindex, EventTriggerCommand, PolicyCommand, AlterSetting>
+               ExtensionCommand, Reindex, EventTriggerCommand, PolicyCommand, PublicationCommand,
+               AlterSetting>
       node;
   std::string command_tag;  // "CREATE TABLE".
 };

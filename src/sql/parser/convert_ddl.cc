@@ -12,6 +12,7 @@ namespace snapshard::sql {
 ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
   if (auto statement = ConvertRoutineDdl(node)) return *std::move(statement);
   if (auto statement = ConvertTriggerDdl(node)) return *std::move(statement);
+  if (auto statement = ConvertPublicationDdl(node)) return *std::move(statement);
   switch (node->type) {
     case T_CreateStmt:
       return ConvertCreateTable(CastNode<CreateStmt>(node));
@@ -354,8 +355,11 @@ ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
 ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
-      {"createdb", "false"},      {"createrole", "false"}, {"inherit", "true"},
-      {"isreplication", "false"}, {"bypassrls", "false"},  {"connectionlimit", "-1"}};
+      {"createdb", "false"},
+      {"createrole", "false"},
+      {"inherit", "true"},
+      {"bypassrls", "false"},
+      {"connectionlimit", "-1"}};
   for (const DefElem* option : GetElements<DefElem>(options)) {
     const std::string_view name = option->defname;
     const bool has_scalar = option->arg != nullptr && option->arg->type != T_List;
@@ -366,6 +370,8 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
       role.is_superuser = value == "true";
     } else if (name == "canlogin") {
       role.can_login = value == "true";
+    } else if (name == "isreplication") {
+      role.can_replicate = value == "true";
     } else if (name == "addroleto") {
       role.parent_roles = ConvertRoles(&CastNode<List>(option->arg));
     } else if (std::ranges::count(kFixedOptions, std::pair(name, std::string_view(value))) == 0) {

@@ -37,7 +37,6 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
       {AT_DisableRule, "ENABLE or DISABLE RULE"},
       {AT_DropInherit, "INHERIT"},
       {AT_DropOf, "OF"},
-      {AT_ReplicaIdentity, "REPLICA IDENTITY"},
       {AT_GenericOptions, "OPTIONS"},
       {AT_DetachPartitionFinalize, "DETACH PARTITION FINALIZE"}};
   for (const auto& [last_type, name] : kNamesByLastType) {
@@ -240,6 +239,11 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       action.partition = ConvertPartition(*command.name, command.bound);
       break;
     }
+    case AT_ReplicaIdentity:
+      action.kind = kSetReplicaIdentity;
+      action.replica_identity = CastNode<ReplicaIdentityStmt>(node.def).identity_type;
+      action.name = ToText(CastNode<ReplicaIdentityStmt>(node.def).name);
+      break;
     case AT_EnableRowSecurity:
     case AT_DisableRowSecurity:
       action.kind = node.subtype == AT_EnableRowSecurity ? kEnableRowSecurity : kDisableRowSecurity;

@@ -149,16 +149,18 @@ void WriteRoleSettings(RowWriter& writer) {
 }
 
 void WriteRoles(RowWriter& writer) {
-  const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login) {
+  const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login,
+                            bool can_replicate) {
     writer.AddRow({{"oid", id},
                    {"rolname", name},
                    {"rolsuper", is_superuser},
                    {"rolcanlogin", can_login},
+                   {"rolreplication", can_replicate},
                    {"rolconfig", FormatSettings(writer.GetCatalog(), id)}});
   };
-  add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true);
+  add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true, true);
   for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {
-    add_role(role->id, role->name, role->is_superuser, role->can_login);
+    add_role(role->id, role->name, role->is_superuser, role->can_login, role->can_replicate);
   }
 }
 

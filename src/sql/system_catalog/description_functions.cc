@@ -290,6 +290,7 @@ std::optional<bool> IsCollationVisible(int64_t id) {
 void AddCatalogReaders(FunctionSet& set) {
   AddRoutineReaders(set);
   AddPartitionReaders(set);
+  AddPublicationReaders(set);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid}, kText);
   set.Add<DescribeIndex>("pg_get_indexdef", {kOid, kInt4, kBool}, kText);
   set.Add<DescribeConstraint>("pg_get_constraintdef", {kOid, kBool}, kText);
@@ -344,7 +345,6 @@ void AddFunctionsOfAbsentObjects(FunctionSet& set) {
   for (const char* kind : {"opclass", "operator", "opfamily"}) {
     set.Add<ReturnNull>(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool);
   }
-  set.Add("pg_relation_is_publishable", {kRegclass}, kBool, [] { return false; });
 }
 
 }  // namespace

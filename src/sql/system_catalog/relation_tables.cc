@@ -138,6 +138,7 @@ void WriteIndex(RowWriter& writer, const TableDefinition& table, const IndexDefi
                  {"indimmediate", !index.is_deferrable},
                  {"indnullsnotdistinct", index.is_nulls_not_distinct},
                  {"indisprimary", index.constraint == IndexConstraint::kPrimaryKey},
+                 {"indisreplident", index.id == table.identity_index_id},
                  {"indisvalid", index.state == BuildState::kValid},
                  {"indkey", Value::FromArray(numbers, 0)},
                  {"indcollation", Value::FromArray(collations, 0)},
@@ -238,6 +239,9 @@ void WriteClasses(RowWriter& writer) {
          {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
                             ? Value::FromArray({Value::FromString("security_barrier=true")})
                             : Value()},
+         {"relreplident",
+          std::string(1, static_cast<char>(table != nullptr ? table->replica_identity
+                                                            : ReplicaIdentity::kNothing))},
          {"relrowsecurity", table != nullptr && table->has_row_security},
          {"relforcerowsecurity", table != nullptr && table->forces_row_security},
          {"relhassubclass", relation.table != nullptr && !relation.table->partitions.empty()},
@@ -402,6 +406,8 @@ void WriteDescriptions(RowWriter& writer) {
   };
   for (const auto* schema : writer.GetCatalog().List<SchemaDefinition>())
     add_comment(kNamespaceTableId, schema->id, 0, schema->comment);
+  for (const auto* publication : writer.GetCatalog().ListPublications())
+    add_comment(kPublicationTableId, publication->id, 0, publication->comment);
   for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
     add_comment(kRoutineTableId, routine->id, 0, routine->comment);
   for (const auto* type : writer.GetCatalog().List<UserTypeDefinition>()) {

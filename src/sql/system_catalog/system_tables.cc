@@ -113,11 +113,12 @@ std::span<const SystemTable> GetSystemTables() {
        "proallargtypes:_oid proargmodes:_char proargnames:_text proargdefaults:pg_node_tree "
        "protrftypes:_oid prosrc:text probin:text prosqlbody:pg_node_tree proconfig:_text "
        "proacl:_aclitem"},
-      {6104, "pg_publication", nullptr,
+      {6104, "pg_publication", WritePublications,
        "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
        "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
-      {6237, "pg_publication_namespace", nullptr, "oid:oid pnpubid:oid pnnspid:oid"},
-      {6106, "pg_publication_rel", nullptr,
+      {6237, "pg_publication_namespace", WritePublicationSchemas,
+       "oid:oid pnpubid:oid pnnspid:oid"},
+      {6106, "pg_publication_rel", WritePublicationTables,
        "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector"},
       {3541, "pg_range", nullptr,
        "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "

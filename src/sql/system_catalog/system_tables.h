@@ -19,6 +19,7 @@ inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kTriggerTableId = 2620;
+inline constexpr ObjectId kPublicationTableId = 6104;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline const std::map<std::string, ObjectId> kIndexMethodIds = {
     {"btree", 403}, {"hash", 405}, {"gin", 2742}, {"brin", 3580}};
@@ -141,6 +142,12 @@ Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall
 void WriteInheritance(RowWriter& writer);
 void WritePartitionedTables(RowWriter& writer);
 void AddPartitionReaders(FunctionSet& set);
+
+// In publication_catalog.cc.
+void WritePublications(RowWriter& writer);
+void WritePublicationSchemas(RowWriter& writer);
+void WritePublicationTables(RowWriter& writer);
+void AddPublicationReaders(FunctionSet& set);
 
 // In type_tables.cc.
 void WriteDomainConstraints(RowWriter& writer);

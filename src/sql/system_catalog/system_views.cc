@@ -156,6 +156,14 @@ constexpr SystemViewDefinition kViews[] = {
        WHERE (pg_has_role(c.relowner, 'usage')
               OR has_sequence_privilege(c.oid, 'select, update, usage'))
          AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"},
+    {kSystemSchemaId, "pg_publication_tables", R"(
+       SELECT p.pubname, n.nspname AS schemaname, c.relname AS tablename,
+              (SELECT array_agg(a.attname ORDER BY a.attnum) FROM pg_attribute a
+               WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped) AS attnames,
+              NULL::text AS rowfilter
+       FROM pg_publication p, LATERAL pg_get_publication_tables(p.pubname) t,
+            pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+       WHERE c.oid = t.relid)"},
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "coordinator/session/host/session_host.h"
 
+#include "changelog/slot_client.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 
@@ -33,6 +34,13 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
       directory_(environment, group, options_, std::move(handle_request)) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);
   CHECK_LT(options_.loop_index, SessionServerOptions::kMaxLoopCount);
+}
+
+SessionHost::~SessionHost() = default;
+
+changelog::SlotClient& SessionHost::GetSlotClient() {
+  if (slot_client_ == nullptr) slot_client_ = std::make_unique<changelog::SlotClient>(environment_);
+  return *slot_client_;
 }
 
 int64_t SessionHost::GetTimestamp() const {

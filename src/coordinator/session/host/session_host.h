@@ -19,6 +19,9 @@
 #include "txn/transaction.h"
 
 namespace snapshard {
+namespace changelog {
+class SlotClient;
+}  // namespace changelog
 
 // What the sessions of one loop share.
 class SessionHost {
@@ -26,7 +29,9 @@ class SessionHost {
   SessionHost(NodeEnvironment& environment, TransactionService& transaction_service,
               SessionServerGroup& group, SessionServerOptions options,
               Function<SessionReply(const SessionRequest&)> handle_request);
+  ~SessionHost();
 
+  NodeEnvironment& GetEnvironment() { return environment_; }
   EventLoop& GetLoop() { return environment_.loop; }
   TransactionService& GetTransactionService() { return transaction_service_; }
   const SessionServerOptions& GetOptions() const { return options_; }
@@ -35,6 +40,8 @@ class SessionHost {
   LiteralExtractor& GetLiteralExtractor() { return literal_extractor_; }
   BackgroundThread& GetBackgroundThread() { return background_thread_; }
   BackgroundThread& GetFormattingThread() { return formatting_thread_; }
+  BackgroundThread& GetDecodingThread() { return decoding_thread_; }
+  changelog::SlotClient& GetSlotClient();
   CatalogCache& GetCatalogCache() { return catalog_cache_; }
   RowCountCache& GetRowCountCache() { return row_count_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
@@ -62,6 +69,8 @@ class SessionHost {
   LiteralExtractor literal_extractor_;
   BackgroundThread background_thread_{environment_.loop, "planner", /*thread_count=*/4};
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};
+  BackgroundThread decoding_thread_{environment_.loop, "change-feed", /*thread_count=*/2};
+  std::unique_ptr<changelog::SlotClient> slot_client_;  // Null until its first use.
   CatalogCache catalog_cache_{environment_.loop};
   RowCountCache row_count_cache_{environment_.loop, transaction_service_};
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();

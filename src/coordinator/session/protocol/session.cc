@@ -154,7 +154,11 @@ Task<Status> Session::ServeMessages() {
     Status status;
     switch (message->type) {
       case frontend::kQuery:
-        co_await HandleQuery(message->body);
+        if (state_.identity.accepts_replication_commands) {
+          co_await HandleReplicationQuery(message->body);
+        } else {
+          co_await HandleQuery(message->body);
+        }
         break;
       case frontend::kParse:
         status = co_await HandleParse(*message);

@@ -7,6 +7,7 @@
 
 #include "coordinator/session/cache/literal_extractor.h"
 #include "coordinator/session/protocol/lookahead.h"
+#include "coordinator/session/replication/replication_session.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
 
@@ -61,6 +62,8 @@ class Session {
   void ApplyChannelCommands(bool is_outcome_known);
 
   Task<> HandleQuery(std::string_view body);
+  // The same on a replication connection.
+  Task<> HandleReplicationQuery(std::string_view body);
   Task<Result<SimpleQuery>> ParseSimpleQuery(std::string_view body);
   // Sets the statement and the parameters of `portal`.
   Task<Status> PrepareSimpleStatement(const SimpleQuery& query, size_t statement_index,
@@ -102,6 +105,7 @@ class Session {
   std::string& GetOutput() { return state_.connection.GetOutput(); }
 
   SessionState state_;
+  ReplicationSession replication_{state_};
   MessageQueue messages_{state_.connection};
   uint64_t message_position_ = 0;
   // While a simple query runs: its statements after the current one.

@@ -60,6 +60,16 @@ Task<> Session::HandleQuery(std::string_view body) {
   SendReadyForQuery();
 }
 
+Task<> Session::HandleReplicationQuery(std::string_view body) {
+  replication_.ReleaseExportedSnapshot();
+  const Result<std::string_view> text = pgwire::DecodeText(body);
+  if (!text.IsOk() || !IsReplicationCommand(*text)) co_return co_await HandleQuery(body);
+  BeginStatement();
+  if (Status status = co_await replication_.RunCommand(*text); !status.IsOk())
+    co_await RecoverFromError(std::move(status));
+  SendReadyForQuery();
+}
+
 Task<Result<Session::SimpleQuery>> Session::ParseSimpleQuery(std::string_view body) {
   CO_ASSIGN_OR_RETURN(const std::string_view text, pgwire::DecodeText(body));
   if (auto parameterized = state_.host.GetLiteralExtractor().ExtractLiterals(text)) {

@@ -23,6 +23,7 @@ struct Account {
   bool is_superuser = false;
   ObjectId role_id = 0;
   std::vector<sql::StoredSetting> settings;  // A later one overrides an earlier one.
+  bool can_replicate = false;
 };
 
 std::vector<sql::StoredSetting> ListSettings(const sql::Catalog& catalog, ObjectId role_id) {
@@ -78,6 +79,15 @@ Status ApplyCommandLine(std::string_view text, VariableValues& values) {
   return {};
 }
 
+// Returns whether the connection is for logical replication.
+Result<bool> ParseReplicationMode(std::string_view text) {
+  if (text == "database") return true;
+  ASSIGN_OR_RETURN(const sql::Value is_physical, sql::ParseText(sql::TypeId::kBool, text, {}));
+  if (!is_physical.AsBool()) return false;
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "physical replication is not supported: use replication=database");
+}
+
 class Startup {
  public:
   explicit Startup(SessionState& session)
@@ -102,6 +112,11 @@ class Startup {
     if (!account.can_login) {
       co_return MakeError(sql_state::kInvalidAuthorizationSpecification,
                           R"(role "{}" is not permitted to log in)", session_.identity.user);
+    }
+    if (session_.identity.accepts_replication_commands && !account.is_superuser &&
+        !account.can_replicate) {
+      co_return MakeError(sql_state::kInsufficientPrivilege,
+                          "must be superuser or replication role to start walsender");
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
     SessionIdentity& identity = session_.identity;
@@ -171,6 +186,8 @@ class Startup {
         identity.user = text;
       } else if (name == "database") {
         identity.database = text;
+      } else if (name == "replication") {
+        ASSIGN_OR_RETURN(identity.accepts_replication_commands, ParseReplicationMode(text));
       } else if (name.starts_with("_pq_.")) {
         protocol_options.push_back(name);
       } else {
@@ -232,8 +249,12 @@ class Startup {
                         co_await host.GetCatalogCache().LoadCatalog(transaction->GetCatalog()));
     const sql::RoleDefinition* role = catalog->FindRole(session_.identity.user);
     if (role == nullptr) co_return Account();
-    co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier), role->can_login,
-                      role->is_superuser, role->id, ListSettings(*catalog, role->id)};
+    co_return Account{pgwire::ScramVerifier::Parse(role->password_verifier),
+                      role->can_login,
+                      role->is_superuser,
+                      role->id,
+                      ListSettings(*catalog, role->id),
+                      role->can_replicate};
   }
 
   Task<Result<std::string_view>> ExchangeSaslMessage(AuthenticationCode code,

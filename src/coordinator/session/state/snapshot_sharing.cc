@@ -80,10 +80,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
                         "SET TRANSACTION SNAPSHOT must be called before any query");
   }
   CO_RETURN_IF_ERROR(CheckHasOneSnapshot(block));
-  if (!session.IsReadOnly()) {
-    co_return MakeError(sql_state::kFeatureNotSupported,
-                        "SET TRANSACTION SNAPSHOT is supported only in a READ ONLY transaction");
-  }
+  CO_RETURN_IF_ERROR(block.SetModes({.is_read_only = true}));
   // The own snapshot is newer, so this loop knows every primary that the imported one needs.
   if (block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
   CO_RETURN_IF_ERROR(block.EndWhole());

@@ -6,6 +6,7 @@
 
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/statement_views.h"
 #include "crypto/crypto.h"
 #include "net/address.h"
@@ -263,6 +264,7 @@ void RegisterSessionFunctions() {
        SignalSession<SessionRequest::Kind::kTerminate>,
        kVolatile},
   };
+  std::ranges::move(DefineSlotFunctions(), std::back_inserter(definitions));
   for (sql::FunctionDefinition& definition : definitions) {
     definition.is_coordinator_only = true;
     definition.is_strict &= definition.name != "set_config";

@@ -4,6 +4,7 @@
 
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/operator_views.h"
+#include "coordinator/session/views/slot_views.h"
 #include "coordinator/session/views/statement_views.h"
 #include "net/address.h"
 #include "sql/catalog/virtual_table.h"
@@ -147,6 +148,7 @@ std::vector<SystemView> DefineSystemViews() {
       {12291, "pg_cursors", {{"name", TypeId::kText}, {"is_holdable", TypeId::kBool}}, ReadCursors},
   };
   views.push_back(DefineStatementView());
+  views.push_back(DefineSlotView());
   std::ranges::move(DefineOperatorViews(), std::back_inserter(views));
   return views;
 }

@@ -1,0 +1,1 @@
+snapshard_add_library(session_replication session_query external::re2)

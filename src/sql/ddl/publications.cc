@@ -1,0 +1,227 @@
+// Publications and replica identities.
+
+#include "sql/catalog/publications.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "sql/ddl/ddl_editor.h"
+
+namespace snapshard::sql {
+namespace {
+
+using Kind = ast::PublicationCommand::Kind;
+
+Error MakeMissingPublicationError(std::string_view name) {
+  return MakeError(sql_state::kUndefinedObject, R"(publication "{}" does not exist)", name);
+}
+
+Result<uint8_t> ParseActions(const std::string& text) {
+  uint8_t actions = 0;
+  for (const auto word : absl::StrSplit(text, ',', absl::SkipWhitespace())) {
+    const std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(word));
+    const size_t bit =
+        std::ranges::find(kPublishedActionNames, name) - kPublishedActionNames.begin();
+    if (bit == kPublishedActionNames.size()) {
+      return MakeError(sql_state::kSyntaxError,
+                       R"(unrecognized value for publication option "publish": "{}")", name);
+    }
+    actions |= 1 << bit;
+  }
+  return actions;
+}
+
+Status ApplyOptions(const ast::PublicationCommand& statement, PublicationDefinition& publication) {
+  std::set<std::string_view> names;
+  for (const auto& [name, text] : statement.options) {
+    if (!names.insert(name).second)
+      return MakeError(sql_state::kSyntaxError, "conflicting or redundant options");
+    if (name == "publish") {
+      ASSIGN_OR_RETURN(publication.actions, ParseActions(text));
+    } else if (name == "publish_via_partition_root") {
+      const Result<Value> value = ParseText(TypeId::kBool, text, {});
+      if (!value.IsOk())
+        return MakeError(sql_state::kSyntaxError, "{} requires a Boolean value", name);
+      publication.is_via_partition_root = value->AsBool();
+    } else {
+      return MakeError(sql_state::kSyntaxError, R"(unrecognized publication parameter: "{}")",
+                       name);
+    }
+  }
+  return {};
+}
+
+bool HasSchemaMember(const Catalog& catalog, const PublicationDefinition& publication) {
+  return std::ranges::any_of(publication.member_ids, [&](ObjectId id) {
+    return catalog.Find<SchemaDefinition>(id) != nullptr;
+  });
+}
+
+}  // namespace
+
+Status DdlEditor::Apply(const ast::PublicationCommand& statement) {
+  if (statement.kind == Kind::kDrop) return DropPublications(statement);
+  const std::string& name = statement.names.front();
+  PublicationDefinition publication;
+  if (statement.kind == Kind::kCreate) {
+    RETURN_IF_ERROR(CheckSuperuser("create publication"));
+    publication = {{.id = AllocateId(), .name = name, .owner = options_.access.role},
+                   statement.is_for_all_tables};
+  } else if (const PublicationDefinition* existing = catalog_->FindPublication(name)) {
+    RETURN_IF_ERROR(CheckOwner(*existing, "publication"));
+    publication = *existing;
+  } else {
+    return MakeMissingPublicationError(name);
+  }
+
+  if (statement.kind == Kind::kRename) publication.name = statement.argument;
+  if (statement.kind == Kind::kComment) publication.comment = statement.argument;
+  if (const auto* other = catalog_->FindPublication(publication.name);
+      other != nullptr && other->id != publication.id)
+    return MakeError(sql_state::kDuplicateObject, R"(publication "{}" already exists)",
+                     other->name);
+  if (statement.kind == Kind::kSetOwner) {
+    RETURN_IF_ERROR(ChangeOwner(publication, statement.argument));
+    const RoleDefinition* owner = catalog_->FindRole(publication.owner);
+    if (owner != nullptr && !owner->is_superuser &&
+        (publication.is_for_all_tables || HasSchemaMember(*catalog_, publication))) {
+      return MakeError(
+          sql_state::kInsufficientPrivilege,
+          R"(the owner of publication "{}" must be a superuser, because it is for all )"
+          "tables or for a schema",
+          name);
+    }
+  }
+  RETURN_IF_ERROR(ApplyOptions(statement, publication));
+  RETURN_IF_ERROR(ChangeMembers(statement, publication));
+  Store(publication.id, publication);
+  UpdatePublishedTables();
+  return {};
+}
+
+Status DdlEditor::DropPublications(const ast::PublicationCommand& statement) {
+  for (const std::string& name : statement.names) {
+    if (const PublicationDefinition* publication = catalog_->FindPublication(name)) {
+      RETURN_IF_ERROR(CheckOwner(*publication, "publication"));
+      ApplyChange({.definitions = {{publication->id, std::nullopt}}});
+    } else {
+      RETURN_IF_ERROR(SkipOrFail(statement.has_if_exists, MakeMissingPublicationError(name)));
+    }
+  }
+  UpdatePublishedTables();
+  return {};
+}
+
+Status DdlEditor::ChangeMembers(const ast::PublicationCommand& statement,
+                                PublicationDefinition& publication) {
+  if (statement.tables.empty() && statement.schemas.empty()) return {};
+  if (publication.is_for_all_tables) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     R"(publication "{}" is defined as FOR ALL TABLES)", publication.name);
+  }
+  const bool is_drop = statement.kind == Kind::kDropMembers;
+  std::map<ObjectId, std::string> descriptions;
+  for (const ast::QualifiedName& name : statement.tables) {
+    ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, name));
+    if (!relation.IsTable()) {
+      return MakeError(sql_state::kInvalidParameterValue,
+                       R"(cannot add relation "{}" to publication)", name.name);
+    }
+    if (!is_drop) RETURN_IF_ERROR(CheckOwner(*relation.table, "table"));
+    descriptions[relation.GetId()] = fmt::format(R"(relation "{}")", name.name);
+  }
+  for (const std::string& name : statement.schemas) {
+    if (!is_drop) RETURN_IF_ERROR(CheckSuperuser("publish the tables of a schema"));
+    ASSIGN_OR_RETURN(const SchemaDefinition* schema,
+                     name.empty() ? ResolveCreationSchema({}) : ResolveSchema(name));
+    descriptions[schema->id] = fmt::format(R"(schema "{}")", schema->name);
+  }
+
+  std::erase_if(publication.member_ids, [&](ObjectId id) {
+    return statement.kind == Kind::kSetMembers || catalog_->Retain(id) == nullptr;
+  });
+  for (const auto& [id, description] : descriptions) {
+    if (is_drop && publication.member_ids.erase(id) == 0)
+      return MakeError(sql_state::kUndefinedObject, "{} is not part of the publication",
+                       description);
+    if (!is_drop && !publication.member_ids.insert(id).second) {
+      return MakeError(sql_state::kDuplicateObject, R"({} is already member of publication "{}")",
+                       description, publication.name);
+    }
+  }
+  return {};
+}
+
+void DdlEditor::UpdatePublishedTables() {
+  std::set<ObjectId> ids;
+  for (const TableDefinition* table : catalog_->List<TableDefinition>()) {
+    if (table->published_actions == ComputePublishedActions(*catalog_, *table)) continue;
+    ids.insert(table->id);
+    if (table->parent_id != 0) ids.insert(table->parent_id);
+  }
+  for (const ObjectId id : ids) StoreUnchanged(id, CopyTable(id));
+}
+
+Status DdlEditor::SetReplicaIdentity(TableDefinition table, const ast::AlterTableAction& action) {
+  table.replica_identity = static_cast<ReplicaIdentity>(action.replica_identity);
+  table.identity_index_id = 0;
+  if (table.replica_identity == ReplicaIdentity::kIndex) {
+    const auto index = std::ranges::find(table.indexes, action.name, &IndexDefinition::name);
+    if (index == table.indexes.end()) {
+      return MakeError(sql_state::kUndefinedObject, R"(index "{}" for table "{}" does not exist)",
+                       action.name, table.name);
+    }
+    const auto is_not_null_column = [&](const IndexKey& key) {
+      return key.GetColumn() && table.columns[*key.GetColumn()].is_not_null;
+    };
+    if (!index->is_unique || index->predicate ||
+        !std::ranges::all_of(index->keys, is_not_null_column)) {
+      return Error{
+          .code = sql_state::kWrongObjectType,
+          .message = fmt::format(R"(cannot use index "{}" as replica identity)", action.name),
+          .detail =
+              "The index must be unique, immediate and not partial, and its keys "
+              "must be NOT NULL columns."};
+    }
+    depends_on_build_ |= index->builder_id != kInvalidTransactionId;
+    table.identity_index_id = index->id;
+  }
+  StoreTable(std::move(table));
+  return {};
+}
+
+Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) const {
+  for (const ObjectId id : affected_table_ids_) {
+    const auto* old_table = old_catalog.Find<TableDefinition>(id);
+    const auto* table = catalog_->Find<TableDefinition>(id);
+    if (table == nullptr || old_table == nullptr) continue;
+    const std::vector<ColumnPosition> identity = ListIdentityKeyColumns(*table);
+    for (const ColumnPosition position : identity) {
+      if (table->identity_index_id == 0 || table->columns[position].is_not_null) continue;
+      return MakeError(sql_state::kInvalidTableDefinition,
+                       R"(column "{}" is in index used as replica identity)",
+                       table->columns[position].name);
+    }
+    const Transaction* transaction = options_.transaction;
+    if (old_table->published_actions == 0 || transaction == nullptr ||
+        !(transaction->HasWrittenTable(id) || transaction->HasWrittenTable(old_table->parent_id)))
+      continue;
+    const bool is_rewritten = table->storage_id != old_table->storage_id &&
+                              table->truncation_id == old_table->truncation_id;
+    const bool has_other_identity =
+        HasReplicaIdentity(*old_table) && (table->replica_identity != old_table->replica_identity ||
+                                           identity != ListIdentityKeyColumns(*old_table));
+    if (!is_rewritten && !has_other_identity) continue;
+    return Error{.code = sql_state::kFeatureNotSupported,
+                 .message = fmt::format(
+                     R"({} published table "{}" is not supported in a transaction )"
+                     "that has written its rows",
+                     is_rewritten ? "rewriting" : "changing the replica identity of", table->name),
+                 .hint = "Commit the changes of the rows first."};
+  }
+  return {};
+}
+
+}  // namespace snapshard::sql
