@@ -25,7 +25,7 @@ Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
         const auto part = decoder.Read<WritePart>();
         CHECK(!decoder.HasFailed() && part.range_index < has_record.size());
         has_record[part.range_index] = true;
-        parts.push_back({writes.commit_indexes[part.range_index], group, part});
+        parts.push_back({writes.commit_indexes[part.range_index], parts.size(), group, part});
       }
     }
     const size_t range_index = std::ranges::find(has_record, false) - has_record.begin();
@@ -34,7 +34,8 @@ Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
                      "the log of group {} lacks committed transaction {}", group,
                      commits[writes.commit_indexes[range_index]].transaction_id);
   }
-  std::ranges::stable_sort(parts, {}, &Part::commit_index);
+  std::ranges::sort(parts, {},
+                    [](const Part& part) { return std::pair(part.commit_index, part.sequence); });
   return parts;
 }
 

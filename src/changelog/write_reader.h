@@ -17,6 +17,7 @@ struct CommitBatch {
   };
   struct Part {
     uint32_t commit_index = 0;
+    size_t sequence = 0;
     GroupId group = 0;
     change_log_protocol::WritePart part;
   };

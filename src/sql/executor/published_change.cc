@@ -1,5 +1,6 @@
 #include "sql/executor/published_change.h"
 
+#include "sql/catalog/format.h"
 #include "sql/catalog/publications.h"
 
 namespace snapshard::sql {

@@ -161,6 +161,12 @@ class TreeConverter {
   // Splits `[schema.]table.member`.
   std::pair<ast::QualifiedName, std::string> ConvertMemberName(const Node* node);
 
+  // convert_publication.cc
+  // Returns nothing unless `node` is a statement on a publication.
+  std::optional<ast::Ddl> ConvertPublicationDdl(const Node* node);
+  ast::PublicationCommand ConvertPublicationClauses(const List* members, const List* options,
+                                                    ast::PublicationCommand command);
+
   // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   static std::optional<ast::Ddl> ConvertConditionalDdl(const std::string& body);

@@ -17,7 +17,8 @@ uint64_t CountLostLogs(EventCounts& counts) {
 
 Status RunWithConsumers(uint64_t seed, bool has_faults, EventCounts& counts) {
   const bool has_resizes = seed % 3 == 0;
-  SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed) : GenerateClusterOptions(seed));
+  SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed)
+                                 : GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, /*mixes_isolation_levels=*/seed % 2 == 0);
   FeedConsumer first_consumer(cluster, "first", counts);
@@ -25,7 +26,8 @@ Status RunWithConsumers(uint64_t seed, bool has_faults, EventCounts& counts) {
   std::optional<RandomResizes> resizes;
   if (has_resizes) resizes.emplace(cluster, faults, counts);
   if (has_faults) {
-    cluster.simulation.RunFor(cluster.simulation.GetRandom().GenerateDuration({}, std::chrono::seconds(4)));
+    cluster.simulation.RunFor(
+        cluster.simulation.GetRandom().GenerateDuration({}, std::chrono::seconds(4)));
     InjectRandomFaults(cluster, faults, counts, /*gap_factor=*/4);
     RETURN_IF_ERROR(workload.CheckRecovery());
   } else {
@@ -51,9 +53,13 @@ void ExpectNoFeedViolations(uint64_t seed_count, bool has_faults) {
   fmt::print("totals: {}\n", totals);
 }
 
-TEST(RandomFeedTest, DeliversEachCommitWholeAndInOrder) { ExpectNoFeedViolations(18, /*has_faults=*/true); }
+TEST(RandomFeedTest, DeliversEachCommitWholeAndInOrder) {
+  ExpectNoFeedViolations(18, /*has_faults=*/true);
+}
 
-TEST(RandomFeedTest, HasNoGapWithoutTheLossOfDisks) { ExpectNoFeedViolations(6, /*has_faults=*/false); }
+TEST(RandomFeedTest, HasNoGapWithoutTheLossOfDisks) {
+  ExpectNoFeedViolations(6, /*has_faults=*/false);
+}
 
 }  // namespace
 }  // namespace snapshard::simulation

@@ -14,10 +14,11 @@ using pgwire::MessageWriter;
 using ResultRows = std::vector<FeedReplica::Values>;
 
 bool IsTransient(const Status& status) {
-  return std::ranges::count(std::array{sql_state::kConnectionFailure, sql_state::kSerializationFailure,
-                                       sql_state::kCannotConnectNow, sql_state::kObjectInUse,
-                                       sql_state::kAdminShutdown, sql_state::kQueryCanceled},
-                            status.GetError().code) > 0;
+  return std::ranges::count(
+             std::array{sql_state::kConnectionFailure, sql_state::kSerializationFailure,
+                        sql_state::kCannotConnectNow, sql_state::kObjectInUse,
+                        sql_state::kAdminShutdown, sql_state::kQueryCanceled},
+             status.GetError().code) > 0;
 }
 
 }  // namespace
@@ -28,13 +29,19 @@ class FeedConsumer::Connection final : private ByteStreamHandler {
       : stream_(cluster.simulation, loop), has_event_(loop) {
     stream_.SetHandler(*this);
     cluster.AddConnection(coordinator_id, std::make_unique<SimulatedStream>(
-                              cluster.simulation, cluster.GetNode(coordinator_id).GetLoop(), &stream_));
+                                              cluster.simulation,
+                                              cluster.GetNode(coordinator_id).GetLoop(), &stream_));
   }
 
   Task<Result<ResultRows>> LogIn() {
     std::string packet;
-    MessageWriter(packet).WriteInteger<uint32_t>(pgwire::kProtocolVersion).WriteString("user")
-        .WriteString("snapshard").WriteString("replication").WriteString("database").WriteString("");
+    MessageWriter(packet)
+        .WriteInteger<uint32_t>(pgwire::kProtocolVersion)
+        .WriteString("user")
+        .WriteString("snapshard")
+        .WriteString("replication")
+        .WriteString("database")
+        .WriteString("");
     stream_.Write(packet);
     return ReadResult();
   }
@@ -59,7 +66,8 @@ class FeedConsumer::Connection final : private ByteStreamHandler {
         if (result.first == 'E') co_return pgclient::ParseErrorResponse(result.second);
         co_return result;
       }
-      if (!is_open_) co_return MakeError(sql_state::kConnectionFailure, "the connection has closed");
+      if (!is_open_)
+        co_return MakeError(sql_state::kConnectionFailure, "the connection has closed");
       co_await has_event_.Wait();
     }
   }
@@ -115,14 +123,17 @@ Status FeedConsumer::Finish() {
 
 Task<> FeedConsumer::Run() {
   while (true) {
-    co_await Sleep(loop_, random_.GenerateDuration({}, random_.IsOneIn(4) && !is_finishing_ ? 12s : 100ms));
-    const NodeId coordinator_id = GetCoordinatorId(random_.GenerateBelow(cluster_.GetOptions().coordinator_count));
+    co_await Sleep(
+        loop_, random_.GenerateDuration({}, random_.IsOneIn(4) && !is_finishing_ ? 12s : 100ms));
+    const NodeId coordinator_id =
+        GetCoordinatorId(random_.GenerateBelow(cluster_.GetOptions().coordinator_count));
     if (!cluster_.GetNode(coordinator_id).IsRunning()) continue;
     Connection connection(cluster_, loop_, coordinator_id);
     const Status status = co_await RunSession(connection);
     if (status.IsOk()) co_return;
     ++totals_[fmt::format("feed error {}", status.GetError().code.GetText())];
-    if (status.HasCode(sql_state::kUndefinedFile) || status.GetError().message.starts_with("cannot read from logical")) {
+    if (status.HasCode(sql_state::kUndefinedFile) ||
+        status.GetError().message.starts_with("cannot read from logical")) {
       ++totals_["feed gaps"];
       replica_.reset();
       has_final_snapshot_ = false;
@@ -137,10 +148,13 @@ Task<Status> FeedConsumer::RunSession(Connection& connection) {
   CO_RETURN_IF_ERROR((co_await connection.LogIn()).GetStatus());
   if (!replica_) CO_RETURN_IF_ERROR(co_await CopyTables(connection));
   while (!has_final_snapshot_ || replica_->HasExpectedSnapshots()) {
-    if (const bool is_final = is_finishing_; !has_final_snapshot_ && (is_final || random_.IsOneIn(3))) {
+    if (const bool is_final = is_finishing_;
+        !has_final_snapshot_ && (is_final || random_.IsOneIn(3))) {
       FeedReplica::Snapshot snapshot;
-      CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await ReadSlotSnapshot(
-                              connection, fmt::format("{}_{} TEMPORARY", slot_name_, ++snapshot_count_), snapshot));
+      CO_ASSIGN_OR_RETURN(
+          const Lsn lsn,
+          co_await ReadSlotSnapshot(
+              connection, fmt::format("{}_{} TEMPORARY", slot_name_, ++snapshot_count_), snapshot));
       replica_->ExpectSnapshot(lsn, std::move(snapshot));
       has_final_snapshot_ = is_final;
       ++totals_["feed comparisons"];
@@ -151,7 +165,8 @@ Task<Status> FeedConsumer::RunSession(Connection& connection) {
 }
 
 Task<Status> FeedConsumer::DropSlot(Connection& connection) {
-  const Status status = (co_await connection.RunQuery("DROP_REPLICATION_SLOT " + slot_name_)).GetStatus();
+  const Status status =
+      (co_await connection.RunQuery("DROP_REPLICATION_SLOT " + slot_name_)).GetStatus();
   if (!status.HasCode(sql_state::kUndefinedObject)) co_return status;
   co_return (co_await connection.ReadResult()).GetStatus();
 }
@@ -161,7 +176,8 @@ Task<Status> FeedConsumer::CopyTables(Connection& connection) {
   CO_RETURN_IF_ERROR((co_await connection.RunQuery(fmt::format(
                           "DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION {0} FOR ALL TABLES;"
                           "ALTER TABLE accounts REPLICA IDENTITY {1}",
-                          slot_name_, random_.IsOneIn(2) ? "FULL" : "DEFAULT"))).GetStatus());
+                          slot_name_, random_.IsOneIn(2) ? "FULL" : "DEFAULT")))
+                         .GetStatus());
   FeedReplica::Snapshot snapshot;
   CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await ReadSlotSnapshot(connection, slot_name_, snapshot));
   replica_.emplace(lsn, std::move(snapshot));
@@ -171,11 +187,15 @@ Task<Status> FeedConsumer::CopyTables(Connection& connection) {
 Task<Result<Lsn>> FeedConsumer::ReadSlotSnapshot(Connection& connection, std::string slot_clause,
                                                  FeedReplica::Snapshot& snapshot) {
   CO_RETURN_IF_ERROR((co_await connection.RunQuery("BEGIN READ ONLY")).GetStatus());
-  CO_ASSIGN_OR_RETURN(const ResultRows slots, co_await connection.RunQuery(fmt::format(
-                          "CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'use')", slot_clause)));
+  CO_ASSIGN_OR_RETURN(
+      const ResultRows slots,
+      co_await connection.RunQuery(fmt::format(
+          "CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'use')", slot_clause)));
   co_await Sleep(loop_, random_.GenerateDuration({}, 50ms));
-  CO_ASSIGN_OR_RETURN(const ResultRows tables, co_await connection.RunQuery(
-                          "SELECT relname, oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384"));
+  CO_ASSIGN_OR_RETURN(
+      const ResultRows tables,
+      co_await connection.RunQuery(
+          "SELECT relname, oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384"));
   for (const FeedReplica::Values& table : tables) {
     const ObjectId id = snapshot.table_ids[table[0]] = std::stoul(table[1]);
     CO_ASSIGN_OR_RETURN(ResultRows rows, co_await connection.RunQuery("TABLE " + table[0]));
@@ -189,10 +209,13 @@ Task<Result<Lsn>> FeedConsumer::ReadSlotSnapshot(Connection& connection, std::st
 }
 
 Task<Status> FeedConsumer::StreamChanges(Connection& connection) {
-  CO_RETURN_IF_ERROR((co_await connection.RunQuery(fmt::format(
-                          "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
-                          slot_name_, FormatLsn(random_.IsOneIn(2) ? 0 : replica_->GetLsn())))).GetStatus());
-  const TimePoint end_time = loop_.GetTime() + random_.GenerateDuration({}, is_finishing_ ? 500ms : 4s);
+  CO_RETURN_IF_ERROR(
+      (co_await connection.RunQuery(fmt::format(
+           "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
+           slot_name_, FormatLsn(random_.IsOneIn(2) ? 0 : replica_->GetLsn()))))
+          .GetStatus());
+  const TimePoint end_time =
+      loop_.GetTime() + random_.GenerateDuration({}, is_finishing_ ? 500ms : 4s);
   const uint64_t confirmation_period = uint64_t{1} << random_.GenerateBelow(10);
   std::vector<std::string> messages;
   while (loop_.GetTime() < end_time) {
@@ -212,7 +235,8 @@ Task<Status> FeedConsumer::StreamChanges(Connection& connection) {
     for (const Lsn value : {lsn, lsn, lsn, Lsn{0}}) pgwire::AppendInteger(feedback, value);
     connection.SendMessage(pgwire::frontend::kCopyData, feedback + '\0');
   }
-  if (random_.IsOneIn(2)) co_return MakeError(sql_state::kConnectionFailure, "the consumer disconnects");
+  if (random_.IsOneIn(2))
+    co_return MakeError(sql_state::kConnectionFailure, "the consumer disconnects");
   connection.SendMessage(pgwire::frontend::kCopyDone, "");
   co_return (co_await connection.ReadResult()).GetStatus();
 }

@@ -23,7 +23,8 @@ class FeedConsumer {
   Task<Status> RunSession(Connection& connection);
   Task<Status> CopyTables(Connection& connection);
   // Returns the position of the new slot.
-  Task<Result<Lsn>> ReadSlotSnapshot(Connection& connection, std::string slot_clause, FeedReplica::Snapshot& snapshot);
+  Task<Result<Lsn>> ReadSlotSnapshot(Connection& connection, std::string slot_clause,
+                                     FeedReplica::Snapshot& snapshot);
   Task<Status> DropSlot(Connection& connection);
   Task<Status> StreamChanges(Connection& connection);
 

@@ -11,7 +11,8 @@ namespace {
 
 FeedReplica::Values ReadTuple(pgwire::MessageReader& reader) {
   FeedReplica::Values values(reader.ReadInteger<uint16_t>());
-  for (std::string& value : values) value = reader.ReadInteger<char>() == 'n' ? "NULL" : *reader.ReadValue();
+  for (std::string& value : values)
+    value = reader.ReadInteger<char>() == 'n' ? "NULL" : *reader.ReadValue();
   values.resize(std::min(values.size(), FeedReplica::kColumnCount));
   return values;
 }
@@ -35,19 +36,22 @@ Status FeedReplica::AdvanceTo(Lsn lsn) {
       const auto rows = SortRows(state_.tables[id]);
       const auto expected_rows = SortRows(expected.mapped().tables[id]);
       if (rows == expected_rows) continue;
-      return MakeViolation("feed: at {}, {} has {} instead of {}", FormatLsn(expected.key()), name, rows, expected_rows);
+      return MakeViolation("feed: at {}, {} has {} instead of {}", FormatLsn(expected.key()), name,
+                           rows, expected_rows);
     }
   }
   return {};
 }
 
 Status FeedReplica::ApplyTransaction(const std::vector<std::string>& messages) {
-  const auto end_lsn = pgwire::MessageReader(std::string_view(messages.back()).substr(10)).ReadInteger<Lsn>();
+  const auto end_lsn =
+      pgwire::MessageReader(std::string_view(messages.back()).substr(10)).ReadInteger<Lsn>();
   std::vector<std::string> changes = messages;
   std::erase_if(changes, [](const std::string& message) { return message.starts_with('R'); });
   if (end_lsn <= lsn_) {
     if (applied_transactions_[end_lsn] == changes) return {};
-    return MakeViolation("feed: the repeated transaction at {} is new or differs", FormatLsn(end_lsn));
+    return MakeViolation("feed: the repeated transaction at {} is new or differs",
+                         FormatLsn(end_lsn));
   }
   applied_transactions_[end_lsn] = std::move(changes);
   RETURN_IF_ERROR(AdvanceTo(end_lsn - 1));
@@ -62,7 +66,8 @@ Status FeedReplica::ApplyMessage(std::string_view message) {
   if (type == 'I' || type == 'U' || type == 'D') return ApplyRowChange(type, reader);
   if (type == 'T') {
     auto table_count = reader.ReadInteger<uint32_t>();
-    for (reader.ReadBytes(1); table_count > 0; --table_count) state_.tables[reader.ReadInteger<ObjectId>()].clear();
+    for (reader.ReadBytes(1); table_count > 0; --table_count)
+      state_.tables[reader.ReadInteger<ObjectId>()].clear();
   }
   return {};
 }
@@ -74,7 +79,8 @@ Status FeedReplica::ApplyRowChange(char type, pgwire::MessageReader& reader) {
   const Values first_values = ReadTuple(reader);
   const Values values = reader.ReadBytes(1).empty() ? first_values : ReadTuple(reader);
   const auto make_violation = [&](std::string_view reason) {
-    return MakeViolation("feed: after {}, change {} of table {} with {} {}", FormatLsn(lsn_), type, table_id, values, reason);
+    return MakeViolation("feed: after {}, change {} of table {} with {} {}", FormatLsn(lsn_), type,
+                         table_id, values, reason);
   };
   Rows& rows = state_.tables[table_id];
   const auto old_row = rows.find(first_values[0]);
@@ -82,12 +88,15 @@ Status FeedReplica::ApplyRowChange(char type, pgwire::MessageReader& reader) {
     if (old_row != rows.end() && !is_table("archive")) return make_violation("repeats a key");
   } else {
     if (old_row == rows.end()) return make_violation("finds no row");
-    if (tuple_kind == 'O' && old_row->second != first_values) return make_violation("has another old row");
-    if (is_table("accounts") && !values[2].starts_with(old_row->second[2])) return make_violation("lacks an earlier update");
+    if (tuple_kind == 'O' && old_row->second != first_values)
+      return make_violation("has another old row");
+    if (is_table("accounts") && !values[2].starts_with(old_row->second[2]))
+      return make_violation("lacks an earlier update");
     rows.erase(old_row);
   }
   if (type == 'D') return {};
-  if (is_table("aliases") && std::ranges::any_of(rows, [&](const auto& row) { return row.second[1] == values[1]; }))
+  if (is_table("aliases") &&
+      std::ranges::any_of(rows, [&](const auto& row) { return row.second[1] == values[1]; }))
     return make_violation("repeats a unique key");
   rows.emplace(values[0], values);
   return {};
@@ -101,7 +110,8 @@ int64_t FeedReplica::SumBalances() {
 
 Status FeedReplica::CheckConstraints() {
   if (SumBalances() != total_balance_)
-    return MakeViolation("feed: after {}, the total is {} instead of {}", FormatLsn(lsn_), SumBalances(), total_balance_);
+    return MakeViolation("feed: after {}, the total is {} instead of {}", FormatLsn(lsn_),
+                         SumBalances(), total_balance_);
   for (const char* name : {"children", "dependents"}) {
     for (const auto& [id, values] : GetRows(name)) {
       if (!GetRows("parents").contains(values[1]))

@@ -28,7 +28,9 @@ class FeedReplica {
   // All commits up to this position have been applied.
   Lsn GetLsn() const { return lsn_; }
   // The replica must equal `snapshot` when it reaches `lsn`.
-  void ExpectSnapshot(Lsn lsn, Snapshot snapshot) { expected_snapshots_[lsn] = std::move(snapshot); }
+  void ExpectSnapshot(Lsn lsn, Snapshot snapshot) {
+    expected_snapshots_[lsn] = std::move(snapshot);
+  }
   bool HasExpectedSnapshots() const { return !expected_snapshots_.empty(); }
 
   // `messages` are those of pgoutput from a Begin to a Commit.

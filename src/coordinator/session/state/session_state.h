@@ -22,6 +22,7 @@ struct SessionIdentity {
   int32_t process_id = 0;
   uint32_t cancel_secret = 0;
   bool is_authenticated = false;
+  bool accepts_replication_commands = false;
   std::string user;
   std::string database;
   std::string client_address;
@@ -77,6 +78,7 @@ class SessionState final : public sql::FunctionHost,
   // subject to statement_timeout. BeginStatement() starts an implicit transaction if there is none.
   void BeginStatement();
   void EndStatement();
+  void StopStatementTimeout() { statement_deadline_.Clear(); }
   std::chrono::microseconds GetLastStatementDuration() const {
     return std::chrono::microseconds(
         std::max<int64_t>(statement_end_timestamp_ - statement_timestamp_, 0));

@@ -264,6 +264,7 @@ constexpr Definition kDefinitions[] = {
     {"role", "none", AcceptAnyText},
     {"search_path", R"("$user", public)", ParseSearchPath},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
+    {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},
     {"work_mem", "64MB", ParseWorkMemory},
 
     {"array_nulls", "on", ParseFixedBoolean},
@@ -280,12 +281,14 @@ constexpr Definition kDefinitions[] = {
     {"transform_null_equals", "off", ParseFixedBoolean},
 
     {"cluster_id", ""},
+    {"data_directory_mode", "0700"},
     {"lc_collate", "C"},
     {"lc_ctype", "C.UTF-8"},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"max_prepared_transactions", "0"},
     {"server_version_num", "150000"},
+    {"wal_level", "logical"},
 
     // Applications and dumps set these. They cannot change a result, and have no effect.
     {"check_function_bodies", "on", ParseBoolean},

@@ -50,6 +50,7 @@ struct VariableValues {
   std::chrono::milliseconds lock_timeout{};
   std::chrono::milliseconds idle_in_transaction_timeout{};
   std::chrono::milliseconds idle_session_timeout{};
+  std::chrono::milliseconds wal_sender_timeout{};
   std::chrono::milliseconds slow_statement_duration{};  // Negative if disabled.
   size_t work_memory_bytes = 0;
   uint32_t min_parallel_row_count = 0;
