@@ -109,7 +109,7 @@ COMPARISONS = {
     "definitions": ("CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "FOR ALL TABLES", """
         INSERT INTO t VALUES (1, 1, 1)
         ALTER TABLE t DROP a, ADD c text DEFAULT 'new'; UPDATE t SET b = 2
-        ALTER TABLE t ALTER b TYPE int8; ALTER TABLE t ALTER id TYPE int8; INSERT INTO t VALUES (2)
+        ALTER TABLE t ALTER b TYPE text; ALTER TABLE t ALTER id TYPE real; INSERT INTO t VALUES (2)
         CREATE UNIQUE INDEX ON t (b)
         ALTER TABLE t RENAME TO r; DELETE FROM r WHERE id = 2
         CREATE TABLE s AS SELECT generate_series(1, 3) AS id
@@ -149,6 +149,8 @@ def test_messages_equal_those_of_postgresql(
             errors = [get_sqlstate(connection, line) for line in statements.strip().splitlines()]
             changes = [sorted(changes) for changes in feed.read_changes(connection)]
             assert changes
+            if name == "partition_root":  # PostgreSQL also describes the partitions.
+                feed.relations = feed.relations["p"]
             tables = connection.execute("SELECT * FROM pg_publication_tables ORDER BY 1, 3")
             return errors, changes, feed.relations, feed.stop_stream(), tables.fetchall()
 
@@ -198,7 +200,7 @@ def test_a_large_copy_has_only_its_final_rows(url, connection):
 
 def test_ddl_that_would_hide_earlier_writes_is_refused(url, connection):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION feed FOR TABLE t")
-    for action in ["ALTER id TYPE int8", "REPLICA IDENTITY FULL", "DROP CONSTRAINT t_pkey"]:
+    for action in ["ALTER id TYPE text", "REPLICA IDENTITY FULL", "DROP CONSTRAINT t_pkey"]:
         statements = f"INSERT INTO t VALUES (1); ALTER TABLE t {action}"
         assert get_sqlstate(connection, statements) == "0A000"
     for clause in ["t (id)", "t WHERE (id > 0)"]:
@@ -210,7 +212,7 @@ def test_a_stream_resumes_after_the_confirmed_position(url, connection):
         ids = []
         for name in "bcd":
             connection.execute(f"ALTER TABLE t ADD {name} int")
-            ids += connection.execute("INSERT INTO t VALUES (1) RETURNING txid_current()").fetchone()
+            ids += connection.execute("INSERT INTO t SELECT 1 RETURNING txid_current()").fetchone()
         end_lsn = read_current_lsn(connection)
         transactions = feed.read_transactions(end_lsn)
         assert [transaction.transaction_id for transaction in transactions] == ids
@@ -304,7 +306,8 @@ def test_replication_needs_its_privileges(url, connection):
         for statement in [
             CREATE_SLOT, "SELECT pg_drop_replication_slot('feed')",
             "SELECT pg_replication_slot_advance('feed', 'F/0')", "ALTER ROLE reader REPLICATION",
-            "CREATE PUBLICATION other", "DROP PUBLICATION feed", "ALTER PUBLICATION own ADD TABLE t",
+            "CREATE PUBLICATION other", "DROP PUBLICATION feed",
+            "ALTER PUBLICATION own ADD TABLE t",
             "ALTER PUBLICATION own ADD TABLES IN SCHEMA public",
             "ALTER TABLE t REPLICA IDENTITY FULL",
         ]:

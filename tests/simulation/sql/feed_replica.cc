@@ -90,7 +90,7 @@ Status FeedReplica::ApplyRowChange(char type, pgwire::MessageReader& reader) {
     if (old_row == rows.end()) return make_violation("finds no row");
     if (tuple_kind == 'O' && old_row->second != first_values)
       return make_violation("has another old row");
-    if (is_table("accounts") && !values[2].starts_with(old_row->second[2]))
+    if (is_table("accounts") && !values[2].ends_with(old_row->second[2]))
       return make_violation("lacks an earlier update");
     rows.erase(old_row);
   }
