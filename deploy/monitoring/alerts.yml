@@ -110,3 +110,16 @@ groups:
         expr: max(snapshard_archive_base_backup_age_seconds) > 2 * 86400
         labels: {severity: warning}
         annotations: {summary: "The last complete base backup is over two days old."}
+      - alert: SnapshardSlotLag
+        expr: max(snapshard_manager_slot_lag_seconds) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The consumer of a replication slot is over 5 minutes behind."}
+      - alert: SnapshardSlotBacklog
+        expr: max by (group) (snapshard_data_slot_backlog_ratio) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} keeps over half of slot_backlog_mb for a replication slot."}
+      - alert: SnapshardLostSlot
+        expr: max(snapshard_manager_lost_slots) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A replication slot has been invalidated."}

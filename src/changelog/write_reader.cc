@@ -19,20 +19,19 @@ constexpr Duration kHoldQueryTimeout = std::chrono::seconds(20);
 Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
   std::vector<Part> parts;
   for (const auto& [group, writes] : groups) {
-    std::vector<bool> has_record(writes.commit_indexes.size());
+    std::vector<bool> has_record(commits.size());
     for (const std::string& bytes : writes.parts) {
       for (Decoder decoder(bytes); !decoder.IsAtEnd();) {
         const auto part = decoder.Read<WritePart>();
-        CHECK(!decoder.HasFailed() && part.range_index < has_record.size());
-        has_record[part.range_index] = true;
-        parts.push_back({writes.commit_indexes[part.range_index], parts.size(), group, part});
+        CHECK(!decoder.HasFailed() && part.commit_index < has_record.size());
+        has_record[part.commit_index] = true;
+        parts.push_back({part.commit_index, parts.size(), group, part});
       }
     }
-    const size_t range_index = std::ranges::find(has_record, false) - has_record.begin();
-    if (range_index == has_record.size()) continue;
-    return MakeError(sql_state::kDataCorrupted,
-                     "the log of group {} lacks committed transaction {}", group,
-                     commits[writes.commit_indexes[range_index]].transaction_id);
+    for (const uint32_t commit_index : writes.commit_indexes) {
+      if (has_record[commit_index]) continue;
+      return MakeError(sql_state::kDataCorrupted, "the log of group {} lacks committed transaction {}", group, commits[commit_index].transaction_id);
+    }
   }
   std::ranges::sort(parts, {},
                     [](const Part& part) { return std::pair(part.commit_index, part.sequence); });
@@ -85,7 +84,7 @@ Task<Status> WriteReader::ReadBatch(CommitBatch& batch) {
     const auto& commit = batch.commits[commit_index];
     for (const auto& position : commit.write_positions) {
       requests[position.group].ranges.push_back(
-          {commit.transaction_id, position.first_index, position.index});
+          {commit.transaction_id, position.first_index, position.index, commit_index});
       batch.groups[position.group].commit_indexes.push_back(commit_index);
     }
   }

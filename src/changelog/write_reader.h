@@ -12,7 +12,7 @@ namespace snapshard::changelog {
 // Consecutive commits with their published writes.
 struct CommitBatch {
   struct GroupWrites {
-    std::vector<uint32_t> commit_indexes;  // By WritePart::range_index.
+    std::vector<uint32_t> commit_indexes;
     std::vector<std::string> parts;        // Of each WritesReply.
   };
   struct Part {

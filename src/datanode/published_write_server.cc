@@ -28,30 +28,29 @@ void AppendPublishedWrites(WritePart part, std::string& buffer, std::string& out
 }
 
 WritesReply ExtractWrites(const ReadWrites& request, std::span<const LogEntry> entries) {
-  HashMap<TransactionId, uint32_t> range_indexes(request.ranges.size());
-  for (uint32_t range_index = 0; range_index < request.ranges.size(); ++range_index)
-    range_indexes[request.ranges[range_index].transaction_id] = range_index;
+  HashMap<TransactionId, const WriteRange*> ranges(request.ranges.size());
+  for (const WriteRange& range : request.ranges) ranges[range.transaction_id] = &range;
 
   WritesReply reply{.next_index = request.first_index};
   std::vector<WritePart> parts;  // Of one entry.
   const auto add_record = [&]<typename Record>(const Record& record) {
     if constexpr (requires { record.transaction_id; }) {
-      const auto found = range_indexes.find(record.transaction_id);
-      if (found == range_indexes.end()) return;
-      const uint32_t range_index = found->second;
-      const WriteRange& range = request.ranges[range_index];
+      const auto found = ranges.find(record.transaction_id);
+      if (found == ranges.end()) return;
+      const WriteRange& range = *found->second;
+      const uint32_t commit_index = range.commit_index;
       if (reply.next_index < range.first_index || reply.next_index > range.last_index) return;
       if constexpr (std::is_same_v<Record, PrepareRecord>) {
-        parts.push_back({.range_index = range_index, .writes = record.writes});
+        parts.push_back({.commit_index = commit_index, .writes = record.writes});
       } else if constexpr (std::is_same_v<Record, SpillRecord>) {
-        parts.push_back({range_index, WritePart::Kind::kSpill, record.command_id, 0, record.rows});
+        parts.push_back({commit_index, WritePart::Kind::kSpill, record.command_id, 0, record.rows});
       } else if constexpr (std::is_same_v<Record, SpillRollbackRecord>) {
-        parts.push_back({range_index, WritePart::Kind::kSpillRollback, record.first_command_id,
+        parts.push_back({commit_index, WritePart::Kind::kSpillRollback, record.first_command_id,
                          record.last_command_id});
       } else if (!record.is_committed) {
         // A withdrawn prepare, which can only share the first entry of the range.
         std::erase_if(parts,
-                      [&](const WritePart& part) { return part.range_index == range_index; });
+                      [&](const WritePart& part) { return part.commit_index == commit_index; });
       }
     }
   };

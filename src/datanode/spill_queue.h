@@ -8,6 +8,7 @@
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "storage/write_set.h"
+#include "common/hash_map.h"
 
 namespace snapshard::datanode {
 
@@ -45,6 +46,10 @@ class SpillQueue {
   // Whether a request of `command_id` may run before the queue is empty.
   bool AdmitsCommand(CommandId command_id) const { return command_id == command_id_; }
   bool Contains(std::string_view key) const;
+  // Whether that command has spilled published rows to the storage of `key`.
+  bool HasPublishedRows(CommandId command_id, std::string_view key) const {
+    return published_commands_.contains(std::pair(command_id, std::string(key.substr(0, sizeof(StorageId)))));
+  }
 
  private:
   struct SealedBatch {
@@ -63,6 +68,7 @@ class SpillQueue {
   std::unique_ptr<LockOwner> open_batch_;
   std::deque<SealedBatch> sealed_batches_;
   size_t sealed_size_ = 0;
+  HashSet<std::pair<CommandId, std::string>> published_commands_;  // With a key prefix.
 };
 
 }  // namespace snapshard::datanode

@@ -138,8 +138,9 @@ struct WriteRange {
   TransactionId transaction_id = kInvalidTransactionId;
   uint64_t first_index = 0;
   uint64_t last_index = 0;
+  uint32_t commit_index = 0;  // Chosen by the reader, and copied to the WriteParts.
 
-  SNAPSHARD_FIELDS(transaction_id, first_index, last_index)
+  SNAPSHARD_FIELDS(transaction_id, first_index, last_index, commit_index)
 };
 
 // Asks for the published writes of `ranges` in a bounded part of the log from `first_index` on.
@@ -154,13 +155,13 @@ struct ReadWrites {
 struct WritePart {
   enum class Kind : uint8_t { kPrepare, kSpill, kSpillRollback };
 
-  uint32_t range_index = 0;
+  uint32_t commit_index = 0;
   Kind kind = Kind::kPrepare;
   CommandId first_command_id = 0;  // A spill has only this one.
   CommandId last_command_id = 0;
   std::string_view writes;  // Encoded RowWrites.
 
-  SNAPSHARD_FIELDS(range_index, kind, first_command_id, last_command_id, writes)
+  SNAPSHARD_FIELDS(commit_index, kind, first_command_id, last_command_id, writes)
 };
 
 struct WritesReply {

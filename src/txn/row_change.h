@@ -10,16 +10,14 @@ struct RowChange {
   enum class Kind : uint8_t {
     kUnpublished,
     kNewRow,        // The key had no row.
-    kCommittedRow,  // It updates or deletes a row of another transaction.
-    // It updates or deletes a row of its own transaction. In the log, that row is a spilled one.
-    kOwnRow,
+    kCommittedRow,  // It updates or deletes a row that consumers have from before the transaction.
+    kSpilledRow,  // It updates or deletes a published row that its transaction has spilled.
   };
 
   bool IsPublished() const { return kind != Kind::kUnpublished; }
   // Returns the net change of two buffered writes to one key.
   RowChange CombineWithEarlier(const RowChange& earlier) const {
-    if (!earlier.IsPublished())
-      return {kind == Kind::kOwnRow ? Kind::kCommittedRow : kind, old_row};
+    if (!earlier.IsPublished()) return *this;
     if (earlier.kind != Kind::kCommittedRow || !earlier.old_row.empty()) return earlier;
     return {earlier.kind, old_row};
   }

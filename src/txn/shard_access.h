@@ -52,6 +52,7 @@ struct LockedRow {
   std::optional<std::string_view> value;
   bool is_written_by_current_command = false;
   bool is_written_by_transaction = false;
+  bool is_published_spill = false;  // The transaction has spilled it with a published RowChange.
 };
 
 // One request's access to the rows of a group. Reads see the transaction's snapshot, and its own

@@ -136,7 +136,8 @@ def test_python_driver(verifying_urls, name):
     assert_same_observations(verifying_urls, getattr(python_clients, f"use_{name}"))
 
 
-def test_jdbc(verifying_urls):
+@pytest.mark.parametrize("program", ["JdbcClient.java", "JdbcFeedClient.java"])
+def test_jdbc(verifying_urls, program):
     def run_client(url):
         parts = urllib.parse.urlsplit(url)
         return run_program(
@@ -145,7 +146,7 @@ def test_jdbc(verifying_urls):
             "-Duser.timezone=Europe/Warsaw",
             "-cp",
             JDBC_DRIVER,
-            PROGRAMS / "JdbcClient.java",
+            PROGRAMS / program,
             f"jdbc:postgresql://{parts.hostname}:{parts.port}{parts.path}?{parts.query}",
             parts.username,
             *filter(None, [parts.password]),

@@ -198,6 +198,26 @@ def test_a_large_copy_has_only_its_final_rows(url, connection):
     assert sorted(changes[2:]) == sorted(f"I t N({row_id},{note})" for row_id, note in rows)
 
 
+def test_changes_after_a_large_rewrite_refer_to_the_old_rows(url, connection):
+    schema = ("CREATE TABLE t (id int PRIMARY KEY, a int);"
+              "INSERT INTO t SELECT generate_series(1, 30000)")
+    with open_feed(url, connection, schema) as feed:
+        connection.execute("ALTER TABLE t ALTER a TYPE text; DELETE FROM t WHERE id % 1000 = 1;"
+                           "UPDATE t SET a = 'a' WHERE id % 1000 = 2")
+        assert [change[0] for change in feed.read_changes(connection)[0]] == 30 * ["D"] + 30 * ["U"]
+
+
+def test_a_backlog_that_takes_several_reads_keeps_its_transactions_apart(url, connection):
+    with open_feed(url, connection, "CREATE TABLE t (id int, note text)") as feed:
+        feed.stop_stream()
+        notes = [letter * 200000 for letter in "abcdefghijklmnopqrstuvwxyz"]
+        for note in notes:
+            connection.execute("INSERT INTO t VALUES (1, %s)", [note])
+        changes = feed.start_stream().read_changes(connection)
+    assert [[change[:12] for change in item] for item in changes] == [
+        [f"I t N(1,{note[:4]}"] for note in notes]
+
+
 def test_ddl_that_would_hide_earlier_writes_is_refused(url, connection):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION feed FOR TABLE t")
     for action in ["ALTER id TYPE text", "REPLICA IDENTITY FULL", "DROP CONSTRAINT t_pkey"]:

@@ -49,7 +49,7 @@ Result<RowChange> PublishedChangeBuilder::DescribeChange(
     AppendRow(row_, old_row_bytes_);
   }
   return RowChange{
-      old_row.is_written_by_transaction ? RowChange::Kind::kOwnRow : RowChange::Kind::kCommittedRow,
+      old_row.is_published_spill ? RowChange::Kind::kSpilledRow : RowChange::Kind::kCommittedRow,
       old_row_bytes_};
 }
 

@@ -168,7 +168,7 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
 Status ChangeDecoder::AnalyzeWrite(const Table& table, const RowWrite& write) {
   if (write.change.kind != RowChange::Kind::kCommittedRow) {
     RequirePass(Pass::kInsertions);
-    if (write.change.kind == RowChange::Kind::kOwnRow)
+    if (write.change.kind == RowChange::Kind::kSpilledRow)
       replaced_spill_hashes_.insert(HashRowKey(write.key));
     if (replaced_spill_hashes_.size() <= kMaxReplacedSpillCount) return {};
     return MakeError(sql_state::kProgramLimitExceeded,

@@ -44,6 +44,10 @@ Value DescribeSlot(const changelog::OwnedSlot& slot) {
 Task<Result<Value>> CreateLogicalSlot(const FunctionCall& call) {
   auto& session = call.GetHost<SessionState>();
   CO_RETURN_IF_ERROR(co_await PrepareSlotChange(session));
+  if (call.arguments.size() > 2 && call[2].AsBool()) {
+    co_return MakeError(sql_state::kFeatureNotSupported,
+                        "a temporary slot is not supported outside a replication connection");
+  }
   // The creation would wait for this transaction.
   if (session.block.GetTransaction().TrackRowLockRelease() != nullptr) {
     co_return MakeError(
@@ -123,7 +127,9 @@ std::vector<sql::FunctionDefinition> DefineSlotFunctions() {
   constexpr auto kVolatile = sql::Volatility::kVolatile;
   return {
       {"pg_create_logical_replication_slot", {kText, kText}, kText, CreateLogicalSlot, kVolatile},
-      {"pg_drop_replication_slot", {kText}, kVoid, DropNamedSlot, kVolatile},
+      {"pg_create_logical_replication_slot", {kText, kText, kBool}, kText, CreateLogicalSlot, kVolatile},
+{"pg_create_logical_replication_slot", {kText, kText, kBool, kBool}, kText, CreateLogicalSlot, kVolatile},
+{"pg_drop_replication_slot", {kText}, kVoid, DropNamedSlot, kVolatile},
       {"pg_replication_slot_advance", {kText, kText}, kText, AdvanceSlot, kVolatile},
       {"pg_current_wal_lsn", {}, kText, GetCurrentLsn, kVolatile},
       {"pg_current_wal_flush_lsn", {}, kText, GetCurrentLsn, kVolatile},
