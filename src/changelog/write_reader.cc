@@ -30,7 +30,9 @@ Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
     }
     for (const uint32_t commit_index : writes.commit_indexes) {
       if (has_record[commit_index]) continue;
-      return MakeError(sql_state::kDataCorrupted, "the log of group {} lacks committed transaction {}", group, commits[commit_index].transaction_id);
+      return MakeError(sql_state::kDataCorrupted,
+                       "the log of group {} lacks committed transaction {}", group,
+                       commits[commit_index].transaction_id);
     }
   }
   std::ranges::sort(parts, {},

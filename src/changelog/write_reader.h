@@ -13,7 +13,7 @@ namespace snapshard::changelog {
 struct CommitBatch {
   struct GroupWrites {
     std::vector<uint32_t> commit_indexes;
-    std::vector<std::string> parts;        // Of each WritesReply.
+    std::vector<std::string> parts;  // Of each WritesReply.
   };
   struct Part {
     uint32_t commit_index = 0;

@@ -21,7 +21,8 @@ void SpillQueue::Add(CommandId command_id, const RowWrite& row) {
   last_command_id_ = std::max(last_command_id_, command_id);
   LockTable::TransferLastLock(owner_, *open_batch_);
   Encoder(rows_).Write(row);
-  if (row.change.IsPublished()) published_commands_.emplace(command_id, row.key.substr(0, sizeof(StorageId)));
+  if (row.change.IsPublished())
+    published_commands_.emplace(command_id, row.key.substr(0, sizeof(StorageId)));
   if (rows_.size() >= batch_size_) Seal();
 }
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <string_view>
 
+#include "common/hash_map.h"
 #include "datanode/lock_table.h"
 #include "datanode/log_writer.h"
 #include "storage/write_set.h"
-#include "common/hash_map.h"
 
 namespace snapshard::datanode {
 
@@ -48,7 +48,8 @@ class SpillQueue {
   bool Contains(std::string_view key) const;
   // Whether that command has spilled published rows to the storage of `key`.
   bool HasPublishedRows(CommandId command_id, std::string_view key) const {
-    return published_commands_.contains(std::pair(command_id, std::string(key.substr(0, sizeof(StorageId)))));
+    return published_commands_.contains(
+        std::pair(command_id, std::string(key.substr(0, sizeof(StorageId)))));
   }
 
  private:

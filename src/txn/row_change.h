@@ -11,7 +11,7 @@ struct RowChange {
     kUnpublished,
     kNewRow,        // The key had no row.
     kCommittedRow,  // It updates or deletes a row that consumers have from before the transaction.
-    kSpilledRow,  // It updates or deletes a published row that its transaction has spilled.
+    kSpilledRow,    // It updates or deletes a published row that its transaction has spilled.
   };
 
   bool IsPublished() const { return kind != Kind::kUnpublished; }
