@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <deque>
 #include <set>
 #include <thread>
 
@@ -63,6 +64,18 @@ sigset_t PrepareThreads() {
   return signals;
 }
 
+struct RelayLoop : NetworkLoop {
+  using NetworkLoop::NetworkLoop;
+
+  routing::Relay relay{routing_environment};
+};
+
+// Threads share no trunks, so several suit only a node whose peers open all its relayed links.
+size_t ChooseRelayThreadCount(const routing::Topology& topology, NodeId node_id) {
+  constexpr size_t kManagerThreadCount = 3;
+  return topology.IsLoneManager(node_id) && topology.HasRelays(node_id) ? kManagerThreadCount : 1;
+}
+
 class NodeProcess {
  public:
   NodeProcess(Config config, NodeId node_id) : config_(std::move(config)), node_id_(node_id) {}
@@ -77,7 +90,8 @@ class NodeProcess {
         .cluster_id = config->cluster_id, .node_id = node_id_, .policy = &link_policy_};
     for (auto& loop : loops_) loop = std::make_unique<NodeLoop>(config_, link_policy_, credentials);
     credentials.is_relay = true;
-    relay_.emplace(relay_loop_.emplace(config_, link_policy_, credentials).routing_environment);
+    while (relay_loops_.size() < ChooseRelayThreadCount(*config_.GetTopology(), node_id_))
+      relay_loops_.emplace_back(config_, link_policy_, credentials);
     if (directory.IsNew() && !is_coordinator) {
       LogWarning(
           "the data directory is empty, so this member copies its group's state; the members of a "
@@ -99,10 +113,12 @@ class NodeProcess {
         ExitProcess(EXIT_SUCCESS);
       }).detach();
     }
-    std::thread([this] {
-      SetThreadName("relay");
-      relay_loop_->loop->Run();
-    }).detach();
+    for (RelayLoop& relay_loop : relay_loops_) {
+      std::thread([&relay_loop] {
+        SetThreadName("relay");
+        relay_loop.loop->Run();
+      }).detach();
+    }
     StartResolvingHosts();
     while (true) {
       int signal_number = 0;
@@ -124,7 +140,7 @@ class NodeProcess {
   Status Listen(const Config& config) {
     const cluster::NodeConfig& node = config.nodes.at(node_id_);
     const auto accept_link = std::bind_front(&NodeProcess::AcceptLink, this);
-    SystemEventLoop& link_loop = *relay_loop_->loop;
+    SystemEventLoop& link_loop = *relay_loops_.front().loop;
     ASSIGN_OR_RETURN(link_listener_, link_loop.Listen(config.GetListenAddress(node_id_, node.port),
                                                       link_loop.PeekFirstByte(accept_link)));
     ASSIGN_OR_RETURN(
@@ -143,8 +159,9 @@ class NodeProcess {
   }
 
   void AcceptLink(AcceptedSocket socket, uint8_t first_byte) {
-    NetworkLoop& target = first_byte == kRelayLinkFirstByte ? *relay_loop_ : *loops_.front();
-    target.AddSocket(std::move(socket));
+    if (first_byte != kRelayLinkFirstByte) return loops_.front()->AddSocket(std::move(socket));
+    relay_loops_[relay_loops_.front().loop->GenerateRandom() % relay_loops_.size()].AddSocket(
+        std::move(socket));
   }
 
   cluster::HttpResponse Respond(std::string_view path) {
@@ -228,8 +245,7 @@ class NodeProcess {
   NodeId node_id_;
   NodeLinkPolicy link_policy_{config_, node_id_, StopAfterError};
   std::vector<std::unique_ptr<NodeLoop>> loops_;
-  std::optional<NetworkLoop> relay_loop_;
-  std::optional<routing::Relay> relay_;
+  std::deque<RelayLoop> relay_loops_;
   std::unique_ptr<Role> role_;
   std::optional<cluster::HttpServer> http_server_;
   std::unique_ptr<Listener> link_listener_;

@@ -39,11 +39,8 @@ NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
 }
 
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
-  const auto is_lone_manager = [this](NodeId node) {
-    return node.role == NodeRole::kManager && GetNextNodeOfHost(node) == node;
-  };
   if (!AreOnDifferentHosts(source, destination) ||
-      (is_lone_manager(source) && is_lone_manager(destination)))
+      (IsLoneManager(source) && IsLoneManager(destination)))
     return {{RouteKind::kDirect}};
   std::vector<Route> routes;
   for (const RouteKind kind : kRelayKinds) {

@@ -51,6 +51,10 @@ class Topology {
     return AreOnDifferentHosts(node, source) && AreOnDifferentHosts(node, destination);
   }
 
+  // Whether `node` is a manager, and the only node of its host.
+  bool IsLoneManager(NodeId node) const {
+    return node.role == NodeRole::kManager && GetNextNodeOfHost(node) == node;
+  }
   // Whether the routes of `node` use the relays of its host.
   bool HasRelays(NodeId node) const;
 
