@@ -67,6 +67,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   Status Handle(const data_protocol::Probe& message);
   Status Handle(const data_protocol::GetActivity& message);
   Status Handle(const data_protocol::EstimateRowCount& message);
+  Status Handle(const data_protocol::RunCommand& message);
   Status Handle(const data_protocol::AcknowledgeResponse& message);
 
   Status CheckHistory(const data_protocol::Request& message);

@@ -118,6 +118,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     return state_->GetRowStore().ScrubFiles(max_bytes_per_second);
   }
   void RequestFlush() override { state_->RequestFlush(); }
+  void StartErasure(Function<void(Status)> done) override { state_->StartErasure(std::move(done)); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {
     state_->CreateCheckpoint(directory, std::move(done));
   }

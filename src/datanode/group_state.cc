@@ -55,6 +55,7 @@ struct GroupState::WriteBackJob {
   Progress progress;
   size_t size = 0;  // The bytes of write_sets, spills, and the key ranges in progress.
   bool flushes = false;
+  Function<void(Status)> finish_erasure;
   Status status;
 };
 
@@ -444,6 +445,11 @@ void GroupState::RequestFlush() {
   StartWriteBack();
 }
 
+void GroupState::StartErasure(Function<void(Status)> done) {
+  finish_erasure_ = std::move(done);
+  StartWriteBack();
+}
+
 size_t GroupState::CountWritableCommits() const {
   const auto begin = committed_.begin() + static_cast<ptrdiff_t>(submitted_commit_count_);
   const auto first_unwritable = std::find_if(begin, committed_.end(), [&](const auto& transaction) {
@@ -466,13 +472,19 @@ bool GroupState::HasWork() const {
   if (!spills_.empty() || !edits_.empty()) return true;
   return job_sizes_.empty() &&
          (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
-          !IsEmpty(history_sweep_range_) || needs_history_sweep_ || bulk_loads_.FindSweep());
+          finish_erasure_ || HasSweep());
+}
+
+bool GroupState::HasSweep() const {
+  return !IsEmpty(history_sweep_range_) || needs_history_sweep_ || bulk_loads_.FindSweep();
 }
 
 void GroupState::StartWriteBack() {
   if (!HasWork()) return;
   auto job = std::make_shared<WriteBackJob>();
-  job->flushes = std::exchange(is_flush_requested_, false);
+  if (finish_erasure_ && job_sizes_.empty() && !HasSweep())
+    job->finish_erasure = std::exchange(finish_erasure_, nullptr);
+  job->flushes = std::exchange(is_flush_requested_, false) || job->finish_erasure;
   TakeWritableCommits(*job);
   RemoveObsoletePrepares(*job);
   AdvanceReplayIndex(*job);
@@ -602,7 +614,9 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
   batch->Put(Keyspace::kMetadata, kProgressKey, Encode(job.progress));
   RETURN_IF_ERROR(store_->Write(*batch));
   if (job.spill_sweep || !IsEmpty(job.history_sweep_range)) RETURN_IF_ERROR(RunSweeps(job));
-  return job.flushes ? store_->Flush() : Status();
+  if (job.flushes) RETURN_IF_ERROR(store_->Flush());
+  if (job.finish_erasure) store_->StartErasure(std::move(job.finish_erasure));
+  return {};
 }
 
 Status GroupState::RunSweeps(WriteBackJob& job) const {

@@ -81,6 +81,7 @@ class GroupState {
   // No other stored index exceeds spill_index.
   LogIndex GetRequiredIndex() const { return progress_.spill_index; }
   void RequestFlush();
+  void StartErasure(Function<void(Status)> done);
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done);
 
@@ -247,6 +248,7 @@ class GroupState {
 
   size_t CountWritableCommits() const;
   bool HasWork() const;
+  bool HasSweep() const;
   void StartWriteBack();
   void TakeWritableCommits(WriteBackJob& job);
   // The highest replay index, if the parts of prepared transactions up to `stored_index` are
@@ -297,6 +299,7 @@ class GroupState {
   KeyRange history_sweep_range_;
   bool needs_history_sweep_ = false;  // Of all keys, once the current sweep has ended.
   bool is_flush_requested_ = false;
+  Function<void(Status)> finish_erasure_;  // It waits for the end of all sweeps.
 
   std::deque<size_t> job_sizes_;  // In bytes, oldest first. A job that has failed stays forever.
   Status write_status_;           // Only for the worker's thread.

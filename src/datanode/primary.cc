@@ -51,9 +51,10 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                [this] { heartbeat_sender_.RequestHeartbeat(); }),
       slot_hold_keeper_(environment.node_id.group, state, log, log_writer_,
                         options.max_slot_backlog_size),
+      command_handler_(environment.loop, state, transactions_.GetOverlay(), log, log_writer_, workers.scan_worker),
       context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
                                   mirror_, fragment_decoder, workers.read_worker,
-                                  workers.scan_worker, resizer_}),
+                                  workers.scan_worker, resizer_, command_handler_}),
       heartbeat_sender_(
           environment, [this] { return BuildHeartbeat(); },
           [this](group_protocol::HeartbeatReply reply) { HandleHeartbeatReply(std::move(reply)); }),
@@ -133,6 +134,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   }
   slot_hold_keeper_.HandleRetention(reply.slot_retention);
   resizer_.HandleHeartbeatReply(reply);
+  command_handler_.GetErasureDriver().HandleHeartbeatReply(reply);
   ProposeCleanup(std::move(reply));
 }
 

@@ -11,6 +11,7 @@
 #include "datanode/manager_probe.h"
 #include "datanode/read_workers.h"
 #include "datanode/slot_hold_keeper.h"
+#include "datanode/command_handler.h"
 
 namespace snapshard::datanode {
 
@@ -56,6 +57,7 @@ class Primary {
   ReadWorkers& workers_;
   GroupResizer resizer_;
   SlotHoldKeeper slot_hold_keeper_;
+  CommandHandler command_handler_;
   std::unique_ptr<PrimaryContext> context_;
   std::map<uint64_t, std::unique_ptr<CoordinatorLink>> links_;
   uint64_t last_link_id_ = 0;

@@ -12,6 +12,7 @@
 
 namespace snapshard::datanode {
 
+class CommandHandler;
 class GroupResizer;
 
 // The parts of a primary that its links and requests share. Off the loop's thread, a request may
@@ -28,6 +29,7 @@ struct PrimaryContext {
   Worker& read_worker;  // Repeats the reads that would have blocked.
   Worker& scan_worker;  // Runs large scans at a low priority.
   GroupResizer& resizer;
+  CommandHandler& command_handler;
   OpenCursors open_cursors;
   HistoryGuard history_guard;
   std::shared_ptr<TaskThrottle> task_throttle = std::make_shared<TaskThrottle>(environment.loop);

@@ -71,7 +71,7 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
              .last_position = write.GetLastPosition(),
              .done = std::move(done)};
   // Without a spare the current file grows, which is slower than overwriting but never waits.
-  if (spare_ && end_offset_ + append_.frame.size() > tail_.segment.file_size) {
+  if (spare_ && (NeedsCleanSegment() || end_offset_ + append_.frame.size() > tail_.segment.file_size)) {
     tail_.segment = spare_->segment;
     tail_.file = std::move(spare_->file);
     spare_.reset();
@@ -95,7 +95,7 @@ void LogStore::FinishAppend() {
   tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.previous_index,
                        append.last_position.index);
   end_offset_ += append.frame.size();
-  if (!spare_ && !is_preparing_spare_ && end_offset_ > tail_.segment.file_size / 2) {
+  if (!spare_ && !is_preparing_spare_ && (NeedsCleanSegment() || end_offset_ > tail_.segment.file_size / 2)) {
     PrepareSpareSegment();
   }
   append.done();
@@ -118,18 +118,26 @@ void LogStore::PrepareSpareSegment() {
       });
 }
 
+void LogStore::RemoveSegmentFile(uint64_t number) {
+  RunBlockingCall(
+      *background_worker_, [this, number] { return directory_.RemoveSegment(number); },
+      [this](const Status& status) { CheckStatus(status); });
+}
+
+uint64_t LogStore::StartCleanSegment() {
+  if (recyclable_number_) RemoveSegmentFile(*std::exchange(recyclable_number_, std::nullopt));
+  // The spare may be a recycled file.
+  first_clean_number_ = tail_.segment.number + (spare_ || is_preparing_spare_ ? 2 : 1);
+  return first_clean_number_;
+}
+
 void LogStore::RemoveFirstSegment() {
-  const auto remove_segment = [this](uint64_t number) {
-    RunBlockingCall(
-        *background_worker_, [this, number] { return directory_.RemoveSegment(number); },
-        [this](const Status& status) { CheckStatus(status); });
-  };
-  if (recyclable_number_) remove_segment(*std::exchange(recyclable_number_, std::nullopt));
+  if (recyclable_number_) RemoveSegmentFile(*std::exchange(recyclable_number_, std::nullopt));
   const Segment segment = tail_.index.RemoveFirstSegment();
-  if (segment.file_size == options_.max_segment_size) {
+  if (segment.file_size == options_.max_segment_size && segment.number >= first_clean_number_) {
     recyclable_number_ = segment.number;
   } else {
-    remove_segment(segment.number);
+    RemoveSegmentFile(segment.number);
   }
 }
 

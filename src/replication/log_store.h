@@ -37,6 +37,11 @@ class LogStore {
 
   const SegmentIndex& GetIndex() const { return tail_.index; }
   void RemoveFirstSegment();
+  // Returns the number of a segment that the next appends will start. Neither its file nor a later
+  // one has a byte that was written before this call.
+  uint64_t StartCleanSegment();
+  // Its jobs follow the removals of the segments so far.
+  Worker& GetBackgroundWorker() { return *background_worker_; }
   // Removes ReplicationOptions::founding_marker_name. Later calls have no effect.
   void RemoveFoundingMarker();
 
@@ -59,6 +64,8 @@ class LogStore {
   Status WritePendingFrame();
   void FinishAppend();
   void PrepareSpareSegment();
+  void RemoveSegmentFile(uint64_t number);
+  bool NeedsCleanSegment() const { return tail_.segment.number < first_clean_number_; }
   bool CheckStatus(const Status& status);
 
   EventLoop& loop_;
@@ -74,6 +81,7 @@ class LogStore {
   // The number of an obsolete segment whose file is kept for the next spare. It directly precedes
   // the retained segments, so it is still a valid part of the log.
   std::optional<uint64_t> recyclable_number_;
+  uint64_t first_clean_number_ = 0;  // No earlier segment is recycled.
   // Last, because their jobs use the members above.
   std::unique_ptr<Worker> flush_worker_;
   std::unique_ptr<Worker> background_worker_;

@@ -74,6 +74,15 @@ enum class StoreHealth : uint8_t {
   kRepairing,  // From the request for a repair until the member has caught up, or has failed.
 };
 
+struct ErasureProgress {
+  enum class Obstacle : uint8_t { kWriteBack, kCompaction, kLog, kHold, kTransfer, kFailure };
+
+  LogIndex erased_index = 0;
+  Obstacle obstacle = Obstacle::kWriteBack;  // Of the erasure of a higher index.
+
+  SNAPSHARD_FIELDS(erased_index, obstacle)
+};
+
 // Without entries, a heartbeat.
 struct AppendRequest {
   // Incremented whenever the primary rewinds, so that it can ignore rejections of older requests.
@@ -88,9 +97,10 @@ struct AppendRequest {
   bool needs_checkpoint = false;
   bool may_repair = false;  // The receiver may fetch a checkpoint to replace its damaged store.
   std::vector<EntryView> entries;
+  LogIndex erasure_index = 0;  // The primary has erased up to it, and waits for its standbys.
 
   SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index, send_time_us,
-                   needs_checkpoint, may_repair, entries)
+                   needs_checkpoint, may_repair, entries, erasure_index)
 };
 
 struct AppendReply {
@@ -102,9 +112,10 @@ struct AppendReply {
   int64_t send_time_us = 0;
   int64_t flush_time_us = 0;  // The duration of the flush that has just ended, or 0.
   StoreHealth store_health = StoreHealth::kIntact;
+  ErasureProgress erasure;
 
   SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us, flush_time_us,
-                   store_health)
+                   store_health, erasure)
 };
 
 struct AppendRejection {

@@ -145,6 +145,12 @@ void Raft::EvictThrough(LogIndex index, size_t max_cache_size, bool keeps_replic
   log_.EvictThrough(index, max_cache_size);
 }
 
+std::optional<ErasureProgress> Raft::GetErasureProgress(MemberIndex member_index) {
+  if (member_index == member_index_) return erasure_;
+  const Peer& peer = GetPeer(member_index);
+  return IsStandbyAvailable(peer) ? std::optional(peer.progress.erasure) : std::nullopt;
+}
+
 Raft::Peer& Raft::GetPeer(MemberIndex member_index) {
   Peer& peer = peers_[peers_[0].index == member_index ? 0 : 1];
   CHECK_EQ(peer.index, member_index);

@@ -103,6 +103,12 @@ class Raft {
   // As in ReplicatedStateMachine::IsStalled().
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
   void SetStoreHealth(StoreHealth health) { store_health_ = health; }
+  void SetErasureProgress(ErasureProgress progress) { erasure_ = progress; }
+  // As in AppendRequest.
+  void SetErasureIndex(LogIndex index) { erasure_index_ = index; }
+  LogIndex GetErasureIndex() const { return erasure_index_; }
+  // On a primary. Returns nothing for a standby that is unavailable.
+  std::optional<ErasureProgress> GetErasureProgress(MemberIndex member_index);
   // As in Network::GetLargeMessageSize().
   void SetLargeMessageSize(uint64_t size) { placement_.SetLargeMessageSize(size); }
   Duration GetDeadline() const;
@@ -187,6 +193,7 @@ class Raft {
     bool is_stalled = false;
     StoreHealth store_health = StoreHealth::kIntact;
     bool may_repair = false;
+    ErasureProgress erasure;
     Duration heartbeat_deadline{};
     Duration reply_time{};
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
@@ -291,6 +298,8 @@ class Raft {
   bool is_stalled_ = false;
   StoreHealth store_health_ = StoreHealth::kIntact;
   bool may_repair_ = false;  // As in the last AppendRequest.
+  ErasureProgress erasure_;
+  LogIndex erasure_index_ = 0;
   std::optional<MemberIndex> voted_for_;
   // This member has requested votes in its term. They count even during its next pre-vote, because
   // slow disks can delay them beyond any timeout.

@@ -64,6 +64,7 @@ void Raft::BecomePrimary() {
   primary_index_ = member_index_;
   is_awaiting_votes_ = false;
   catch_up_index_.reset();
+  erasure_index_ = 0;
   EndRecovery();
   contact_time_ = message_time_ = next_probe_time_ = now_;
   for (Peer& peer : peers_) ResetProgress(peer);
@@ -166,7 +167,8 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
                            .send_time_us = now_ / 1us,
                            .needs_checkpoint = needs_checkpoint,
                            .may_repair = progress.may_repair,
-                           .entries = std::move(entries)});
+                           .entries = std::move(entries),
+.erasure_index = erasure_index_});
 }
 
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
@@ -181,6 +183,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   placement_.RecordAppendReply(&peer - peers_.data(), round_trip_time, reply.flush_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
   progress.store_health = reply.store_health;
+  progress.erasure = reply.erasure;
   UpdateRepairPermission(peer);
   progress.flushed_index = std::max(progress.flushed_index, reply.flushed_index);
   progress.next_index = std::max(progress.next_index, progress.flushed_index + 1);

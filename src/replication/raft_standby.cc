@@ -37,6 +37,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   is_awaiting_votes_ = false;
   has_seen_primary_ = true;
   may_repair_ = request.may_repair;
+  erasure_index_ = request.erasure_index;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
   UpdateAppendDelay(request);
@@ -92,7 +93,7 @@ void Raft::AcknowledgeEntries(Duration flush_time) {
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),
-                   flush_time / std::chrono::microseconds(1), store_health_});
+                   flush_time / std::chrono::microseconds(1), store_health_, erasure_});
 }
 
 }  // namespace snapshard::replication

@@ -12,6 +12,7 @@
 #include "replication/scrubber.h"
 #include "replication/seeding.h"
 #include "replication/store_repair.h"
+#include "replication/eraser.h"
 
 namespace snapshard::replication {
 namespace {
@@ -90,6 +91,9 @@ class GroupMember final : public ReplicatedLog,
   void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) override {
     (holder == LogHolder::kArchive ? archive_hold_ : slot_hold_) = {first_index, max_size};
   }
+  std::optional<std::string> EraseThrough(LogIndex index) override {
+    return eraser_.EraseThrough(index);
+  }
   void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) override {
     seeding_.CreateLocalCheckpoint(directory, std::move(done));
   }
@@ -123,7 +127,7 @@ class GroupMember final : public ReplicatedLog,
   void HandleLinkClosed(MemberIndex peer_index) override;
   void HandlePeerMessage(MemberIndex peer_index, const Message& message) override;
 
-  void HandleInstallStarted() override { Demote(); }
+  void HandleInstallStarted() override { Demote(); eraser_.Reset(); }
   void HandleInstallFinished(LogPosition position) override;
   void HandleStoreDamage(const Status& damage) override { scrubber_.RecordStoreDamage(damage); }
   bool IsStoreDamaged() const override { return scrubber_.IsStoreDamaged(); }
@@ -150,6 +154,7 @@ class GroupMember final : public ReplicatedLog,
   void PollTransfers();
   void StartTimer();
   void TruncateLog();
+  bool IsFirstSegmentHeld() const;
   void SampleGauges() const;
 
   NodeEnvironment& environment_;
@@ -160,6 +165,7 @@ class GroupMember final : public ReplicatedLog,
   Seeding seeding_;
   Scrubber scrubber_;
   StoreRepair store_repair_;
+  Eraser eraser_{environment_, raft_, store_, state_machine_};
   std::array<std::optional<PeerLink>, kMemberCount> links_;
   DeferredCall batch_call_;
   std::unique_ptr<Timer> timer_;
@@ -475,6 +481,7 @@ void GroupMember::RunMaintenance() {
   if (seeding_.IsInstalling()) return;
   RepairLog();
   TruncateLog();
+  eraser_.Poll(IsFirstSegmentHeld());
   if (applied_index_ > 0) store_.RemoveFoundingMarker();
 }
 
@@ -497,6 +504,13 @@ void GroupMember::StartTimer() {
   timer_->Start(deadline - now_);
 }
 
+bool GroupMember::IsFirstSegmentHeld() const {
+  const SegmentIndex& index = store_.GetIndex();
+  const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd();
+  return end_index && (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0)) ||
+                       slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0)));
+}
+
 void GroupMember::TruncateLog() {
   const SegmentIndex& index = store_.GetIndex();
   const LogIndex durable_index = state_machine_.GetDurableIndex();
@@ -508,8 +522,7 @@ void GroupMember::TruncateLog() {
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
     if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
-    if (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) break;
-    if (slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) break;
+    if (IsFirstSegmentHeld()) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

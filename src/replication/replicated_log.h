@@ -50,6 +50,9 @@ class ReplicatedStateMachine {
   virtual LogIndex GetRequiredIndex() const { return GetDurableIndex(); }
   // The retained log is long: advance GetDurableIndex() soon.
   virtual void RequestFlush() = 0;
+  // Removes from the state's files every value that was obsolete at GetDurableIndex(). Unlike the
+  // other callbacks, any thread may call `done`. A later call or InstallCheckpoint() may drop it.
+  virtual void StartErasure(Function<void(Status)> done) { done({}); }
   // Writes a copy of the state as files in the new directory `directory`, and reports its index,
   // which is at least GetDurableIndex(). Apply() continues meanwhile.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
@@ -190,6 +193,10 @@ class ReplicatedLog {
   // Keeps the entries from `first_index` on while the log has at most `max_size` bytes. It replaces
   // the previous hold of `holder`, and is neither durable nor replicated.
   virtual void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) = 0;
+  // Makes every member erase the entries up to `index`, and what is obsolete in its state. Returns
+  // nothing once all have, and otherwise what they wait for. Progress needs further entries.
+  // Requires: GetState() == kPrimary.
+  virtual std::optional<std::string> EraseThrough(LogIndex index) = 0;
   // As in ReplicatedStateMachine. Fails while this member installs a checkpoint.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done) = 0;
 };

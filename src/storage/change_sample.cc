@@ -17,23 +17,38 @@ bool ChangeSample::CountWrite() {
   return true;
 }
 
-void ChangeSample::DescribeWrite(std::string_view key, bool is_deletion) {
+void ChangeSample::DescribeWrite(std::string_view key, std::optional<std::string_view> value) {
   writes_.back().key = key;
-  writes_.back().is_deletion = is_deletion;
+  writes_.back().size = value ? key.size() + value->size() : 0;
 }
 
 Result<uint64_t> ChangeSample::AdjustCount(
     uint64_t entry_count, absl::FunctionRef<Result<bool>(std::string_view key)> has_key) const {
-  if (writes_.empty()) return entry_count;
-  double added_count = 0;
+  int64_t added_count = 0;
   for (const Write& write : writes_) {
     if (write.key.empty()) continue;
     ASSIGN_OR_RETURN(const bool has_entry, has_key(write.key));
-    added_count += (write.is_deletion ? 0 : 1) - (has_entry ? 1 : 0);
+    added_count += (write.size == 0 ? 0 : 1) - (has_entry ? 1 : 0);
   }
+  return AddScaled(entry_count, added_count);
+}
+
+Result<uint64_t> ChangeSample::AdjustSize(
+    uint64_t size, absl::FunctionRef<Result<size_t>(std::string_view key)> get_size) const {
+  int64_t added_size = 0;
+  for (const Write& write : writes_) {
+    if (write.key.empty()) continue;
+    ASSIGN_OR_RETURN(const size_t old_size, get_size(write.key));
+    added_size += static_cast<int64_t>(write.size - old_size);
+  }
+  return AddScaled(size, added_size);
+}
+
+uint64_t ChangeSample::AddScaled(uint64_t total, int64_t sampled_increase) const {
+  if (writes_.empty()) return total;
   const double scale = static_cast<double>(write_count_) / static_cast<double>(writes_.size());
-  return static_cast<uint64_t>(
-      std::max(static_cast<double>(entry_count) + std::round(added_count * scale), 0.0));
+  const double increase = std::round(static_cast<double>(sampled_increase) * scale);
+  return static_cast<uint64_t>(std::max(static_cast<double>(total) + increase, 0.0));
 }
 
 }  // namespace snapshard

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include <optional>
 
 namespace snapshard {
 
@@ -18,11 +19,14 @@ class ChangeSample {
  public:
   // Counts a write. If it returns true, DescribeWrite() follows, unless the write has no effect.
   bool CountWrite();
-  void DescribeWrite(std::string_view key, bool is_deletion);
+  void DescribeWrite(std::string_view key, std::optional<std::string_view> value);
 
   // Returns the lower level's `entry_count` after all counted writes.
   Result<uint64_t> AdjustCount(uint64_t entry_count,
                                absl::FunctionRef<Result<bool>(std::string_view key)> has_key) const;
+  // The same for the bytes of its keys and values. `get_size` returns 0 for an absent key.
+  Result<uint64_t> AdjustSize(uint64_t size,
+                              absl::FunctionRef<Result<size_t>(std::string_view key)> get_size) const;
 
  private:
   static constexpr size_t kMaxSampledCount = 256;
@@ -30,8 +34,11 @@ class ChangeSample {
   struct Write {
     uint64_t rank = 0;
     std::string key;  // Empty if the write has no effect.
-    bool is_deletion = false;
+    size_t size = 0;  // Of the key and the value. 0 for a deletion.
   };
+
+  // Adds `sampled_increase`, scaled from the sampled writes to all.
+  uint64_t AddScaled(uint64_t total, int64_t sampled_increase) const;
 
   std::vector<Write> writes_;  // Those whose rank does not exceed `max_rank_`.
   uint64_t max_rank_ = UINT64_MAX;

@@ -55,12 +55,11 @@ Status KeyValueStore::CreateCheckpoint(const Path& directory) {
 }
 
 Result<uint64_t> KeyValueStore::EstimateEntryCount(Keyspace keyspace, const KeyRange& range) {
-  constexpr size_t kPrefixSizeBytes = size_t{512} << 10;
   KeyRange prefix = range;
   uint64_t entry_count = 0;
   size_t size_bytes = 0;
   const auto count_entry = [&](std::string_view key, std::string_view value) {
-    if (size_bytes >= kPrefixSizeBytes) {
+    if (size_bytes >= kEstimationPrefixSize) {
       prefix.end = key;
       return false;
     }

@@ -65,7 +65,8 @@ class KeyValueStore {
                            std::string& records);
   // Does not block. For monitoring only.
   virtual uint64_t EstimateKeyCount(Keyspace keyspace) = 0;
-  // Reads a bounded prefix of `range`, and scales its count by EstimateByteCount().
+  static constexpr size_t kEstimationPrefixSize = size_t{512} << 10;
+  // Reads that many bytes of `range`, and scales their count by EstimateByteCount().
   virtual Result<uint64_t> EstimateEntryCount(Keyspace keyspace, const KeyRange& range);
   // Returns fewer than `range_count` keys that divide `range` into parts of similar sizes. They
   // need not exist. It reads a bounded number of entries.
@@ -86,6 +87,9 @@ class KeyValueStore {
   // InstallCheckpoint().
   virtual Status ScrubFiles(uint64_t max_bytes_per_second) = 0;
   Status VerifyChecksums() { return ScrubFiles(UINT64_MAX); }
+  // Starts to remove from the files every key and value that was deleted or overwritten before the
+  // last Flush(). Any thread may call `done`. Closing or replacing the store drops it.
+  virtual void StartErasure(Function<void(Status)> done) = 0;
   // Flushes, and writes a copy of the store as files in the new directory `directory`.
   virtual Status CreateUnverifiedCheckpoint(const Path& directory) = 0;
   // The same after VerifyChecksums(), so it returns XX001 rather than copy damage.

@@ -266,7 +266,7 @@ ChangeSample PageTable::SampleDirtyRecords(KeyRange range) const {
       if (!slot->page->has_dirty_record) continue;
       VisitCacheRecords(slot->page->records, [&](const CacheRecord& record) {
         if (record.is_dirty && Contains(range, record.key) && sample.CountWrite())
-          sample.DescribeWrite(record.key, !record.value);
+          sample.DescribeWrite(record.key, record.value);
         return true;
       });
     }

@@ -130,8 +130,11 @@ Status RecoverManifest(FileSystem& file_system, const Path& directory) {
 
 Status VerifyManifest(FileSystem& file_system, const Path& directory) {
   ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
-  RETURN_IF_ERROR(FindUnsyncedOffset(file_system, directory, path).GetStatus());
-  return file_system.OpenFile(path, OpenMode::kExisting).GetStatus();
+  Status status = FindUnsyncedOffset(file_system, directory, path).GetStatus();
+  if (status.IsOk()) status = file_system.OpenFile(path, OpenMode::kExisting).GetStatus();
+  if (status.IsOk()) return {};
+  ASSIGN_OR_RETURN(const Path current_path, ReadManifestPath(file_system, directory));
+  return current_path == path ? status : VerifyManifest(file_system, directory);
 }
 
 Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory) {

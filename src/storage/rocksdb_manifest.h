@@ -21,7 +21,7 @@ Status WriteSizeFile(FileSystem& file_system, const Path& manifest_path, uint64_
 Status RecoverManifest(FileSystem& file_system, const Path& directory);
 
 // Returns XX001 if RecoverManifest() would, and 58P01 if the MANIFEST is missing. The database may
-// be open, but the call can then fail while RocksDB replaces its MANIFEST.
+// be open.
 Status VerifyManifest(FileSystem& file_system, const Path& directory);
 
 // Both return false if `directory` does not exist.

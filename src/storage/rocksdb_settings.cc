@@ -73,6 +73,8 @@ rocksdb::DBOptions BuildSharedOptions() {
   // Each MiB waits for the previous one, so no single call has to wait for a whole file.
   options.strict_bytes_per_sync = true;
   options.manifest_preallocation_size = size_t{64} << 10;
+  // EraseObsoleteEntries() writes this much to make RocksDB start another MANIFEST.
+  options.max_manifest_file_size = size_t{4} << 20;
   return options;
 }
 

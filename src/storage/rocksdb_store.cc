@@ -18,6 +18,7 @@
 #include "storage/rocksdb_scrub.h"
 #include "storage/rocksdb_settings.h"
 #include "storage/space_reclaimer.h"
+#include "storage/rocksdb_erasure.h"
 
 namespace snapshard {
 namespace {
@@ -240,6 +241,13 @@ class RocksDbStore final : public KeyValueStore {
     return ScrubDatabase(file_system_, database_directory_, shared_database_, max_bytes_per_second);
   }
 
+  void StartErasure(Function<void(Status)> done) override {
+    if (const Status status = RemoveOtherDirectories(); !status.IsOk()) return done(status);
+    reclaimer_->SetJob([this, done = std::move(done)](std::atomic<bool>& is_canceled) mutable {
+      done(EraseObsoleteEntries(*database_, families_, file_system_, is_canceled));
+    });
+  }
+
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     rocksdb::Checkpoint* pointer = nullptr;
     RETURN_IF_ERROR(ConvertStatus(rocksdb::Checkpoint::Create(database_.get(), &pointer)));
@@ -265,6 +273,16 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  // Fails while there is one that only RemoveRetainedStores() may remove.
+  Status RemoveOtherDirectories() {
+    ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));
+    for (const std::string& name : names) {
+      if (name != kDamagedName && name != kUnverifiedName && name != kPartialName) continue;
+      return MakeError(sql_state::kObjectInUse, "{} still exists", (directory_ / name).string());
+    }
+    return file_system_.Remove(directory_ / kStagingName);
+  }
+
   // Moves the damaged store back if its replacement is still empty, because the failure may have
   // been transient, or no peer may have a better copy. Its intact blocks are then readable again.
   Status RestoreUnreplacedStore() {

@@ -181,6 +181,8 @@ class RowCache final : public KeyValueStore {
     return store_->ScrubFiles(max_bytes_per_second);
   }
 
+  void StartErasure(Function<void(Status)> done) override { store_->StartErasure(std::move(done)); }
+
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     RETURN_IF_ERROR(WriteDirtyRecords({}));
     return store_->CreateUnverifiedCheckpoint(directory);

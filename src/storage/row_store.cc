@@ -438,6 +438,27 @@ Status RowStore::AddSpillSweep(KeyRange& range, WriteBatch& batch) const {
                     });
 }
 
+Result<uint64_t> RowStore::EstimateSize(const KeyRange& range, const ChangeSample& changes) const {
+  uint64_t size = 0;
+  uint64_t prefix_row_count = 0;
+  RETURN_IF_ERROR(store_.Scan(Keyspace::kRows, range, ReadMode::kSequential,
+                              [&](std::string_view key, std::string_view row) {
+                                ++prefix_row_count;
+                                size += key.size() + StoredRow(row).value.size();
+                                return size < KeyValueStore::kEstimationPrefixSize;
+                              }));
+  if (size >= KeyValueStore::kEstimationPrefixSize) {
+    ASSIGN_OR_RETURN(const uint64_t row_count, store_.EstimateEntryCount(Keyspace::kRows, range));
+    size = size * row_count / prefix_row_count;
+  }
+  std::string row;
+  return changes.AdjustSize(size, [&](std::string_view key) -> Result<size_t> {
+    ASSIGN_OR_RETURN(const bool is_found,
+                     store_.Read(Keyspace::kRows, key, ReadMode::kSequential, row));
+    return is_found ? key.size() + StoredRow(row).value.size() : 0;
+  });
+}
+
 Result<uint64_t> RowStore::EstimateRowCount(const KeyRange& range,
                                             const ChangeSample& changes) const {
   std::string buffer;

@@ -91,6 +91,8 @@ class RowStore {
   }
   // Includes `changes`, which the store lacks. It blocks.
   Result<uint64_t> EstimateRowCount(const KeyRange& range, const ChangeSample& changes) const;
+  // The same for the uncompressed bytes of the keys and the rows.
+  Result<uint64_t> EstimateSize(const KeyRange& range, const ChangeSample& changes) const;
   // As in KeyValueStore.
   Result<std::vector<std::string>> SampleKeys(const KeyRange& range, size_t range_count) const {
     return store_.SampleKeys(Keyspace::kRows, range, range_count);

@@ -28,7 +28,13 @@ void SpaceReclaimer::AddRange(rocksdb::ColumnFamilyHandle* family, const KeyRang
   if (ranges.size() > kMaxPendingRangeCount) {
     ranges = {{ranges.begin()->first, std::ranges::max(ranges | std::views::values)}};
   }
-  range_added_.notify_one();
+  work_added_.notify_one();
+}
+
+void SpaceReclaimer::SetJob(Function<void(std::atomic<bool>&)> job) {
+  const std::lock_guard lock(mutex_);
+  pending_job_ = std::move(job);
+  work_added_.notify_one();
 }
 
 void SpaceReclaimer::CompactRanges(const std::stop_token& stop_token) {
@@ -36,9 +42,11 @@ void SpaceReclaimer::CompactRanges(const std::stop_token& stop_token) {
   options.canceled = &is_canceled_;
   while (!is_canceled_) {
     std::unique_lock lock(mutex_);
-    if (!range_added_.wait(lock, stop_token, [&] { return !pending_ranges_.empty(); })) return;
+    if (!work_added_.wait(lock, stop_token, [&] { return pending_job_ || !pending_ranges_.empty(); })) return;
     const auto ranges_by_family = std::exchange(pending_ranges_, {});
+    auto job = std::exchange(pending_job_, nullptr);
     lock.unlock();
+    if (job) job(is_canceled_);
     for (const auto& [family, ranges] : ranges_by_family) {
       for (const auto& range : ranges) {
         const rocksdb::Slice begin = range.first;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "txn/shard_access.h"
+#include "common/functional.h"
 
 namespace snapshard {
 
@@ -21,6 +22,8 @@ class SpaceReclaimer {
   ~SpaceReclaimer();
 
   void AddRange(rocksdb::ColumnFamilyHandle* family, const KeyRange& range);
+  // Runs `job` on the thread. It replaces a job that has not started yet.
+  void SetJob(Function<void(std::atomic<bool>& is_canceled)> job);
 
  private:
   using Ranges = std::map<std::string, std::string>;  // The end of each range, by its begin.
@@ -30,8 +33,9 @@ class SpaceReclaimer {
   rocksdb::DB& database_;
   std::atomic<bool> is_canceled_ = false;
   std::mutex mutex_;
-  std::condition_variable_any range_added_;
+  std::condition_variable_any work_added_;
   std::map<rocksdb::ColumnFamilyHandle*, Ranges> pending_ranges_;
+  Function<void(std::atomic<bool>&)> pending_job_;
   std::jthread thread_;
 };
 

@@ -246,7 +246,7 @@ ChangeSample VersionOverlay::SampleVersions(const KeyRange& range) const {
   for (size_t count = 0; count < kMaxVersionCount && entry != end; ++count, ++entry) {
     if (!sample.CountWrite()) continue;
     const auto newest = std::find_if(entries_.lower_bound(entry->key), std::next(entry), is_live);
-    if (newest == entry) sample.DescribeWrite(entry->key.GetBytes(), !entry->GetVersion().value);
+    if (newest == entry) sample.DescribeWrite(entry->key.GetBytes(), entry->GetVersion().value);
   }
   return sample;
 }

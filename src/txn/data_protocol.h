@@ -16,6 +16,7 @@
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
+#include "txn/group_command.h"
 
 namespace snapshard::data_protocol {
 
@@ -303,6 +304,13 @@ struct EstimateRowCount {
   SNAPSHARD_FIELDS(request_id, storage_id)
 };
 
+// Answered by a Response whose chunk holds an encoded string: the command's encoded Reply.
+struct RunCommand {
+  RequestId request_id = 0;
+  GroupCommand command;
+  SNAPSHARD_FIELDS(request_id, command)
+};
+
 // Sent on the arrival of each Response that IsLarge(), also of a cancelled request. Not answered.
 struct AcknowledgeResponse {
   uint64_t chunk_size = 0;
@@ -313,7 +321,7 @@ using Request = std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, Cle
                              Execute, Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
                              ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
                              Proceed, ConfirmRelease, SetHistory, EstimateRowCount,
-                             RequestTimestamp, WithdrawTimestamp, PrioritizeLocks>;
+                             RequestTimestamp, WithdrawTimestamp, PrioritizeLocks, RunCommand>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {

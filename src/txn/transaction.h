@@ -23,6 +23,8 @@
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
 #include "txn/table_access.h"
+#include "txn/group_command.h"
+#include "common/codec.h"
 
 namespace snapshard {
 
@@ -286,6 +288,8 @@ class TransactionService {
   // The newest catalog that this loop has received, which may be outdated.
   virtual const std::shared_ptr<const CatalogImage>& GetCachedCatalog() const = 0;
   virtual GroupId GetCachedGroupCount() const = 0;
+  // BucketLayout::revision, or nothing during a resize.
+  virtual std::optional<SnapshotVersion> GetCachedLayoutRevision() const { return 0; }
   virtual Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) = 0;
   // Stores a copy at the manager, for as long as this loop retains the snapshot, and for 60 s after
   // its failure.
@@ -307,6 +311,13 @@ class TransactionService {
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;
   // Fails in the same way. The count is approximate, and belongs to no snapshot.
   virtual Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) = 0;
+  // Fails in the same way.
+  template <typename Command>
+  Task<Result<typename Command::Reply>> RunGroupCommand(GroupId group, Command command) {
+    CO_ASSIGN_OR_RETURN(const std::string reply, co_await SendGroupCommand(group, command));
+    co_return Decode<typename Command::Reply>(reply);
+  }
+  virtual Task<Result<std::string>> SendGroupCommand(GroupId group, GroupCommand command) = 0;
 
   // Adds `amount` (modulo 2^64) to a durable counter, initially 0, and returns its previous value.
   // Counters and sequences are not transactional.

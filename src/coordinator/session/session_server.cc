@@ -9,6 +9,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/views.h"
+#include "coordinator/session/views/storage_statistics.h"
 
 namespace snapshard {
 namespace {
@@ -31,6 +32,7 @@ SessionServer::SessionServer(NodeEnvironment& environment, TransactionService& t
             [this](const SessionRequest& request) { return HandleRequest(request); }),
       removal_call_(environment.loop, TurnPhase::kResume, [this] { RemoveSessions(); }) {
   RegisterSessionFunctions();
+  RegisterSizeFunctions();
   RegisterAdvisoryLockFunctions();
   RegisterSystemViews();
   pause_detection_task_ = EndSessionsAfterPauses();

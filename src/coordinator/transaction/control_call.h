@@ -12,7 +12,7 @@ namespace snapshard::coordinator {
 class ControlCall final : private GroupCall {
  public:
   using Message = std::variant<data_protocol::Prepare, data_protocol::ReserveRow,
-                               data_protocol::GetActivity, data_protocol::EstimateRowCount>;
+                               data_protocol::GetActivity, data_protocol::EstimateRowCount, data_protocol::RunCommand>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)

@@ -9,6 +9,7 @@ namespace {
 constexpr Extension kExtensions[] = {
     {"btree_gin", "1.3"},
     {"btree_gist", "1.7"},
+    {"citext", "1.6"},
     {"pg_stat_statements", "1.10", "pg_stat_statements_reset"},
     {"pg_trgm", "1.6", "similarity word_similarity strict_word_similarity show_trgm"},
     {"pgcrypto", "1.3",

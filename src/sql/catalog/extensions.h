@@ -21,4 +21,7 @@ Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
 // Returns null unless the extension has been created.
 const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
 
+// Such a type is built in, and counts as a member of every schema that has no type of its name.
+inline bool IsExtensionType(std::string_view name) { return name == "citext"; }
+
 }  // namespace snapshard::sql

@@ -9,6 +9,7 @@
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/enum_type.h"
+#include "sql/catalog/extensions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -56,7 +57,7 @@ Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
     RETURN_IF_ERROR(CheckPrivilege(catalog, access, *schema, kUsagePrivilege, "schema"));
     return catalog.FindType(schema->id, name.name);
   }
-  if (!Type::FromName(name.name).GetStatus().HasCode(sql_state::kUndefinedObject)) return nullptr;
+  if (!IsExtensionType(name.name) && !Type::FromName(name.name).GetStatus().HasCode(sql_state::kUndefinedObject)) return nullptr;
   for (const SchemaDefinition* schema : GetSearchSchemas(catalog, access)) {
     if (const UserTypeDefinition* type = catalog.FindType(schema->id, name.name)) return type;
   }

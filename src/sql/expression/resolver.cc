@@ -74,6 +74,17 @@ Result<std::vector<ExpressionPtr>> GetComparedOperands(const Expression& compari
   return MakeError(sql_state::kFeatureNotSupported, "comparison of nested rows is not supported");
 }
 
+// The extension citext overloads these functions, so their versions for text must not be chosen.
+Status RefuseCaselessSearch(std::string_view name, std::span<const ExpressionPtr> arguments) {
+  constexpr std::string_view kNames[] = {"regexp_match", "regexp_matches", "regexp_replace", "regexp_split_to_array", "regexp_split_to_table", "replace", "split_part", "strpos", "translate"};
+  if (arguments.size() < 2 || std::ranges::count(kNames, name) == 0) return {};
+  const std::vector<Type> types = GetTypes(arguments.first(2));
+  const auto count = std::ranges::count(types, TypeId::kCitext, &Type::id);
+  if (count == 0 || count + std::ranges::count(types, TypeId::kUnknown, &Type::id) < 2) return {};
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "function {} is not supported for citext; cast its arguments to text", name);
+}
+
 bool SharesInListType(const Expression& item, Type left_type) {
   using enum TypeId;
   const auto widen = [](Type type) -> Type {
@@ -99,6 +110,7 @@ bool IsCommonInListTypeExact(Type left_type, std::span<const ExpressionPtr> list
   return std::ranges::all_of(list, [&](const ExpressionPtr& item) {
     const Type type = item->type;
     if (left_type.Is(kVarchar)) return type.Is(kUnknown) || type.Is(kVarchar) || type.Is(kText);
+    if (left_type.Is(kCitext)) return type.Is(kUnknown) || type.Is(kCitext);
     if (left_type.Is(kBpchar)) return type.Is(kUnknown) || type.Is(kVarchar) || type.Is(kBpchar);
     if (!left_type.Is(kDate)) return false;
     if (type.Is(kDate) || type.Is(kTimestamp) || IsNullLiteral(item)) return true;
@@ -168,6 +180,7 @@ Result<ResolvedCall> ExpressionResolver::ResolveFunction(std::string_view name,
     if (common_type) function->result_type = *common_type;
     return CoerceArguments(*std::move(function), std::move(arguments));
   }
+  RETURN_IF_ERROR(RefuseCaselessSearch(name, arguments));
   if (const Result<Type> type = Type::FromName(name);
       type.IsOk() && arguments.size() == 1 && CanCoerce(arguments[0]->type, *type, kExplicit)) {
     return ResolveTypeNameCall(*type, arguments[0]);

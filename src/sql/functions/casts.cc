@@ -101,10 +101,12 @@ void AddStringCasts(FunctionSet& set) {
   set.AddRelabeling(kVarchar, kText, kImplicit);
   set.AddRelabeling(kName, kText, kImplicit);
   set.AddCast<ConvertString>(kChar, kText, kImplicit);
+  for (const TypeId type : {kBpchar, kBool}) set.AddCast<ConvertString>(type, kCitext, kAssignment);
   set.AddRelabeling(kPgNodeTree, kText, kImplicit);
   for (const TypeId type : {kText, kVarchar}) {
     set.AddCast<TrimPadding>(kBpchar, type, kImplicit);
     set.AddCast<ConvertString>(type, kBpchar, kImplicit);
+    set.AddCast<ConvertString>(kCitext, type, kImplicit);
   }
   for (const TypeId type : {kText, kVarchar, kBpchar}) {
     set.AddCast<ConvertString>(type, kName, kImplicit);

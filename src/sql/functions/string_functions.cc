@@ -17,13 +17,6 @@ namespace {
 using enum TypeId;
 using std::string_view;
 
-template <typename Function>
-std::string MapCharacters(string_view text, Function map) {
-  std::string result;
-  while (!text.empty()) AppendCharacter(map(ConsumeCharacter(text), GetUnicodeLocale()), result);
-  return result;
-}
-
 std::string CapitalizeWords(string_view text) {
   bool is_in_word = false;
   return MapCharacters(text, [&](char32_t character, locale_t locale) {
@@ -244,16 +237,6 @@ void AddConcatenations(FunctionSet& set) {
 }
 
 }  // namespace
-
-locale_t GetUnicodeLocale() {
-  static const locale_t locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  CHECK(locale != nullptr);
-  return locale;
-}
-
-std::string ConvertToLowercase(string_view text) { return MapCharacters(text, towlower_l); }
-
-std::string ConvertToUppercase(string_view text) { return MapCharacters(text, towupper_l); }
 
 size_t FindSubstring(string_view text, string_view pattern) {
   if (pattern.empty()) return 0;

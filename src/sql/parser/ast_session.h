@@ -130,10 +130,11 @@ struct Explain {
   StatementPointer statement;  // A Query or an Execute.
 };
 
-// VACUUM, ANALYZE and CHECKPOINT, which have no work to do.
+// VACUUM, ANALYZE and CHECKPOINT.
 struct Maintenance {
   std::string command_tag;
   std::vector<QualifiedName> tables;
+  std::vector<Option> options;
 };
 
 struct ChannelCommand {

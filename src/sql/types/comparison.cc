@@ -12,6 +12,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/record_types.h"
 #include "sql/types/text.h"
+#include "sql/types/letter_case.h"
 
 namespace snapshard::sql {
 namespace {
@@ -109,6 +110,8 @@ int comparison_internal::CompareGeneral(const Value& left, const Value& right) {
       return left.AsString().compare(right.AsString());
     case ValueKind::kPaddedString:
       return TrimPadding(left.AsString()).compare(TrimPadding(right.AsString()));
+    case ValueKind::kCaselessString:
+      return CompareLowercase(left.AsString(), right.AsString());
     case ValueKind::kInterval:
       return CompareScalars(GetIntervalSpan(left.AsInterval()),
                             GetIntervalSpan(right.AsInterval()));
@@ -141,6 +144,8 @@ uint64_t HashValue(const Value& value, uint64_t seed) {
       return HashBytes(value.AsString(), seed);
     case ValueKind::kPaddedString:
       return HashBytes(TrimPadding(value.AsString()), seed);
+    case ValueKind::kCaselessString:
+      return HashBytes(ConvertToLowercase(value.AsString()), seed);
     default:
       return HashBytes(GetKey(value), seed);
   }

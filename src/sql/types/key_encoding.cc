@@ -7,6 +7,7 @@
 #include "sql/types/jsonb.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/letter_case.h"
 
 namespace snapshard::sql {
 namespace {
@@ -26,6 +27,7 @@ enum Marker : uint8_t {
   kJsonb = 0x80,
   kArray = 0x90,
   kRecord = 0xa0,
+  kCaselessString = 0xb0,
   kNullLast = 0xfe,
 };
 
@@ -138,6 +140,8 @@ void AppendAscending(const Value& value, std::string& output) {
       return AppendString(kString, value.AsString(), output);
     case ValueKind::kPaddedString:
       return AppendString(kPaddedString, TrimPadding(value.AsString()), output);
+    case ValueKind::kCaselessString:
+      return AppendString(kCaselessString, ConvertToLowercase(value.AsString()), output);
     case ValueKind::kInterval:
       return AppendSpan(value.AsInterval(), output);
     case ValueKind::kJsonb: {
@@ -179,7 +183,7 @@ std::optional<Value> DecodeFirstKeyValue(std::string_view key, SortOrder order) 
       bits = bits << 8 | static_cast<uint8_t>(byte);
     return Value::FromInteger(static_cast<int64_t>(bits));
   }
-  if (marker != kString && marker != kPaddedString) return std::nullopt;
+  if (marker != kString && marker != kPaddedString && marker != kCaselessString) return std::nullopt;
   std::string text;
   for (size_t index = 1; index < bytes.size() && bytes[index] != kTerminator; ++index)
     text.push_back(bytes[index] == kEscape ? static_cast<char>(bytes[++index] - 1) : bytes[index]);

@@ -28,6 +28,7 @@ enum class Tag : uint8_t {
   kArray,         // int32_t lower_bound, vector<Value>
   kRecord,        // vector<Value>, vector<Type>, vector<string>
   kNamedOid,      // uint32_t, string
+  kCaselessString,  // string
 };
 
 constexpr size_t kElementCost = 8;  // For AddWork().
@@ -128,6 +129,8 @@ void EncodeArray(const Array& array, Encoder& encoder) {
       return Value::FromString(decoder.Read<std::string_view>());
     case Tag::kPaddedString:
       return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kPaddedString);
+    case Tag::kCaselessString:
+      return Value::FromString(decoder.Read<std::string_view>(), ValueKind::kCaselessString);
     default:
       return DecodeUncommonValue(tag, decoder);
   }
@@ -151,6 +154,7 @@ void EncodeArray(const Array& array, Encoder& encoder) {
     case Tag::kLongNumeric:
     case Tag::kString:
     case Tag::kPaddedString:
+    case Tag::kCaselessString:
     case Tag::kJsonb:
       decoder.Read<std::string_view>();
       break;
@@ -222,6 +226,8 @@ void Value::EncodeTo(Encoder& encoder) const {
       return EncodeNumeric(*this, encoder);
     case ValueKind::kString:
       return EncodeString(Tag::kString, AsString(), encoder);
+    case ValueKind::kCaselessString:
+      return EncodeString(Tag::kCaselessString, AsString(), encoder);
     case ValueKind::kPaddedString:
       return EncodeString(Tag::kPaddedString, AsString(), encoder);
     case ValueKind::kJsonb:

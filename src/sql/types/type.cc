@@ -61,6 +61,7 @@ constexpr TypeDefinition kDefinitions[] = {
     {kPgSnapshot, "pg_snapshot", "pg_snapshot", 5039, -1, Category::kUser},
     {kXid8, "xid8", "xid8", 271, 8, Category::kUser},
     {kAnyCompatible, "anycompatible", "anycompatible", 0, 4, Category::kPseudo},
+    {kCitext, "citext", "citext", 16001, -1, Category::kString},
 };
 static_assert(std::ranges::is_sorted(kDefinitions, {}, &TypeDefinition::id));
 

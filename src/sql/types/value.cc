@@ -38,6 +38,8 @@ ValueKind GetValueKind(Type type) {
       return ValueKind::kNumeric;
     case kBpchar:
       return ValueKind::kPaddedString;
+    case kCitext:
+      return ValueKind::kCaselessString;
     case kInterval:
       return ValueKind::kInterval;
     case kJsonb:

@@ -45,6 +45,7 @@ enum class ValueKind : uint8_t {
   kArray,
   kRecord,
   kNamedOid,  // Compares as its OID and prints as its name.
+  kCaselessString,  // Compares as its lowercase form.
 };
 
 // The kind of the non-null values of `type`. A value of oid or a reg* type may be either kInteger
@@ -83,7 +84,7 @@ class Value {
   static Value FromFloat(double value) { return {ValueKind::kFloat, value}; }
   static Value FromInterval(Interval value) { return {ValueKind::kInterval, value}; }
   static Value FromNumeric(Numeric value);
-  // `kind` is kString, kPaddedString or kJsonb.
+  // `kind` is kString, kPaddedString, kCaselessString or kJsonb.
   static Value FromString(std::string_view bytes, ValueKind kind = ValueKind::kString);
   static Value FromArray(std::vector<Value> elements, int32_t lower_bound = 1);
   static Value FromRecord(Record record);
@@ -99,7 +100,7 @@ class Value {
   double AsFloat() const { return Load<double>(); }
   Interval AsInterval() const { return Load<Interval>(); }
   Numeric AsNumeric() const;
-  // For kString, kPaddedString, kJsonb and the name of kNamedOid. An inline string lives in this
+  // For the kinds of FromString(), and the name of kNamedOid. An inline string lives in this
   // object, so moving the Value invalidates the view.
   std::string_view AsString() const {
     if (IsShared()) return {&GetShared<char>(), GetHeader()->size};

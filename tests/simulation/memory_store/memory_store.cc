@@ -127,6 +127,9 @@ class MemoryStore final : public KeyValueStore {
     return simulation::CheckLatentDamage(file_system_);
   }
 
+  // Flush() has replaced the only file.
+  void StartErasure(Function<void(Status)> done) override { done({}); }
+
   Status CreateUnverifiedCheckpoint(const Path& directory) override {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(SaveTables(file_system_, directory_, tables_));

@@ -85,3 +85,4 @@ COMMIT;
 SELECT name FROM pg_catalog.pg_cursors WHERE name <> '';
 CLOSE held;
 SELECT word, catcode FROM pg_get_keywords();
+SELECT pg_size_pretty(n) FROM unnest(ARRAY[10.5, -10239.9, 10240.5, 123456789012.7]) n;

@@ -31,7 +31,7 @@ create extension if not exists "uuid-ossp";
 select digest('a', 'sha1'), hmac('a', 'key', 'sha256'), length(gen_random_bytes(9)), length(uuid_generate_v4()::text);
 select digest('a', 'missing');
 select extname, extversion from pg_extension where extname <> 'plpgsql';
--- let missing: create extension citext ; select armor('a')
+-- let missing: create extension ltree ; select armor('a')
 -- expect: 0A000
 ${missing};
 drop extension pgcrypto, "uuid-ossp";

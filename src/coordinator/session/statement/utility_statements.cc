@@ -8,6 +8,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"
+#include "coordinator/session/statement/full_vacuum.h"
 
 namespace snapshard {
 namespace {
@@ -372,6 +373,20 @@ class UtilityRunner {
           sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(), table)
               .GetStatus());
     }
+    bool is_full = false;
+    for (const ast::Option& option : statement.options) {
+      if (option.name != "full" || statement.command_tag != "VACUUM") continue;
+      CO_ASSIGN_OR_RETURN(is_full, ParseBooleanOption(option.name, option.value.value_or("true")));
+    }
+    if (!is_full) co_return Status();
+    if (position_.has_other_statements) {
+      co_return MakeError(sql_state::kActiveSqlTransaction,
+                          "VACUUM cannot run inside a transaction block");
+    }
+    CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
+    CO_RETURN_IF_ERROR(co_await RunFullVacuum(session_, statement,
+                                              [this](const ast::Ddl& ddl) { return Run(ddl); }));
+    portal_.command_tag = statement.command_tag;
     co_return Status();
   }
 

@@ -1,0 +1,47 @@
+#pragma once
+
+// An operator's requests to a data primary. They belong to no transaction.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/fields.h"
+#include "txn/identifiers.h"
+
+namespace snapshard {
+
+// Advances the erasure of the values that no snapshot from `version` on can see. It is repeated
+// until the reply, which says what the erasure waits for, is empty.
+struct EraseDeletedValues {
+  using Reply = std::optional<std::string>;
+
+  SnapshotVersion version = 0;
+  // Unique. All values that the version cannot see were written before the first request with it.
+  TransactionId erasure_id = kInvalidTransactionId;
+  SNAPSHARD_FIELDS(version, erasure_id)
+};
+
+struct EstimateStorageSize {
+  using Reply = uint64_t;  // The uncompressed bytes of its keys and values.
+
+  StorageId storage_id = 0;
+  SNAPSHARD_FIELDS(storage_id)
+};
+
+struct HotKey {
+  std::string key;
+  double writes_per_second = 0;
+  double locks_per_second = 0;  // Without a write.
+  SNAPSHARD_FIELDS(key, writes_per_second, locks_per_second)
+};
+
+// Finds the keys that most transactions prepare within the next second.
+struct SampleHotKeys {
+  using Reply = std::vector<HotKey>;
+};
+
+using GroupCommand = std::variant<EraseDeletedValues, EstimateStorageSize, SampleHotKeys>;
+
+}  // namespace snapshard
