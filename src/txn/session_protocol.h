@@ -15,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/codec.h"
 #include "common/fields.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
@@ -144,8 +145,17 @@ struct SubmitBatch {
   std::vector<TransactionId> outcome_queries;
   std::vector<Route> unreachable_routes;
   std::vector<TransactionId> export_queries;
+  std::string_view encoded_batch;  // After decoding, the part of the input that holds `batch`.
 
   SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries)
+
+  void DecodeFrom(Decoder& decoder) {
+    encoded_batch = decoder.GetRemainingBytes();
+    decoder.Read(batch);
+    encoded_batch.remove_suffix(decoder.GetRemainingBytes().size());
+    std::apply([&](Batch& /*batch*/, auto&... fields) { (decoder.Read(fields), ...); },
+               GetFields());
+  }
 };
 
 // From a manager standby, and not answered: nodes that came to it in search of the primary.
@@ -166,7 +176,11 @@ struct KeepSession {};
 // The first request of a link. Answered only if the manager's history lacks `position`.
 struct CheckHistory {
   HistoryPosition position;
-  SNAPSHARD_FIELDS(position)
+  // Updates may omit the deltas that this primary has sent on another link of the same coordinator
+  // with this process_incarnation.
+  std::optional<uint64_t> delta_sharing_incarnation;
+
+  SNAPSHARD_FIELDS(position, delta_sharing_incarnation)
 };
 
 using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot,
