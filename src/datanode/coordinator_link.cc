@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "runtime/blocking_call.h"
+#include "datanode/command_handler.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -375,6 +376,17 @@ Status CoordinatorLink::Handle(const protocol::EstimateRowCount& message) {
       lifetime_.Guard([this, request_id = message.request_id](const Result<uint64_t>& count) {
         protocol::Response response{.request_id = request_id, .status = count.GetStatus()};
         if (count.IsOk()) response.chunk.bytes = Encode(*count);
+        SendReply(std::move(response));
+      }));
+  return {};
+}
+
+Status CoordinatorLink::Handle(const protocol::RunCommand& message) {
+  context_.command_handler.RunCommand(
+      message.command,
+      lifetime_.Guard([this, request_id = message.request_id](const Result<std::string>& reply) {
+        protocol::Response response{.request_id = request_id, .status = reply.GetStatus()};
+        if (reply.IsOk()) response.chunk.bytes = Encode(*reply);
         SendReply(std::move(response));
       }));
   return {};

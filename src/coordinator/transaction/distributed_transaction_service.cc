@@ -113,6 +113,11 @@ Task<Result<uint64_t>> DistributedTransactionService::EstimateRowCount(GroupId g
   return CallPrimary<uint64_t>(group, data_protocol::EstimateRowCount{.storage_id = storage_id});
 }
 
+Task<Result<std::string>> DistributedTransactionService::SendGroupCommand(GroupId group,
+                                                                          GroupCommand command) {
+  return CallPrimary<std::string>(group, data_protocol::RunCommand{.command = command});
+}
+
 void DistributedTransactionService::HandleRoute(const session_protocol::Route& route) {
   AddGroupClients(route.group + 1);
   groups_.at(route.group)->SetRoute(route);

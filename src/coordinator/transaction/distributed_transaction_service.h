@@ -37,6 +37,10 @@ class DistributedTransactionService final : public TransactionService,
     return snapshots_.GetCatalog();
   }
   GroupId GetCachedGroupCount() const override { return snapshots_.GetBucketMap().group_count; }
+  std::optional<SnapshotVersion> GetCachedLayoutRevision() const override {
+    const BucketLayout& layout = snapshots_.GetLayout();
+    return layout.resize ? std::nullopt : std::optional(layout.revision);
+  }
   Task<Result<TransactionOutcome>> GetOutcome(TransactionId transaction_id) override;
   Task<Status> StoreExportedSnapshot(ExportedSnapshot snapshot) override {
     return proxy_.StoreExportedSnapshot(std::move(snapshot));
@@ -52,6 +56,7 @@ class DistributedTransactionService final : public TransactionService,
   }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;
   Task<Result<uint64_t>> EstimateRowCount(GroupId group, StorageId storage_id) override;
+  Task<Result<std::string>> SendGroupCommand(GroupId group, GroupCommand command) override;
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;
 

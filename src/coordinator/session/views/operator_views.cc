@@ -5,6 +5,7 @@
 #include "coordinator/session/query/query_execution.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
+#include "coordinator/session/views/storage_statistics.h"
 
 namespace snapshard {
 namespace {
@@ -237,6 +238,7 @@ std::vector<SystemView> DefineOperatorViews() {
         {"backup_target", TypeId::kText},
         {"violation_query", TypeId::kText}},
        ReadBackupSteps},
+      DefineHotKeyView(),
   };
 }
 
