@@ -19,6 +19,7 @@
 #include "sql/types/comparison.h"
 #include "txn/catalog_image.h"
 #include "txn/sequence_operation.h"
+#include <algorithm>
 
 namespace snapshard::sql {
 
@@ -356,6 +357,8 @@ struct TableDefinition : OwnedObject {
   bool has_row_security = false;
   bool forces_row_security = false;
   std::vector<PolicyDefinition> policies;
+  // The number of dropped columns when the storage was created. Its rows have no value of those.
+  uint32_t erased_column_count = 0;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   ObjectId identity_index_id = 0;  // For ReplicaIdentity::kIndex.
   uint8_t published_actions = 0;   // Derived from all publications.
@@ -368,6 +371,9 @@ struct TableDefinition : OwnedObject {
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
   bool IsPartitioned() const { return partition_column.has_value(); }
+  uint32_t CountDroppedColumns() const {
+    return std::ranges::count_if(columns, &ColumnDefinition::is_dropped);
+  }
   // A partition has copies of the foreign keys of its parent, with the parent's `table_id`.
   bool OwnsKey(const ForeignKeyDefinition& key) const { return key.table_id == id; }
   // Skips dropped columns.
@@ -383,7 +389,7 @@ struct TableDefinition : OwnedObject {
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
                          parent_id, bound, partition_condition, has_row_security,
                          forces_row_security, policies, replica_identity, identity_index_id,
-                         published_actions, truncation_id)
+                         published_actions, truncation_id, erased_column_count)
 };
 
 struct NamedColumn {

@@ -96,6 +96,7 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kSetTriggerMode:
     case kAttachPartition:
     case kDetachPartition:
+    case kEraseDroppedColumns:
     case kEnableRowSecurity:
     case kDisableRowSecurity:
     case kForceRowSecurity:
@@ -179,6 +180,10 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   }
   if (action.kind == ActionKind::kSetReplicaIdentity)
     return SetReplicaIdentity(std::move(table), action);
+  if (action.kind == ActionKind::kEraseDroppedColumns) {
+    RewriteTable(std::move(table));
+    return {};
+  }
   if (action.kind >= ActionKind::kEnableRowSecurity &&
       action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {
     (action.kind < ActionKind::kForceRowSecurity ? table.has_row_security

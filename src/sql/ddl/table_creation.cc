@@ -166,6 +166,7 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
     DropStorage(*catalog_->GetTable(table.id));
     table.storage_id = AllocateId();
   }
+  table.erased_column_count = table.CountDroppedColumns();
   for (IndexDefinition& index : table.indexes) {
     index.function_version = kFunctionVersion;
     if (index.NeedsRebuild()) index.state = BuildState::kValid;

@@ -210,6 +210,7 @@ struct AlterTableAction {
     kExemptOwnerFromRowSecurity,
     kAttachPartition,
     kDetachPartition,
+    kEraseDroppedColumns,  // For VACUUM FULL.
     kSetReplicaIdentity,
     kSetOwner
   };

@@ -330,17 +330,13 @@ void AddFormatters(FunctionSet& set) {
 }
 
 // psql's queries name these. No such object exists, and PostgreSQL too returns NULL for a missing
-// one. A size is NULL because it is not tracked.
+// one.
 void AddFunctionsOfAbsentObjects(FunctionSet& set) {
   for (const char* name : {"pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"}) {
     set.Add<ReturnNull>(name, {kOid}, kText);
   }
   set.AddDefinition("pg_get_ruledef", {kOid, kBool}, kText, CallScalar<ReturnNull>,
                     /*optional_count=*/1);
-  for (const char* name :
-       {"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"}) {
-    set.Add<ReturnNull>(name, {kRegclass}, kInt8);
-  }
   set.Add<ReturnNull>("shobj_description", {kOid, kName}, kText);
   for (const char* kind : {"opclass", "operator", "opfamily"}) {
     set.Add<ReturnNull>(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool);
