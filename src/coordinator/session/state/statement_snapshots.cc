@@ -21,8 +21,10 @@ Status ReportUnrepeatableRun(const Status& outcome, bool is_catalog_current) {
 Task<Status> TransactionBlock::EnsureStatementSnapshot() {
   if (NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await TakeSnapshot());
   if (!IsReadCommitted() || !is_whole_) co_return Status();
+  const bool renews_snapshot = HasUnconfirmedSnapshot();
   CO_RETURN_IF_ERROR(co_await MakeInteractive());
-  if (!has_run_query_or_ddl_) co_return Status();
+  if (renews_snapshot) snapshot_use_ = SnapshotUse::kNone;
+  if (renews_snapshot || !has_run_query_or_ddl_) co_return Status();
   ExpireStatementSnapshot();
   co_return co_await ConfirmSnapshot();
 }
