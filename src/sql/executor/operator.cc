@@ -86,7 +86,7 @@ OperatorPtr CreateOperator(const PhysicalNode& node, ExecutionState& state, Oper
       [&](const auto& operation) { return MakeOperator(operation, setup); }, node.operation);
   if (state.coordinator == nullptr) return result;
   if (state.coordinator->plan->runs_row_by_row ||
-      state.coordinator->plan->triggers.has_before_row_trigger)
+      state.coordinator->plan->triggers.observes_earlier_rows)
     result = std::make_unique<SingleRowOperator>(std::move(result), node.columns.size(), state);
   if (!state.coordinator->statistics) return result;
   return std::make_unique<CountingOperator>(std::move(result), node, *state.coordinator);

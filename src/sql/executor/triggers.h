@@ -22,7 +22,8 @@ struct TriggerPlan {
   std::vector<StatementTrigger> statement_triggers;
   // Its rows have the old row, the new row, and a record of indexes in `calls` and NULLs.
   std::optional<uint32_t> event_buffer;
-  bool has_before_row_trigger = false;
+  // A BEFORE row trigger may depend on the writes or calls for the earlier rows.
+  bool observes_earlier_rows = false;
 
   // These are by an ID and a TriggerDefinition::Flag.
   std::map<std::pair<ObjectId, uint8_t>, uint32_t> call_indexes;  // By trigger and event.

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_planner sql_executor)
+snapshard_add_library(sql_planner sql_executor sql_routine)

@@ -5,6 +5,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/triggers.h"
 #include "sql/planner/foreign_keys.h"
+#include "sql/routine/validation.h"
 
 namespace snapshard::sql {
 namespace {
@@ -44,6 +45,10 @@ TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event
   ExpressionPtr row = add_row(
       event == kDelete ? old_row : ApplyGuard(guard, MakeTriggerRow(table, new_values), old_row));
   for (const TriggerDefinition* trigger : triggers) {
+    const Catalog& catalog = builder.GetCatalog();
+    builder.GetPlan().triggers.observes_earlier_rows |=
+        (trigger->condition != nullptr && trigger->condition->Has(Expression::kCoordinatorOnly)) ||
+        !program::IsSelfContained(catalog, *catalog.Find<RoutineDefinition>(trigger->routine_id));
     const ExpressionPtr new_row = event == kDelete ? nullptr : row;
     const ExpressionPtr condition = ApplyGuard(
         guard, MakeTriggerCondition(table, *trigger, old_row, new_row), MakeBoolConstant(false));
@@ -230,8 +235,6 @@ TriggerChain PlanBeforeDeleteTriggers(PlanBuilder& builder, const TableReference
 
 void AddTriggerChain(PlanBuilder& builder, Subplan& plan, const TriggerChain& chain) {
   if (chain.empty()) return;
-  // A trigger sees the writes of the earlier rows.
-  builder.GetPlan().triggers.has_before_row_trigger = true;
   builder.Gather(plan);
   builder.AddProjection(plan, {chain[0]}, nullptr);
   for (const ComputedColumn& row : std::span(chain).subspan(1)) {

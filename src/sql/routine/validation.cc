@@ -3,7 +3,9 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/triggers.h"
 #include "sql/expression/resolver.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/tokens.h"
+#include "sql/routine/program_builder.h"
 #include "sql/routine/variables.h"
 
 namespace snapshard::sql::program {
@@ -28,7 +30,46 @@ Status CheckResult(const BindResult& bound, const DataType& result) {
                    result.type.ToString());
 }
 
+bool HasOnlyExpressions(const Statement& statement) {
+  const auto test_body = [](const auto& node) {
+    return std::ranges::all_of(node.body, HasOnlyExpressions);
+  };
+  return std::visit(
+      Overloaded{
+          [&](const Block& block) { return block.handlers.empty() && test_body(block); },
+          [&](const Conditional& node) { return std::ranges::all_of(node.branches, test_body); },
+          [](const Raise& raise) { return raise.level == "exception"; },
+          [](const Assignment&) { return true; }, [](const Assertion&) { return true; },
+          [](const Return&) { return true; }, [](const auto&) { return false; }},
+      statement.node);
+}
+
+// The types of the variables are unknown, so a name counts as every function that has it.
+bool MayUseSession(const Catalog& catalog, const Query& expression) {
+  const std::vector<Token> tokens = ScanTokens(*expression.text);
+  // The first token is the SELECT of every expression.
+  return std::ranges::any_of(std::span(tokens).subspan(1), [&](const Token& token) {
+    const std::string name = GetIdentifier(token);
+    return token.Is("select") || token.Is("table") ||
+           (token.Is("from") && token.parenthesis_depth == 0 && !(&token - 1)->Is("distinct")) ||
+           !catalog.ListRoutines(name).empty() ||
+           std::ranges::any_of(FindOverloads(name), [](const FunctionDefinition* function) {
+             return function->is_coordinator_only ||
+                    std::holds_alternative<AsyncFunction>(function->implementation);
+           });
+  });
+}
+
 }  // namespace
+
+bool IsSelfContained(const Catalog& catalog, const RoutineDefinition& routine) {
+  constexpr size_t kMaxAnalyzedBodySize = 8 << 10;  // Planning holds the loop meanwhile.
+  if (routine.body.size() > kMaxAnalyzedBodySize) return false;
+  const Result<Program> program = ParseProgram(routine.body, GetSignature(routine));
+  return program.IsOk() && std::ranges::all_of(program->body, HasOnlyExpressions) &&
+         std::ranges::none_of(program->queries,
+                              [&](const Query& query) { return MayUseSession(catalog, query); });
+}
 
 Signature GetSignature(const RoutineDefinition& routine) {
   Signature signature{

@@ -16,6 +16,10 @@ bool IsWholeResult(std::span<const Type> column_types, const DataType& result);
 Status ValidateBody(const Catalog& catalog, const AccessContext& access,
                     const RoutineDefinition& routine);
 
+// Whether a call can only compute its result or fail: it runs no query, sends no notice, and uses
+// nothing of the session.
+bool IsSelfContained(const Catalog& catalog, const RoutineDefinition& routine);
+
 // Returns the TriggerDefinition::assigned_columns of a trigger function.
 std::optional<std::set<std::string>> ListAssignedColumns(const RoutineDefinition& routine);
 
