@@ -6,6 +6,14 @@ namespace snapshard::sql {
 
 struct ExecutablePlan;
 
+// Writes that routines have sent, and whose outcomes are still to be read.
+class DeferredWrites {
+ public:
+  virtual ~DeferredWrites() = default;
+  // Returns the error of the first write that has failed, also in later calls.
+  virtual Task<Status> AwaitOutcomes() = 0;
+};
+
 // An execution, as a routine that it calls sees it.
 class CallingStatement {
  public:
@@ -25,6 +33,8 @@ class CallingStatement {
   virtual bool HasFinishedRequests() const = 0;
   // Reads the outcomes of all writes that it has sent.
   virtual Task<Status> AwaitWrites() = 0;
+  // Those of its AFTER triggers, or null. It awaits them after the last trigger.
+  virtual std::unique_ptr<DeferredWrites>& GetTriggerWrites() = 0;
 
  protected:
   ~CallingStatement() = default;

@@ -120,6 +120,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   bool IsPartOfDdl() const override { return is_part_of_ddl_; }
   bool HasFinishedRequests() const override { return has_finished_requests_; }
   Task<Status> AwaitWrites() override { return AwaitPendingWrites(state_, 0); }
+  std::unique_ptr<DeferredWrites>& GetTriggerWrites() override { return trigger_writes_; }
 
   // A commit can be acknowledged before a data node has its decision. NOWAIT and SKIP LOCKED must
   // not take its rows for locked.
@@ -184,8 +185,11 @@ class StatementExecution final : public Execution, private CallingStatement {
     if (!coordinator_.pending_writes.empty())
       CO_RETURN_IF_ERROR(co_await AwaitPendingWrites(state_, 0));
     has_finished_requests_ = true;
-    if (triggers_ != nullptr)
-      CO_RETURN_IF_ERROR(co_await triggers_->FireAfterTriggers(transaction_checks_));
+    if (triggers_ != nullptr) {
+      const Status status = co_await triggers_->FireAfterTriggers(transaction_checks_);
+      if (trigger_writes_ != nullptr) CO_RETURN_IF_ERROR(co_await trigger_writes_->AwaitOutcomes());
+      CO_RETURN_IF_ERROR(status);
+    }
     state_.ClearBuffers();
     if (stored_rows_) co_return ReadStoredRows(batch);
     is_finished_ = true;
@@ -319,6 +323,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   ExecutionState state_;
   OperatorPtr root_;
   std::unique_ptr<TriggerRunner> triggers_;
+  std::unique_ptr<DeferredWrites> trigger_writes_;
   std::unique_ptr<PendingChecks>* transaction_checks_ = nullptr;
   PendingChecks* pending_checks_ = nullptr;
   uint32_t remaining_ordered_lock_count_ = 0;

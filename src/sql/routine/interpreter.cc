@@ -116,10 +116,9 @@ class Interpreter {
   }
 
   Error AddLocation(const Status& error) const {
-    return AddErrorContext(
-        error, program_.is_sql
-                   ? fmt::format(R"(SQL function "{}")", routine_.name)
-                   : fmt::format("PL/pgSQL function {} line {}", routine_.name, line_number_));
+    return AddErrorContext(error, program_.is_sql
+                                      ? fmt::format(R"(SQL function "{}")", routine_.name)
+                                      : FormatLocation(routine_.name, line_number_));
   }
 
  private:
@@ -412,6 +411,8 @@ class Interpreter {
       if (expression != nullptr) {
         CO_RETURN_IF_ERROR((co_await Evaluate(*expression, requests[0].inputs)).GetStatus());
       } else {
+        if (!program_.is_sql && !program_.reads_row_counts && execution.targets.empty())
+          requests[0].deferrable_line_number = line_number_;
         CO_ASSIGN_OR_RETURN(result, co_await host_.RunQuery(requests));
       }
     }
@@ -624,6 +625,10 @@ class Interpreter {
 };
 
 }  // namespace
+
+std::string FormatLocation(std::string_view routine_name, size_t line_number) {
+  return fmt::format("PL/pgSQL function {} line {}", routine_name, line_number);
+}
 
 Task<Result<Value>> RunProgram(const Program& program, const RoutineDefinition& routine,
                                RowView inputs, const DataType& result_type, ProgramHost& host) {

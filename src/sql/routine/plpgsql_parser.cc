@@ -548,6 +548,7 @@ class Parser {
   Result<Node> ParseDiagnostics() {
     Diagnostics diagnostics{.is_stacked = !Accept("current") && Accept("stacked")};
     RETURN_IF_ERROR(Expect("diagnostics"));
+    builder_.GetProgram().reads_row_counts |= !diagnostics.is_stacked;
     do {
       ASSIGN_OR_RETURN(Target target, ParseTarget());
       if (!AcceptAssignmentSign()) return MakeSyntaxError();

@@ -170,6 +170,7 @@ struct Program {
   NameConflictRule conflict_rule = NameConflictRule::kError;
   std::vector<Variable> variables;  // The routine's parameters come first.
   VariableIndex found_variable = 0;
+  bool reads_row_counts = false;  // It has FOUND or GET DIAGNOSTICS.
   std::vector<Query> queries;
   std::vector<Target> assigned_targets;  // Of all statements but CALL.
   std::vector<QueryIndex> returned_values;

@@ -165,7 +165,14 @@ Result<Program> ParseProgram(std::string_view body, const Signature& signature) 
   RETURN_IF_ERROR(CheckLexerCost(body));
   ProgramBuilder builder(signature);
   const Status status = (signature.is_sql ? ParseSql : ParsePlpgsql)(body, signature, builder);
-  if (status.IsOk()) return std::move(builder.GetProgram());
+  if (status.IsOk()) {
+    Program& program = builder.GetProgram();
+    for (const Query& query : program.queries) {
+      for (const Reference& reference : query.references)
+        program.reads_row_counts |= reference.target.variable == program.found_variable;
+    }
+    return std::move(program);
+  }
   Error error = status.GetError();
   error.position = 0;  // It does not refer to the client's text.
   return error;

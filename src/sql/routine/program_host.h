@@ -19,6 +19,9 @@ struct QueryRequest {
   uint64_t max_row_count = kAllRows;  // A statement that writes still runs to its end.
   bool keeps_rows = true;
   bool is_last = false;  // The call runs no further query.
+  // If it is set, the program ignores the result of a write without RETURNING. The host may then
+  // fail the call later, with this line as the error's location.
+  std::optional<size_t> deferrable_line_number;
 };
 
 struct QueryResult {

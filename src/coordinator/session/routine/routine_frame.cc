@@ -31,7 +31,11 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
       block_(session.block),
       routine_(routine),
       caller_(caller),
-      parent_(std::exchange(session.routine_frame, this)) {
+      parent_(std::exchange(session.routine_frame, this)),
+      deferred_writes_(caller != nullptr && caller->HasFinishedRequests() &&
+                               routine.GetDefinition().IsTrigger()
+                           ? caller->GetTriggerWrites()
+                           : own_writes_) {
   if (parent_ != nullptr) {
     outermost_ = parent_->outermost_;
     depth_ = parent_->depth_ + 1;
@@ -76,6 +80,7 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataT
   task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs,
                                    result_type, *this);
   Result<sql::Value> result = co_await task_;
+  if (own_writes_ != nullptr) CO_RETURN_IF_ERROR(co_await own_writes_->AwaitOutcomes());
   if (result.IsOk()) {
     routine_.RecordSuccess();
   } else if (result.GetStatus().HasCode(sql_state::kAssertFailure)) {
@@ -122,17 +127,25 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
     std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests) {
   constexpr size_t kStatementCost = 2000;
   AddWork(kStatementCost);
-  if (portals_.empty()) {
+  const bool is_started_early = !portals_.empty();
+  if (!is_started_early) {
     const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
     if (needs_own_snapshot && !is_within_run_) block_.ExpireStatementSnapshot();
     if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
     CO_RETURN_IF_ERROR(co_await AddPortal(std::move(statement), requests[0]));
-    CO_RETURN_IF_ERROR(co_await StartFirstPortal(requests));
   }
-  while (!session_.sending_statement.expired() &&
-         co_await WaitForLastRequest(session_, portals_.front()))
+  Portal& portal = portals_.front();
+  const bool may_defer = CanDeferWrite(portal, requests[0]) && GetWriteWindow().AdmitWrite();
+  // Only the writes of one window overlap.
+  if (RoutineFrame* frame = may_defer ? parent_ : this)
+    CO_RETURN_IF_ERROR(co_await frame->AwaitDeferredWrites());
+  if (!is_started_early) CO_RETURN_IF_ERROR(co_await StartFirstPortal(requests));
+  while (!session_.sending_statement.expired() && co_await WaitForLastRequest(session_, portal))
     StartEarlyQueries(requests);
-  CO_ASSIGN_OR_RETURN(QueryResult result, co_await ReadResult(portals_.front(), requests[0]));
+  // The start may have replaced the plan.
+  const bool defers = may_defer && CanDeferWrite(portal, requests[0]);
+  CO_ASSIGN_OR_RETURN(QueryResult result, co_await (defers ? DeferWrite(portal, requests[0])
+                                                           : ReadResult(portal, requests[0])));
   portals_.pop_front();
   co_return result;
 }
@@ -264,6 +277,37 @@ bool RoutineFrame::IsLastOfTransaction(const QueryRequest& request) const {
          !block_.HasSavepoints();
 }
 
+bool RoutineFrame::CanDeferWrite(const Portal& portal, const QueryRequest& request) const {
+  // A statement with its own snapshot may run again, before any later one.
+  if (!request.deferrable_line_number || portal.result != nullptr || block_.HasSavepoints() ||
+      block_.UsesStatementSnapshots() || !portal.prepared->statement->GetNode().GetIf<ast::Query>())
+    return false;
+  const PlannedStatement& plan = *portal.prepared->plan;
+  return plan.request_pattern.can_start_early && plan.locks_all_reads;
+}
+
+WriteWindow& RoutineFrame::GetWriteWindow() {
+  if (deferred_writes_ == nullptr) deferred_writes_ = std::make_unique<WriteWindow>();
+  return static_cast<WriteWindow&>(*deferred_writes_);
+}
+
+Task<Result<sql::program::QueryResult>> RoutineFrame::DeferWrite(Portal& portal,
+                                                                 const QueryRequest& request) {
+  if (!portal.rows->HasStartedRefill()) portal.rows->StartRefill(session_.refill_progress);
+  while (portal.rows->MaySendRequests()) co_await session_.refill_progress.Wait();
+  CO_RETURN_IF_ERROR(co_await GetWriteWindow().AddWrite(portal, routine_.GetDefinition().name,
+                                                        *request.deferrable_line_number));
+  co_return QueryResult{.command = portal.prepared->plan->command};
+}
+
+Task<Status> RoutineFrame::AwaitDeferredWrites() {
+  for (const RoutineFrame* frame = this; frame != nullptr; frame = frame->parent_) {
+    if (frame->deferred_writes_ != nullptr)
+      CO_RETURN_IF_ERROR(co_await frame->deferred_writes_->AwaitOutcomes());
+  }
+  co_return Status();
+}
+
 Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
                                                                  const QueryRequest& request) {
   QueryResult result{.returns_rows = portal.result != nullptr};
@@ -300,6 +344,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
 Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
     Task<Status> body, absl::FunctionRef<bool(SqlState)> has_handler) {
   // The errors of their writes are not the block's, and its rollback must not undo them.
+  CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   CO_RETURN_IF_ERROR(block_.AddSavepoint(""));
   const absl::Cleanup release = [this] { block_.RemoveLastSavepoint(); };
@@ -322,6 +367,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
 
 Task<Status> RoutineFrame::SendNotice(std::string_view level, const Error& notice) {
   using enum pgwire::Severity;
+  CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
   session_.SendNotice(level == "debug"    ? kDebug
                       : level == "log"    ? kLog
                       : level == "info"   ? kInfo

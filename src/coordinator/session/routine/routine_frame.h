@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "coordinator/session/routine/write_window.h"
 #include "coordinator/session/state/session_state.h"
 #include "sql/routine/program_host.h"
 
@@ -54,6 +55,12 @@ class RoutineFrame final : private sql::program::ProgramHost {
   // Skips the requests that have a portal.
   void StartEarlyQueries(std::span<QueryRequest> requests);
   bool IsLastOfTransaction(const QueryRequest& request) const;
+  // Whether a later statement may start before the outcome of `portal` is known.
+  bool CanDeferWrite(const Portal& portal, const QueryRequest& request) const;
+  WriteWindow& GetWriteWindow();
+  Task<Result<QueryResult>> DeferWrite(Portal& portal, const QueryRequest& request);
+  // Also those of the enclosing calls.
+  Task<Status> AwaitDeferredWrites();
   Task<Result<QueryResult>> ReadResult(Portal& portal, const QueryRequest& request);
 
   SessionState& session_;
@@ -75,6 +82,9 @@ class RoutineFrame final : private sql::program::ProgramHost {
   sql::CallingStatement::ReadView* read_view_ = nullptr;
   sql::CallingStatement::ReadView own_read_view_;
 
+  // Each is a WriteWindow or null. An AFTER trigger uses that of its statement.
+  std::unique_ptr<sql::DeferredWrites> own_writes_;
+  std::unique_ptr<sql::DeferredWrites>& deferred_writes_;
   std::list<Portal> portals_;  // The running query, and those that were started early.
   Task<Result<sql::Value>> task_;
 };

@@ -39,6 +39,7 @@ class PortalRows {
   }
   bool HasSentLastRequest() const { return has_sent_last_request_; }
   bool MaySendRequests() const { return IsRefillRunning() && !has_sent_last_request_; }
+  bool HasStartedRefill() const { return started_refill_ != nullptr; }
   Task<Status> SkipRows(uint64_t row_count);
   // Makes every later read fail with 55000, and returns `error`.
   Status RecordFailure(Status error);
