@@ -39,7 +39,12 @@ NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
 }
 
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
-  if (!AreOnDifferentHosts(source, destination)) return {{RouteKind::kDirect}};
+  const auto is_lone_manager = [this](NodeId node) {
+    return node.role == NodeRole::kManager && GetNextNodeOfHost(node) == node;
+  };
+  if (!AreOnDifferentHosts(source, destination) ||
+      (is_lone_manager(source) && is_lone_manager(destination)))
+    return {{RouteKind::kDirect}};
   std::vector<Route> routes;
   for (const RouteKind kind : kRelayKinds) {
     Route route{kind};
@@ -146,10 +151,12 @@ void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
 }
 
 bool Topology::HasRelays(NodeId node) const {
-  // A host with a single event loop has nothing to share.
+  // A host with a single event loop has nothing to share. But a relay also runs TLS and the socket
+  // calls, which would be half of a manager's work.
   const auto entry = host_indexes_.find(node);
   return entry != host_indexes_.end() &&
-         (nodes_by_host_[entry->second].size() > 1 || node.role == NodeRole::kCoordinator);
+         (nodes_by_host_[entry->second].size() > 1 || node.role == NodeRole::kCoordinator ||
+          (node.role == NodeRole::kManager && HasManyCoordinatorHosts()));
 }
 
 }  // namespace snapshard::routing
