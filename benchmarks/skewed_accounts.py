@@ -47,7 +47,8 @@ def main() -> None:
     options = parse_options()
     results = defaultdict(list)
     for system in options.systems * options.rounds:
-        with start_wallet_server(system, options.port, max(options.connections), 1) as server:
+        client_count = max(options.connections)
+        with start_wallet_server(system, options.port, client_count, 1, options.groups) as server:
             run_wallet(server, options, "--load", "--duration", 0)
             for level, count in itertools.product(options.isolation, options.connections):
                 cell = measure_case(server, options, level, count)

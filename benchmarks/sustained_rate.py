@@ -136,7 +136,7 @@ def measure_wallet(
 
 @contextlib.contextmanager
 def start_loaded_server(system: str, port: int, options: argparse.Namespace) -> Iterator[Server]:
-    with start_wallet_server(system, port, options.postgres_clients, 2) as server:
+    with start_wallet_server(system, port, options.postgres_clients, 2, options.groups) as server:
         if options.workload == "wallet":
             wallet_comparison.run_wallet(server, options, "--load", "--duration", 0)
         else:

@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from commands import BenchmarkError, run_command, run_sql
+from commands import BenchmarkError, build_psql_command, run_command, run_sql
 from options import add_port_option
 from scenarios import BENCHMARK_DIRECTORY, SCENARIOS
 from servers import Server, start_snapshard
@@ -49,6 +49,8 @@ def main() -> None:
         with start_snapshard(arguments.binary, "--port", arguments.port, *topology) as server:
             for name in RUNS:
                 run_scenario(server, name)
+            triggers = BENCHMARK_DIRECTORY / "row_triggers.sql"
+            run_command(*build_psql_command(server.urls[0]), "-f", triggers)
             # With the same server on both sides, this only runs each family of statements.
             script = BENCHMARK_DIRECTORY / "compare_queries.py"
             run_command(sys.executable, script, *server.urls, "--accounts", 5000)

@@ -16,17 +16,19 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add_integer_options(
         parser,
         ("--accounts", 4_000_000, "number of accounts"),
+        ("--groups", 4, "Snapshard's data groups; one thread runs the transactions of each"),
         ("--warmup", 2, "seconds before each measurement"),
         ("--threads", 10, "of the load generator; each carries about 8,000 transactions/s"),
     )
 
 
 def start_wallet_server(
-    system: str, port: int, client_count: int, postgres_quorum: int
+    system: str, port: int, client_count: int, postgres_quorum: int, group_count: int
 ) -> contextlib.AbstractContextManager[Server]:
     """A commit of PostgreSQL waits for `postgres_quorum` of its two standbys."""
     if system != "postgres":
-        return start_snapshard(Path(system), "--port", port, "--groups", 4, "--coordinators", 2)
+        topology = ["--groups", group_count, "--coordinators", 2]
+        return start_snapshard(Path(system), "--port", port, *topology)
     settings = {
         "shared_buffers": "8GB",
         "max_connections": str(client_count + 20),
