@@ -92,6 +92,77 @@ TEST_F(ReadCommittedTest, CachedSnapshotHidesNeitherARowNorATable) {
   }
 }
 
+TEST_F(ReadCommittedTest, OneConfirmationCoversANewerVersion) {
+  RunSuccessfully(*client_, "SELECT 1");
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+  const auto second_holder = cluster_.LogIn(GetCoordinatorId(1));
+  RunSuccessfully(*second_holder, "BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE");
+  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20) + "; INSERT INTO accounts VALUES (3, 0)");
+  StartQuery(*other_client_, "COMMIT");
+  simulation_.Block(manager_, coordinator_);
+  StartQuery(*second_holder, "ROLLBACK");
+  EXPECT_EQ(client_->TakeReplies(), "111;UPDATE 1;120;UPDATE 1;INSERT 0 1;Z;");
+}
+
+// Writes that read without a lock, and start under the coordinator's cached snapshot.
+class ValidatedReadTest : public ReadCommittedTest {
+ protected:
+  static constexpr std::string_view kRangeUpdate =
+      "UPDATE entries SET amount = amount + 1 WHERE account_id = 1 AND amount > 0 RETURNING id";
+  static constexpr std::string_view kFeeUpdate =
+      "UPDATE accounts SET balance = balance - fee FROM fees WHERE id = 1 AND code = 1 RETURNING balance";
+
+  ValidatedReadTest() {
+    RunSuccessfully(*other_client_,
+                    "CREATE TABLE entries (account_id bigint, id int, amount int, PRIMARY KEY (account_id, id));"
+                    "CREATE TABLE fees (code int PRIMARY KEY, fee int) DISTRIBUTE BY REPLICATION;"
+                    "INSERT INTO entries VALUES (1, 1, 5), (1, 2, 0); INSERT INTO fees VALUES (1, 1)");
+    RunSuccessfully(*client_, "SELECT FROM accounts");
+  }
+
+  // Starts `query` after the commit of `change`, under a cached snapshot that lacks that commit.
+  std::string RunAfterUnknownCommit(std::string_view change, std::string_view query) {
+    simulation_.Block(manager_, coordinator_);
+    RunSuccessfully(*other_client_, change);
+    StartQuery(*client_, query);
+    simulation_.HealNetwork();
+    return client_->AwaitReplies();
+  }
+};
+
+TEST_F(ValidatedReadTest, RangeUpdateOverlapsItsConfirmationAndRunsOnce) {
+  simulation_.Block(manager_, coordinator_);
+  response_count_ = 0;
+  StartQuery(*client_, kRangeUpdate);
+  EXPECT_EQ(response_count_, 1);
+  EXPECT_EQ(client_->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(client_->AwaitReplies(), "1;UPDATE 1;Z;");
+  EXPECT_EQ(response_count_, 1);
+}
+
+TEST_F(ValidatedReadTest, RangeUpdateSeesAnInsertedRow) {
+  EXPECT_EQ(RunAfterUnknownCommit("INSERT INTO entries VALUES (1, 3, 5)", kRangeUpdate), "1;3;UPDATE 2;Z;");
+}
+
+TEST_F(ValidatedReadTest, RangeUpdateSeesARowThatHasBegunToMatch) {
+  EXPECT_EQ(RunAfterUnknownCommit("UPDATE entries SET amount = 5 WHERE account_id = 1 AND id = 2", kRangeUpdate), "1;2;UPDATE 2;Z;");
+}
+
+TEST_F(ValidatedReadTest, UpdateSeesAChangeOfTheRowThatItOnlyReads) {
+  EXPECT_EQ(RunAfterUnknownCommit("UPDATE fees SET fee = 7", kFeeUpdate), "93;UPDATE 1;Z;");
+}
+
+TEST_F(ValidatedReadTest, UpdatesSeeSpilledRows) {
+  // The buffered rows precede the range of each update.
+  constexpr std::string_view kLoad =
+      "INSERT INTO entries SELECT 1, {} + n, 1 FROM generate_series(1, 6000) n";
+  EXPECT_EQ(RunAfterUnknownCommit(fmt::format(kLoad, 10000),
+                "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id > 15990"), "UPDATE 10;Z;");
+  EXPECT_EQ(RunAfterUnknownCommit(fmt::format(kLoad, 20000),
+                "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id = 26000"), "UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, RemovedIndexRejectsNoNewerVersion) {
   const auto builder = cluster_.LogIn(GetCoordinatorId(1));
   const auto waiter = cluster_.LogIn(GetCoordinatorId(0));

@@ -101,7 +101,7 @@ const Shape kShapes[] = {
       "INSERT INTO postings (account_id) VALUES ($2)"},
      7,
      7,
-     9},
+     8},
     {"FeeSubquery",
      {"UPDATE accounts SET balance = balance - 5 - (SELECT fee FROM currencies WHERE code = 'EUR') "
       "WHERE id = $1",
@@ -114,7 +114,7 @@ const Shape kShapes[] = {
       "INSERT INTO entries VALUES ($1, $3, (SELECT fee FROM currencies WHERE code = 'EUR'))"},
      5,
      5,
-     6},
+     5},
     {"FeeJoin",
      {"UPDATE accounts SET balance = balance - 5 - fee FROM currencies "
       "WHERE id = $1 AND code = 'EUR'",

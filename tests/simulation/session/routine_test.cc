@@ -66,6 +66,68 @@ TEST_F(RoutineTest, IndependentStatementsOverlap) {
   EXPECT_EQ(ReadBalances(), "96;105;SELECT 2;Z;");
 }
 
+class DeferredWriteTest : public RoutineTest {
+ protected:
+  // The updates of account 3, which is on the group of account 2, are awaited one by one.
+  static constexpr std::string_view kLoop =
+      "FOREACH result IN ARRAY '{3, 3, 3, 3, 1, 2}'::bigint[] LOOP "
+      "UPDATE accounts SET balance = balance + amount WHERE id = result; END LOOP;";
+  static constexpr std::string_view kInsertion =
+      "INSERT INTO entries SELECT 1, unnest('{3, 3, 3, 3, 1, 2}'::bigint[])";
+
+  DeferredWriteTest() {
+    RunSuccessfully(*client_, R"(
+        INSERT INTO accounts VALUES (3, 10000);
+        CREATE TABLE entries (batch int, account bigint, amount bigint);
+        CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE accounts SET balance = balance + NEW.amount WHERE id = NEW.account; RETURN NULL;
+        END $$;
+        CREATE TRIGGER post AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post())");
+  }
+
+  // Checks that `query` locks account 2 while it waits for account 1, and returns its replies.
+  std::string RunOverlapped(std::string_view query) {
+    RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
+    StartQuery(*client_, query);
+    EXPECT_EQ(cluster_.LogIn()->RunQuery("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT"), "error 55P03;Z;");
+    RunSuccessfully(*other_client_, "COMMIT");
+    return client_->AwaitReplies();
+  }
+};
+
+TEST_F(DeferredWriteTest, IterationsOverlap) {
+  DefineFunction("add_to_all(amount bigint)", fmt::format("{} RETURN sum(balance) FROM accounts;", kLoop));
+  EXPECT_EQ(RunOverlapped("SELECT add_to_all(5)"), "10231;SELECT 1;Z;");
+}
+
+TEST_F(DeferredWriteTest, TriggersOverlapWithinAReadCommittedStatement) {
+  RunSuccessfully(*client_, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  EXPECT_EQ(RunOverlapped(fmt::format("{}, 5; COMMIT", kInsertion)), "INSERT 0 6;COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "106;105;10020;SELECT 3;Z;");
+}
+
+TEST_F(DeferredWriteTest, StatementReportsTheErrorOfItsTrigger) {
+  RunSuccessfully(*client_, "BEGIN");
+  EXPECT_EQ(client_->RunQuery(fmt::format("{}, -101", kInsertion)), "error 23514;Z;");
+}
+
+TEST_F(DeferredWriteTest, ErrorPrecedesEveryLaterEffect) {
+  RunSuccessfully(*client_, "CREATE SEQUENCE numbers");
+  DefineFunction("draw_number()", "RETURN nextval('numbers');");
+  for (const std::string_view later_statement :
+       {"", "RAISE division_by_zero;", "RAISE NOTICE 'reached';", "PERFORM nextval('numbers');",
+        "result := draw_number();",
+        "BEGIN PERFORM FROM accounts; EXCEPTION WHEN OTHERS THEN NULL; END;"}) {
+    SCOPED_TRACE(later_statement);
+    DefineFunction("add_to_all(amount bigint)", fmt::format("{} {} RETURN 0;", kLoop, later_statement));
+    RunSuccessfully(*client_, "BEGIN");
+    EXPECT_EQ(client_->RunQuery("SELECT add_to_all(-101)"), "error 23514;Z;");
+    RunSuccessfully(*client_, "ROLLBACK");
+  }
+  EXPECT_EQ(client_->RunQuery("SELECT nextval('numbers')"), "1;SELECT 1;Z;");
+  EXPECT_EQ(ReadBalances(), "100;100;10000;SELECT 3;Z;");
+}
+
 class GuardedTransferTest : public RoutineTest {
  protected:
   void DefineTransfer(std::string_view guard) {
