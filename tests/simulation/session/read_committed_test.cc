@@ -97,7 +97,8 @@ TEST_F(ReadCommittedTest, OneConfirmationCoversANewerVersion) {
   RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
   const auto second_holder = cluster_.LogIn(GetCoordinatorId(1));
   RunSuccessfully(*second_holder, "BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE");
-  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20) + "; INSERT INTO accounts VALUES (3, 0)");
+  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20) +
+                           "; INSERT INTO accounts VALUES (3, 0)");
   StartQuery(*other_client_, "COMMIT");
   simulation_.Block(manager_, coordinator_);
   StartQuery(*second_holder, "ROLLBACK");
@@ -110,13 +111,16 @@ class ValidatedReadTest : public ReadCommittedTest {
   static constexpr std::string_view kRangeUpdate =
       "UPDATE entries SET amount = amount + 1 WHERE account_id = 1 AND amount > 0 RETURNING id";
   static constexpr std::string_view kFeeUpdate =
-      "UPDATE accounts SET balance = balance - fee FROM fees WHERE id = 1 AND code = 1 RETURNING balance";
+      "UPDATE accounts SET balance = balance - fee FROM fees WHERE id = 1 AND code = 1 RETURNING "
+      "balance";
 
   ValidatedReadTest() {
-    RunSuccessfully(*other_client_,
-                    "CREATE TABLE entries (account_id bigint, id int, amount int, PRIMARY KEY (account_id, id));"
-                    "CREATE TABLE fees (code int PRIMARY KEY, fee int) DISTRIBUTE BY REPLICATION;"
-                    "INSERT INTO entries VALUES (1, 1, 5), (1, 2, 0); INSERT INTO fees VALUES (1, 1)");
+    RunSuccessfully(
+        *other_client_,
+        "CREATE TABLE entries (account_id bigint, id int, amount int, PRIMARY KEY (account_id, "
+        "id));"
+        "CREATE TABLE fees (code int PRIMARY KEY, fee int) DISTRIBUTE BY REPLICATION;"
+        "INSERT INTO entries VALUES (1, 1, 5), (1, 2, 0); INSERT INTO fees VALUES (1, 1)");
     RunSuccessfully(*client_, "SELECT FROM accounts");
   }
 
@@ -142,11 +146,14 @@ TEST_F(ValidatedReadTest, RangeUpdateOverlapsItsConfirmationAndRunsOnce) {
 }
 
 TEST_F(ValidatedReadTest, RangeUpdateSeesAnInsertedRow) {
-  EXPECT_EQ(RunAfterUnknownCommit("INSERT INTO entries VALUES (1, 3, 5)", kRangeUpdate), "1;3;UPDATE 2;Z;");
+  EXPECT_EQ(RunAfterUnknownCommit("INSERT INTO entries VALUES (1, 3, 5)", kRangeUpdate),
+            "1;3;UPDATE 2;Z;");
 }
 
 TEST_F(ValidatedReadTest, RangeUpdateSeesARowThatHasBegunToMatch) {
-  EXPECT_EQ(RunAfterUnknownCommit("UPDATE entries SET amount = 5 WHERE account_id = 1 AND id = 2", kRangeUpdate), "1;2;UPDATE 2;Z;");
+  EXPECT_EQ(RunAfterUnknownCommit("UPDATE entries SET amount = 5 WHERE account_id = 1 AND id = 2",
+                                  kRangeUpdate),
+            "1;2;UPDATE 2;Z;");
 }
 
 TEST_F(ValidatedReadTest, UpdateSeesAChangeOfTheRowThatItOnlyReads) {
@@ -157,10 +164,14 @@ TEST_F(ValidatedReadTest, UpdatesSeeSpilledRows) {
   // The buffered rows precede the range of each update.
   constexpr std::string_view kLoad =
       "INSERT INTO entries SELECT 1, {} + n, 1 FROM generate_series(1, 6000) n";
-  EXPECT_EQ(RunAfterUnknownCommit(fmt::format(kLoad, 10000),
-                "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id > 15990"), "UPDATE 10;Z;");
-  EXPECT_EQ(RunAfterUnknownCommit(fmt::format(kLoad, 20000),
-                "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id = 26000"), "UPDATE 1;Z;");
+  EXPECT_EQ(
+      RunAfterUnknownCommit(fmt::format(kLoad, 10000),
+                            "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id > 15990"),
+      "UPDATE 10;Z;");
+  EXPECT_EQ(
+      RunAfterUnknownCommit(fmt::format(kLoad, 20000),
+                            "UPDATE entries SET amount = 0 WHERE account_id = 1 AND id = 26000"),
+      "UPDATE 1;Z;");
 }
 
 TEST_F(ReadCommittedTest, RemovedIndexRejectsNoNewerVersion) {

@@ -89,14 +89,16 @@ class DeferredWriteTest : public RoutineTest {
   std::string RunOverlapped(std::string_view query) {
     RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
     StartQuery(*client_, query);
-    EXPECT_EQ(cluster_.LogIn()->RunQuery("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT"), "error 55P03;Z;");
+    EXPECT_EQ(cluster_.LogIn()->RunQuery("SELECT FROM accounts WHERE id = 2 FOR UPDATE NOWAIT"),
+              "error 55P03;Z;");
     RunSuccessfully(*other_client_, "COMMIT");
     return client_->AwaitReplies();
   }
 };
 
 TEST_F(DeferredWriteTest, IterationsOverlap) {
-  DefineFunction("add_to_all(amount bigint)", fmt::format("{} RETURN sum(balance) FROM accounts;", kLoop));
+  DefineFunction("add_to_all(amount bigint)",
+                 fmt::format("{} RETURN sum(balance) FROM accounts;", kLoop));
   EXPECT_EQ(RunOverlapped("SELECT add_to_all(5)"), "10231;SELECT 1;Z;");
 }
 
@@ -119,7 +121,8 @@ TEST_F(DeferredWriteTest, ErrorPrecedesEveryLaterEffect) {
         "result := draw_number();",
         "BEGIN PERFORM FROM accounts; EXCEPTION WHEN OTHERS THEN NULL; END;"}) {
     SCOPED_TRACE(later_statement);
-    DefineFunction("add_to_all(amount bigint)", fmt::format("{} {} RETURN 0;", kLoop, later_statement));
+    DefineFunction("add_to_all(amount bigint)",
+                   fmt::format("{} {} RETURN 0;", kLoop, later_statement));
     RunSuccessfully(*client_, "BEGIN");
     EXPECT_EQ(client_->RunQuery("SELECT add_to_all(-101)"), "error 23514;Z;");
     RunSuccessfully(*client_, "ROLLBACK");
