@@ -5,6 +5,7 @@
   throughput against groups  series,groups,committed_tps
   or against machines        series,machines,committed_tps
   latency across faults      fault,series,second,transfer_p99_ms
+  an hour of load            those of scale/analyze_hour.py
 
 Each value of `series` is one line. Further columns are ignored. Rows that repeat a series and an
 x value are repeated runs: each is drawn as a point, and the line passes through their median.
@@ -99,6 +100,24 @@ def draw_latency_across_faults(figure: Figure, rows: list[Row]) -> None:
     figure.set_size_inches(12, 2 * row_count + 0.5)
 
 
+def draw_hour(figure: Figure, rows: list[Row]) -> None:
+    roles = ("primary", "standby", "coordinator", "manager")
+    panels = {
+        "Transfer latency, ms": {"p99": "transfer_p99_ms", "p50": "transfer_p50_ms"},
+        "CPU steal, cores": {"worst machine": "max_stolen_cores"},
+        "Median resident memory, MiB": {role: f"{role}_median_mib" for role in roles},
+    }
+    minutes = [int(row["minute"]) for row in rows]
+    for axes, title in zip(figure.subplots(len(panels), sharex=True), panels, strict=True):
+        for label, column in panels[title].items():
+            axes.plot(minutes, [float(row[column]) for row in rows], label=label)
+        axes.set(ylabel=title, ylim=(0, None))
+        axes.grid(alpha=0.3)
+        axes.legend(loc="upper left")
+    figure.supxlabel("Minute")
+    figure.set_size_inches(10, 7.5)
+
+
 def plot_file(path: Path) -> None:
     with path.open(newline="") as file:
         rows = list(csv.DictReader(file))
@@ -106,6 +125,8 @@ def plot_file(path: Path) -> None:
         raise SystemExit(f"error: {path} has no rows")
     if "fault" in rows[0]:
         draw = draw_latency_across_faults
+    elif "minute" in rows[0]:
+        draw = draw_hour
     elif "offered_tps" in rows[0]:
         draw = draw_latency_against_load
     else:
