@@ -22,7 +22,7 @@ def summarize_samples(hosts: list[list[Json]], start_time: float) -> Json:
     """Summarizes the minute from `start_time`. `hosts` has each host's samples."""
 
     def find_samples(unix_time: float) -> list[Json]:
-        return [min(host, key=lambda sample: abs(sample["time"] - unix_time)) for host in hosts]
+        return [min(host, key=lambda item: abs(int(item["time"]) - unix_time)) for host in hosts]
 
     first_samples, last_samples = find_samples(start_time), find_samples(start_time + 60)
     stolen_cores = [
