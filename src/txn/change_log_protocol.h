@@ -118,6 +118,9 @@ struct SlotStatus {
 struct ManagerReply {
   Status status;
   Lsn end_lsn = 0;
+  // For ReadCommits: those of the manager's last step.
+  SnapshotVersion version = 0;
+  int64_t time_us = 0;
   // For ReadCommits: consecutive encoded CommitEntries, which may start before the requested one.
   std::string entries;
   std::shared_ptr<const CatalogDelta> catalog;  // From the empty image.
@@ -126,7 +129,8 @@ struct ManagerReply {
   uint64_t hold_epoch = 0;  // As in SlotRetention.
   GroupId active_group_count = 0;
 
-  SNAPSHARD_FIELDS(status, end_lsn, entries, catalog, slots, hold_epoch, active_group_count)
+  SNAPSHARD_FIELDS(status, end_lsn, version, time_us, entries, catalog, slots, hold_epoch,
+                   active_group_count)
 };
 
 // The log entries that have the writes of a committed transaction.
@@ -134,8 +138,9 @@ struct WriteRange {
   TransactionId transaction_id = kInvalidTransactionId;
   uint64_t first_index = 0;
   uint64_t last_index = 0;
+  uint32_t commit_index = 0;  // Chosen by the reader, and copied to the WriteParts.
 
-  SNAPSHARD_FIELDS(transaction_id, first_index, last_index)
+  SNAPSHARD_FIELDS(transaction_id, first_index, last_index, commit_index)
 };
 
 // Asks for the published writes of `ranges` in a bounded part of the log from `first_index` on.
@@ -150,13 +155,13 @@ struct ReadWrites {
 struct WritePart {
   enum class Kind : uint8_t { kPrepare, kSpill, kSpillRollback };
 
-  uint32_t range_index = 0;
+  uint32_t commit_index = 0;
   Kind kind = Kind::kPrepare;
   CommandId first_command_id = 0;  // A spill has only this one.
   CommandId last_command_id = 0;
   std::string_view writes;  // Encoded RowWrites.
 
-  SNAPSHARD_FIELDS(range_index, kind, first_command_id, last_command_id, writes)
+  SNAPSHARD_FIELDS(commit_index, kind, first_command_id, last_command_id, writes)
 };
 
 struct WritesReply {
