@@ -46,6 +46,8 @@ class ScaleBenchmark {
                                  .flush_delay = {450us, 5ms},
                                  .has_host_per_group = true},
                   .replication = {},
+                  .cache_miss_period = UINT64_MAX,
+                  .has_row_cache = false,
                   .coordinator_count = static_cast<uint16_t>(
                       (options.group_count - 1) / options.group_count_per_coordinator + 1),
                   .loop_count = options.loop_count}) {

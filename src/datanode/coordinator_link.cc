@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/logging.h"
-#include "runtime/blocking_call.h"
 #include "datanode/command_handler.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -83,12 +83,24 @@ void CoordinatorLink::HandleClose(const Status&) {
 
 void CoordinatorLink::SendReply(const protocol::Reply& reply) {
   const auto* response = std::get_if<protocol::Response>(&reply);
+  if (holdable_request_ != nullptr && response != nullptr &&
+      response->request_id == holdable_request_->request_id && response->status.IsOk() &&
+      response->chunk.is_last && !response->IsLarge())
+    return held_responses_.AddResponse(holdable_request_->transaction_id, reply);
+  held_responses_.SendResponses();
   if (response == nullptr || !response->IsLarge()) [[likely]]
     return link_->Send(reply);
   // The queue's memory is not that of the request that happens to be running.
   const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
   large_responses_.AddResponse(*response);
   SendLargeResponses();
+}
+
+void CoordinatorLink::HoldResponsesIfPreparing(TransactionId transaction_id) {
+  if (!holds_responses_) return;
+  const LocalTransaction* transaction = FindOwnTransaction(transaction_id);
+  if (transaction != nullptr && transaction->phase == TransactionPhase::kPreparing)
+    held_responses_.RecordPrepare(transaction_id);
 }
 
 void CoordinatorLink::SendLargeResponses() {
@@ -189,7 +201,12 @@ Status CoordinatorLink::Handle(const protocol::Execute& message) {
                      message.fragment_id);
   }
   ASSIGN_OR_RETURN(auto request, CreateRequest(message.request_id));
+  if (holds_responses_ && message.acquires_locks && message.locks_first &&
+      !message.is_read_committed && !message.prepares)
+    holdable_request_ = &message;
   request->StartExecute(message, link_id_, fragment->second);
+  holdable_request_ = nullptr;
+  if (message.prepares) HoldResponsesIfPreparing(message.transaction_id);
   if (!request->IsDone()) requests_.emplace(message.request_id, std::move(request));
   return {};
 }
@@ -274,6 +291,7 @@ Status CoordinatorLink::Handle(const protocol::PrioritizeLocks& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::Cancel& message) {
+  held_responses_.SendResponses();  // The cancelled request may have been the awaited vote.
   if (const auto entry = requests_.find(message.request_id); entry != requests_.end()) {
     entry->second->Cancel();
     requests_.erase(entry);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "datanode/held_responses.h"
 #include "datanode/large_response_window.h"
 #include "datanode/request.h"
 #include "rpc/network.h"
@@ -76,6 +77,7 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   LocalTransaction* FindOwnTransaction(TransactionId transaction_id) const;
   Result<std::shared_ptr<Request>> CreateRequest(data_protocol::RequestId request_id);
   void SendLargeResponses();
+  void HoldResponsesIfPreparing(TransactionId transaction_id);
   void ReleaseReservations(TransactionId age);
 
   PrimaryContext& context_;
@@ -85,6 +87,11 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   bool is_open_ = false;
   HistoryId history_id_ = 0;
   LargeResponseWindow large_responses_;
+  // With few coordinator hosts, the responses of different transactions share packets anyway.
+  const bool holds_responses_ = context_.environment.network.GetCoordinatorHostCount() > 2;
+  HeldResponses held_responses_{context_.environment.loop, *link_};
+  // Set during the call that starts a request whose response may be held.
+  const data_protocol::Execute* holdable_request_ = nullptr;
   std::vector<LogIndex> vote_indexes_;  // Increasing. They await a CopyNotice.
 
   HashMap<uint64_t, std::shared_ptr<const Fragment>> fragments_;
