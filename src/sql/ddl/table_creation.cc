@@ -166,6 +166,7 @@ void DdlEditor::ReplaceStorage(TableDefinition& table) {
     DropStorage(*catalog_->GetTable(table.id));
     table.storage_id = AllocateId();
   }
+  table.erased_column_count = table.CountDroppedColumns();
   for (IndexDefinition& index : table.indexes) {
     index.function_version = kFunctionVersion;
     if (index.NeedsRebuild()) index.state = BuildState::kValid;
@@ -312,6 +313,7 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
     }
     ApplyChange({.consumed_table_ids = {table.id}});
     ReplaceStorage(table);
+    table.truncation_id = table.storage_id;
     StoreTable(std::move(table));
     if (!statement.is_restart_identity) continue;
     for (const ObjectId id : ListOwnedSequences(ids[index])) {
