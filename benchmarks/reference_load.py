@@ -30,6 +30,7 @@ def main() -> None:
     parser.add_argument("--start-at", required=True, help="Unix time")
     parser.add_argument("--output", required=True, help="the result file")
     parser.add_argument("--machine-index", type=int, required=True, help="0 also runs the report")
+    parser.add_argument("--spread", action="store_true", help="connect to every coordinator")
     add_integer_options(
         parser,
         ("--machines", 8, "client machines"),
@@ -48,7 +49,6 @@ def main() -> None:
         "url": arguments.url,
         "accounts": arguments.accounts,
         "rate": rate,
-        "prefer-url": arguments.machine_index % len(arguments.url.split()),
         "response-timeout": arguments.response_timeout,
         "connections": arguments.connections or rate * connection_factor // 1000,
         "threads": arguments.threads,
@@ -58,6 +58,8 @@ def main() -> None:
         "output": arguments.output,
         "report": "repeat" if arguments.machine_index == 0 else "none",
     }
+    if not arguments.spread:
+        options["prefer-url"] = arguments.machine_index % len(arguments.url.split())
     if arguments.load == "merchant":
         merchant_rate = arguments.merchant_rate // arguments.machines
         options["merchant-rate"] = merchant_rate

@@ -87,3 +87,29 @@ and as the second highest of two it was also the baseline of the second window. 
 
 Two other rules failed. The highest window as the baseline until there are seven did not help that seed, and missed a real fault beside a standby's pause.
 Ten probes as a minimum in the first two windows helped, but failed `TimeoutsMustAffectBothLinksButNeedNotCoincide`.
+
+## CPU steal and saturated hosts
+
+Three clusters had handovers without an injected fault. Their logs and host samples show two causes.
+
+| Cluster | Observation | Rule |
+|---|---|---|
+| Reference layout, 19 and 33 minutes | 59 and 58 handovers, nearly all from hosts with 40 to 60% steal. Such bursts last 5 to 200 s and recur every few minutes. The role returned between them, and left again | No return within 5 minutes of a burst |
+| Reference layout, 4 minutes | The manager primary's host had 40 to 48% steal twice, for 25 s each. The transfer p50 doubled, but the primary moved only once, after 25 s | Steal alone moves the manager's primary |
+| One core per node | The 271 handovers came in waves at the start of each load, and 105 of them were returns | A window does not count if the process uses a quarter of a busy host |
+
+Steal alone moves no data primary. A replay of 33 minutes found about seven bursts over 33% on each host, most of them under 20 s, which would have been 400 handovers.
+The last rule has not run on such machines again.
+
+## Draining before a handover
+
+The 3.6 s under the fee load was not the paused machine's failover, which took 1.5 s. Three returns followed it within 3 s, and each aborted a transaction that had passed its locks on, and so all behind it.
+A planned handover now first asks the coordinators to queue new transactions. In `HotRowFailoverTest`, with 4,000 transfers/s on 20 hot rows:
+
+| The primary steps down | Aborts, for two groups |
+|---|---|
+| At once | 222, 195 |
+| When all its transactions have voted | 213, 214. The vote of an early prepare counts only from the start of the commit |
+| When all have been decided, which took 132 and 152 ms | 0, 0 |
+
+The cost is a delay of 20 to 250 ms for the group's new writes. A stop by SIGTERM does not drain yet.

@@ -5,6 +5,7 @@
 #include "archive/archiver.h"
 #include "cli/administration_server.h"
 #include "cli/archive_settings.h"
+#include "cli/host_load_sampler.h"
 #include "cli/node_role.h"
 #include "cli/time_zone_confirmer.h"
 #include "cluster/data_directory.h"
@@ -49,7 +50,9 @@ PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId no
           .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
           .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
-          .get_cpu_time = GetThreadWorkTime};
+          .get_cpu_time = GetThreadWorkTime,
+          .get_host_load = SampleHostLoad,
+          .leaves_stolen_cpu = node_id.role == NodeRole::kManager};
 }
 
 class MemberRole final : public Role {

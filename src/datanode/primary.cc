@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 // The standbys are asked whether they reach the manager after this time without a reply.
 constexpr Duration kProbeDelay = 750ms;
 constexpr Duration kHandoverInterval = 2s;
+// Requests that were sent before a coordinator learned of the drain arrive within about this time.
+constexpr Duration kMinDrainDuration = 20ms;
+constexpr Duration kMaxDrainDuration = 250ms;
 
 // Reads the applied log, because a decision that has only taken effect is lost in a failover.
 TransactionId FindMinUndecidedId(const GroupState& state) {
@@ -81,6 +84,18 @@ void Primary::AcceptLink(std::unique_ptr<Link> link) {
 
 void Primary::HandleSynchronousIndex(LogIndex index) {
   for (const auto& [link_id, link] : links_) link->HandleSynchronousIndex(index);
+}
+
+bool Primary::PollHandoverDrain() {
+  const TimePoint now = environment_.loop.GetTime();
+  const bool is_empty = transactions_.ListAllIds().empty();
+  if (!drain_start_time_ || now - *drain_start_time_ >= kHandoverInterval) {
+    if (is_empty) return true;
+    drain_start_time_ = now;
+    for (const auto& [link_id, link] : links_) link->SendReply(data_protocol::Draining{});
+  }
+  const Duration duration = now - *drain_start_time_;
+  return duration >= kMaxDrainDuration || (duration >= kMinDrainDuration && is_empty);
 }
 
 group_protocol::Heartbeat Primary::BuildHeartbeat() const {

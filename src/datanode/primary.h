@@ -29,6 +29,8 @@ class Primary {
     if (is_registered_) resizer_.AcceptImportLink(std::move(link));
   }
   void HandleSynchronousIndex(LogIndex index);
+  // Keeps new transactions away. Returns true once the others have ended, or after a timeout.
+  bool PollHandoverDrain();
   // Whether a read or a slice of a scan has spent kStoreStallTimeout in slow file reads.
   bool HasSlowReads() const;
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
@@ -69,6 +71,7 @@ class Primary {
   TimePoint last_reply_time_;
   CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.
   TimePoint next_handover_time_;
+  std::optional<TimePoint> drain_start_time_;
   std::array<std::optional<ManagerProbe>, kMemberCount> probes_;
   std::unique_ptr<Timer> periodic_timer_;
 };

@@ -156,8 +156,9 @@ struct ProbeReply {
   // To the primary: the sender's own samples since its previous reply.
   int64_t standby_round_trip_sum_us = 0;
   uint32_t standby_round_trip_count = 0;
+  HostLoad host_load;  // To the primary.
 
-  SNAPSHARD_FIELDS(send_time_us, standby_round_trip_sum_us, standby_round_trip_count)
+  SNAPSHARD_FIELDS(send_time_us, standby_round_trip_sum_us, standby_round_trip_count, host_load)
 };
 
 struct Message {

@@ -25,6 +25,15 @@ constexpr size_t kUnhealthyWindowCount = 2;
 // Beyond these, a primary's latency comes from its load, which a successor would inherit.
 constexpr int kBusyCpuPercent = 70;
 constexpr size_t kBusyWrittenSize = size_t{8} << 20;
+// With this share of a busy host, a process and its packets and flushes are what keeps that busy.
+constexpr int kDominantProcessPercent = 25;
+// CPU steal from which a host's round trips rise measurably, and from which they double.
+constexpr int kMinStolenPercent = 25;
+constexpr int kStarvedStolenPercent = 33;
+// One window with such a round trip on both links suffices if only the primary's host is saturated.
+constexpr Duration kStarvedRoundTrip = 250ms;
+constexpr int kSaturatedPercent = 85;
+constexpr int kMinExcessBusyPercent = 15;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
 
@@ -41,6 +50,15 @@ Duration ComputeBackoff(Duration initial_delay, int doubling_count) {
 
 bool IsMuchSlower(Duration latency, Duration baseline) {
   return latency >= 2 * baseline + kMinExcessLatency;
+}
+
+bool HasMuchMoreSteal(int percent, int baseline_percent) {
+  return percent >= kMinStolenPercent && percent >= 2 * baseline_percent + 5;
+}
+
+bool IsSaturatedByProcess(const HostLoad& load) {
+  return load.busy_percent >= kBusyCpuPercent && load.process_percent >= kDominantProcessPercent &&
+         load.stolen_percent < kStarvedStolenPercent;
 }
 
 // Returns the number of windows in which the condition held.
@@ -84,8 +102,8 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
   term_start_time_ = preferred_member_healthy_time_ = now;
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
   needs_frequent_probes_ = false;
-  slow_flushes_ = slow_network_ = slow_preferred_member_ = {};
-  slow_links_ = slow_standbys_ = {};
+  slow_flushes_ = slow_network_ = slow_preferred_member_ = starved_preferred_member_ = {};
+  slow_links_ = slow_standbys_ = standbys_with_less_steal_ = {};
   standby_round_trips_.clear();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
 }
@@ -111,6 +129,7 @@ void PrimaryPlacement::RecordProbeReply(size_t standby, Duration round_trip_time
                                         const ProbeReply& reply) {
   StandbySamples& samples = window_.standbys[standby];
   samples.round_trips.Add(round_trip_time);
+  samples.host_load = reply.host_load;
   samples.max_round_trip = std::max(samples.max_round_trip, round_trip_time);
   window_.standby_round_trips.Add(reply.standby_round_trip_sum_us * 1us,
                                   reply.standby_round_trip_count);
@@ -185,6 +204,7 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   needs_frequent_probes_ = false;
   if (options_.leaves_degraded_member) {
     handover = CheckDegradation(now, observation);
+    if (const auto targeted_handover = CheckCpuSteal(observation)) handover = targeted_handover;
     // Appends are sent when a link works, so their mean would hide its stalls. They only raise a
     // suspicion.
     needs_frequent_probes_ =
@@ -205,9 +225,18 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   return must_stay ? std::nullopt : handover;
 }
 
+bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
+  return load.busy_percent >= kSaturatedPercent &&
+         std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
+           return samples.max_round_trip >= kStarvedRoundTrip && samples.host_load &&
+                  load.busy_percent >= samples.host_load->busy_percent + kMinExcessBusyPercent;
+         });
+}
+
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
     Duration now, const Observation& observation) {
   const bool is_busy = window_.written_size >= kBusyWrittenSize ||
+                       IsSaturatedByProcess(observation.host_load) ||
                        (observation.cpu_time - window_.start_cpu_time) * 100 >=
                            (now - window_.start_time) * kBusyCpuPercent;
   const auto is_degraded = [&](WindowHistory& history, bool is_slow) {
@@ -222,7 +251,9 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
   const bool has_slow_links =
       is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy && !has_degraded_standby) &&
       slow_links_[0].any() && slow_links_[1].any();
-  if (!has_slow_disk && !has_slow_links) {
+  const bool is_starved =
+      !is_busy && !is_network_busy && IsStalledByOtherWork(observation.host_load);
+  if (!has_slow_disk && !has_slow_links && !is_starved) {
     if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
     return std::nullopt;
   }
@@ -234,6 +265,31 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
                               : "its round trips are much slower than those between the standbys"};
 }
 
+// Steal does not follow the role, so these handovers form no series.
+std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckCpuSteal(
+    const Observation& observation) {
+  if (!options_.leaves_stolen_cpu) return std::nullopt;
+  std::optional<size_t> best_standby;
+  for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
+    const StandbySamples& samples = window_.standbys[standby];
+    const int percent = samples.host_load ? samples.host_load->stolen_percent : 100;
+    const bool is_better =
+        HasMuchMoreSteal(observation.host_load.stolen_percent, percent) &&
+        !samples.round_trips.IsMuchSlowerThan(window_.standbys[1 - standby].round_trips) &&
+        !samples.flushes.IsMuchSlowerThan(window_.own_flushes);
+    if (RecordWindow(standbys_with_less_steal_[standby], is_better) < kDegradedWindowCount ||
+        !is_better)
+      continue;
+    if (!best_standby || percent < window_.standbys[*best_standby].host_load->stolen_percent)
+      best_standby = standby;
+  }
+  if (!best_standby) return std::nullopt;
+  return Handover{
+      .target = static_cast<MemberIndex>(*best_standby + (*best_standby < member_index_ ? 0 : 1)),
+      .state = {.degraded_predecessor_count = 1},
+      .reason = "its host has much more CPU steal than a standby's"};
+}
+
 std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
     Duration now, const Observation& observation) {
   const StandbySamples& preferred = window_.standbys[GetPreferredStandby()];
@@ -243,8 +299,14 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
                        preferred.flushes.IsMuchSlowerThan(window_.own_flushes);
   if (RecordWindow(slow_preferred_member_, is_slow) >= kUnhealthyWindowCount ||
       !observation.is_preferred_member_recovered) {
-    preferred_member_healthy_time_ = now;
+    preferred_member_healthy_time_ = std::max(preferred_member_healthy_time_, now);
   }
+  // Steal recurs in bursts that are minutes apart, and hardly slows a standby's replies.
+  const int stolen_percent = preferred.host_load.value_or(HostLoad()).stolen_percent;
+  const bool is_starved = stolen_percent >= kStarvedStolenPercent &&
+                          HasMuchMoreSteal(stolen_percent, observation.host_load.stolen_percent);
+  if (RecordWindow(starved_preferred_member_, is_starved) >= kUnhealthyWindowCount)
+    preferred_member_healthy_time_ = now + kStableTermDuration;
   const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
   if (is_slow || now - preferred_member_healthy_time_ < delay) return std::nullopt;
   return Handover{.target = options_.preferred_member,

@@ -32,6 +32,7 @@ class PrimaryPlacement {
     Duration cpu_time{};  // Of the loop's thread, cumulative.
     bool is_preferred_member_recovered = false;
     bool is_preferred_member_current = false;
+    HostLoad host_load;
   };
 
   PrimaryPlacement(MemberIndex member_index, const PlacementOptions& options)
@@ -41,6 +42,7 @@ class PrimaryPlacement {
   void RecordPrimary(Duration now, MemberIndex primary_index);
   // Likewise, with Network::GetLargeMessageSize().
   void SetLargeMessageSize(uint64_t size);
+  HostLoad GetHostLoad() const { return options_.get_host_load(); }
 
   // The rest is for a primary. A `standby` is 0 or 1, in the order of the members' indexes.
   void StartTerm(Duration now, HandoverState state, Duration cpu_time, uint64_t random_number);
@@ -81,6 +83,7 @@ class PrimaryPlacement {
     Samples round_trips;
     Samples flushes;
     Duration max_round_trip{};
+    std::optional<HostLoad> host_load;
   };
 
   struct Window {
@@ -99,7 +102,9 @@ class PrimaryPlacement {
   bool UpdateSlowLinks();
   // Returns whether there is one.
   bool UpdateDegradedStandbys();
+  bool IsStalledByOtherWork(const HostLoad& load) const;
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
+  std::optional<Handover> CheckCpuSteal(const Observation& observation);
   std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
 
   const MemberIndex member_index_;
@@ -119,7 +124,9 @@ class PrimaryPlacement {
   WindowHistory slow_network_;
   std::array<WindowHistory, 2> slow_links_;
   std::array<WindowHistory, 2> slow_standbys_;
+  std::array<WindowHistory, 2> standbys_with_less_steal_;
   WindowHistory slow_preferred_member_;
+  WindowHistory starved_preferred_member_;
   Duration preferred_member_healthy_time_{};
   Duration return_jitter_{};
 };

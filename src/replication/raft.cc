@@ -35,6 +35,8 @@ Duration Raft::GetDeadline() const {
   if (!IsPrimary())
     return std::min(election_deadline_, standby_probe_time_.value_or(Duration::max()));
   Duration deadline = contact_time_ + kElectionTimeout;
+  if (transfer_ && transfer_->awaits_drain)
+    deadline = std::min(deadline, now_ + kDrainPollInterval);
   if (placement_.IsEnabled()) deadline = std::min(deadline, next_probe_time_);
   for (const Peer& peer : peers_) {
     deadline = std::min(

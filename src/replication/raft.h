@@ -23,6 +23,7 @@ inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(1400);
 // Progress within one message counts as contact for this long. Writes wait meanwhile.
 inline constexpr Duration kMaxTransferDuration = std::chrono::seconds(4);
+inline constexpr Duration kDrainPollInterval = std::chrono::milliseconds(5);
 // From this round trip time on, a batch does not wait for the commit of the previous one.
 inline constexpr Duration kMinPipeliningRoundTrip = std::chrono::microseconds(500);
 // A primary's flush is slow if it ends this long after a standby's. If all disks are slow, a
@@ -84,6 +85,7 @@ class RaftHost {
   // No member has all entries that may be committed, so this one must stop.
   virtual void HandleDataLoss(const Status& reason) = 0;
   virtual void ReportHandover(std::string_view reason) = 0;
+  virtual bool PollHandoverDrain() { return true; }  // As in ReplicatedStateMachine.
   virtual uint64_t GenerateRandom() = 0;
 
  protected:
@@ -218,6 +220,7 @@ class Raft {
     std::optional<MemberIndex> target;
     Duration deadline{};
     HandoverState state;
+    bool awaits_drain = false;
   };
 
   // raft.cc: incarnations, terms and flushes.

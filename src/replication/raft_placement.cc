@@ -16,7 +16,7 @@ constexpr Duration kMaxStandbyProbeDelay = 25ms;
 void Raft::AssignPrimary(MemberIndex target) {
   if (!IsPrimary()) return;
   if (target == member_index_) return placement_.PinPrimary();
-  transfer_ = {target, now_ + kElectionTimeout, {.is_pinned = true}};
+  transfer_ = {target, now_ + kElectionTimeout, {.is_pinned = true}, /*awaits_drain=*/true};
 }
 
 void Raft::UpdatePlacement() {
@@ -29,10 +29,12 @@ void Raft::UpdatePlacement() {
                    preferred.is_connected && !preferred.progress.is_recovering,
                .is_preferred_member_current =
                    preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
-                   now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval});
+                   now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval,
+               .host_load = placement_.GetHostLoad()});
     if (handover && !transfer_) {
       host_.ReportHandover(handover->reason);
-      transfer_ = {handover->target, now_ + kElectionTimeout, handover->state};
+      transfer_ = {handover->target, now_ + kElectionTimeout, handover->state,
+                   /*awaits_drain=*/true};
     }
   }
   if (now_ < next_probe_time_) return;
@@ -46,6 +48,7 @@ void Raft::UpdatePlacement() {
 void Raft::HandleProbe(Peer& peer, const Probe& probe) {
   if (primary_index_ != peer.index) return Send(peer, ProbeReply{probe.send_time_us});
   next_probe_reply_.send_time_us = probe.send_time_us;
+  next_probe_reply_.host_load = placement_.GetHostLoad();
   Send(peer, std::exchange(next_probe_reply_, {}));
   if (!standby_probe_time_)
     standby_probe_time_ = now_ + Duration(host_.GenerateRandom() % kMaxStandbyProbeDelay.count());

@@ -263,7 +263,7 @@ void Raft::AttemptTransfer() {
       successor = &peer;
     }
   }
-  if (successor != nullptr) {
+  if (successor != nullptr && (!transfer_->awaits_drain || host_.PollHandoverDrain())) {
     // The request follows the last entry on the link, so the successor's log is complete.
     Send(*successor, CampaignRequest{transfer_->state});
     BecomeStandby();

@@ -122,6 +122,9 @@ class GroupMember final : public ReplicatedLog,
   void HandleReplacement(uint32_t generation) override;
   void HandleDataLoss(const Status& reason) override { Stop(reason); }
   void ReportHandover(std::string_view reason) override;
+  bool PollHandoverDrain() override {
+    return !promoted_term_ || state_machine_.PollHandoverDrain();
+  }
   uint64_t GenerateRandom() override { return environment_.loop.GenerateRandom(); }
 
   void HandleLinkOpened(MemberIndex peer_index) override;

@@ -12,6 +12,7 @@
 #include "common/member_epoch.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "replication/host_load.h"
 #include "rpc/node_environment.h"
 
 namespace snapshard {
@@ -34,6 +35,8 @@ class ReplicatedStateMachine {
   virtual void HandlePromotion(Term term) = 0;
   // Proposals that have not been applied yet may or may not be applied later.
   virtual void HandleDemotion() = 0;
+  // Polled on a primary before a handover that is not urgent, until it returns true.
+  virtual bool PollHandoverDrain() { return true; }
   // On a primary, GetSynchronousIndex() has increased. Called at the end of a turn.
   virtual void HandleSynchronousIndex(LogIndex /*index*/) {}
 
@@ -79,6 +82,10 @@ struct PlacementOptions {
   bool prefers_last_member = false;
   // Returns the CPU time of the calling thread.
   Duration (*get_cpu_time)() = [] { return Duration::zero(); };
+  HostLoad (*get_host_load)() = [] { return HostLoad(); };
+  // Whether CPU steal alone makes a member degraded. It suits a group whose handover aborts
+  // nothing.
+  bool leaves_stolen_cpu = false;
 };
 
 struct ScrubOptions {

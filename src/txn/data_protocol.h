@@ -440,7 +440,11 @@ struct CopyNotice {
 // The last message of a primary that hands over or steps down.
 struct Demoted {};
 
+// The primary is about to hand over. The coordinator queues the requests of transactions that have
+// no state here, as it does without a link.
+struct Draining {};
+
 using Reply = std::variant<Response, SnapshotMiss, StatusQuery, Opened, CopyNotice, Probe,
-                           RowContended, FragmentFinished, Demoted, TimestampProposal>;
+                           RowContended, FragmentFinished, Demoted, TimestampProposal, Draining>;
 
 }  // namespace snapshard::data_protocol

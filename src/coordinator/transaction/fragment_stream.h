@@ -31,6 +31,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   }
 
  private:
+  // A read must not pass an unsent write of its transaction.
+  bool AwaitsHandover() const override {
+    return attempt_.unsent_request_count > 0 && attempt_.FindParticipant(GetClient()) == nullptr;
+  }
   void SendRequest() override;
   void HandleResponse(data_protocol::Response& response) override;
   void HandleSnapshotMiss() override;

@@ -15,13 +15,16 @@ constexpr Duration kMaxReconnectDelay = 250ms;
 // another, and a silent link has already taken 2 s to close.
 constexpr Duration kNewPrimaryTimeout = 1s;
 constexpr Duration kReconnectTimeout = 250ms;
+// A primary that has drained for this long has given up its handover.
+constexpr Duration kDrainTimeout = 500ms;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 
 }  // namespace
 
 void GroupCall::Start() {
-  if (client_->is_open_) return client_->Dispatch(*this);
+  if (client_->is_open_ && !(client_->is_draining_ && AwaitsHandover()))
+    return client_->Dispatch(*this);
   queue_time_ = client_->environment_.loop.GetTime();
   client_->queued_calls_.push_back(*this);
 }
@@ -136,6 +139,7 @@ void GroupClient::Disconnect() {
 }
 
 void GroupClient::HandleTimer() {
+  if (is_open_) return DispatchQueuedCalls();
   const TimePoint now = environment_.loop.GetTime();
   timer_->Start(std::clamp((now - outage_start_time_) / 8, kMinReconnectDelay, kMaxReconnectDelay));
   if (link_ == nullptr) Connect();
@@ -156,6 +160,11 @@ void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
   if (!recovery_time_) recovery_time_ = environment_.loop.GetTime();
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
+  DispatchQueuedCalls();
+}
+
+void GroupClient::DispatchQueuedCalls() {
+  is_draining_ = false;
   while (!queued_calls_.empty()) {
     GroupCall& call = queued_calls_.front();
     queued_calls_.pop_front();
@@ -203,6 +212,10 @@ void GroupClient::HandleMessage(std::string_view message) {
                  },
                  [&](data_protocol::Opened opened) { HandleOpened(opened); },
                  [&](data_protocol::Demoted) { demoted_term_ = route_.term; },
+                 [&](data_protocol::Draining) {
+                   is_draining_ = is_open_;
+                   if (is_draining_) timer_->Start(kDrainTimeout);
+                 },
                  [&](data_protocol::CopyNotice notice) {
                    copy_tracker_.RecordCopies(notice.synchronous_index);
                  },

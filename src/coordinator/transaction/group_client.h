@@ -39,6 +39,8 @@ class GroupCall : public boost::intrusive::list_base_hook<
   void SetClient(GroupClient& client) { client_ = &client; }
   data_protocol::RequestId GetRequestId() const { return request_id_; }
 
+  // Whether the call waits for the successor of a primary that is draining.
+  virtual bool AwaitsHandover() const { return false; }
   virtual void SendRequest() = 0;
   virtual void HandleResponse(data_protocol::Response& response) = 0;
   virtual void HandleSnapshotMiss() {}
@@ -103,6 +105,7 @@ class GroupClient final : private LinkHandler {
   friend class GroupCall;
 
   void Dispatch(GroupCall& call);
+  void DispatchQueuedCalls();
   void Reconnect();
   void Connect();
   void Disconnect();
@@ -119,6 +122,7 @@ class GroupClient final : private LinkHandler {
   std::unique_ptr<Link> link_;
   bool is_active_ = false;
   bool is_open_ = false;
+  bool is_draining_ = false;
   uint64_t link_epoch_ = 0;
   Term opened_term_ = 0;
   Term demoted_term_ = 0;
@@ -127,7 +131,7 @@ class GroupClient final : private LinkHandler {
   CopyTracker copy_tracker_{environment_.loop};
   TimePoint outage_start_time_;
   TimePoint unreachable_time_;
-  std::unique_ptr<Timer> timer_;  // Runs while the link is not open.
+  std::unique_ptr<Timer> timer_;  // Runs while the link is not open, or is draining.
 
   HashSet<uint64_t> sent_fragment_ids_;
   size_t sent_fragment_size_ = 0;

@@ -237,6 +237,8 @@ void FaultInjector::InterruptEveryGroup(SimulatedNode& node) {
 void FaultInjector::TransferPrimary(SimulatedNode& node) {
   if (!deployment_.GetState(node.GetId())) return;
   const auto target = static_cast<uint16_t>(random_.GenerateBelow(kMemberCount + 1));
+  if (target == (node.GetId().index + 1) % kMemberCount)
+    return node.Get<Application>()->GetLog()->AssignPrimary(target);  // It drains first.
   node.Get<Application>()->GetLog()->TransferPrimary(target < kMemberCount ? std::optional(target)
                                                                            : std::nullopt);
 }

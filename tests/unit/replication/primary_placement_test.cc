@@ -268,6 +268,100 @@ TEST(PrimaryPlacementTest, RoundTripsDoNotCountDuringLargeTransfers) {
   }
 }
 
+// Runs the windows of one second each, in which both standbys answer a probe.
+struct PlacementDriver {
+  PlacementDriver(MemberIndex member_index, const PlacementOptions& options)
+      : placement(member_index, options) {
+    placement.StartTerm({}, {}, {}, 0);
+  }
+
+  std::optional<PrimaryPlacement::Handover> RunWindows(int window_count, HostLoad load,
+                                                       std::array<uint8_t, 2> stolen_percents,
+                                                       Duration round_trip = 1ms) {
+    std::optional<PrimaryPlacement::Handover> handover;
+    for (; window_count > 0 && !handover; --window_count) {
+      for (const size_t standby : {0, 1}) {
+        placement.RecordProbeReply(standby, round_trip,
+                                   {.standby_round_trip_sum_us = 500,
+                                    .standby_round_trip_count = 1,
+                                    .host_load = {stolen_percents[standby], standby_busy_percent}});
+      }
+      now += 1s;
+      handover = placement.EndWindow(now, {.is_preferred_member_recovered = true,
+                                           .is_preferred_member_current = true,
+                                           .host_load = load});
+    }
+    return handover;
+  }
+
+  PrimaryPlacement placement;
+  Duration now{};
+  uint8_t standby_busy_percent = 50;
+};
+
+TEST(HostLoadTest, PrimaryThatSaturatesItsHostStays) {
+  const struct {
+    std::string_view name;
+    HostLoad load;
+    bool expects_handover;
+  } kTestCases[] = {{"its own work", {5, 95, 45}, false},
+                    {"other processes", {5, 100, 10}, true},
+                    {"steal", {50, 100, 30}, true},
+                    {"a slow network", {0, 50, 30}, true}};
+  for (const auto& [name, load, expects_handover] : kTestCases) {
+    EXPECT_EQ(PlacementDriver(0, kPlacementOptions).RunWindows(10, load, {}, 30ms).has_value(),
+              expects_handover)
+        << name;
+  }
+}
+
+TEST(HostLoadTest, OneLongStallSufficesOnlyOnTheOneSaturatedHost) {
+  const struct {
+    Duration round_trip;
+    uint8_t own_percent;
+    uint8_t standby_percent;
+    bool expects_handover;
+  } kTestCases[] = {{300ms, 100, 50, true},
+                    {100ms, 100, 50, false},
+                    {300ms, 60, 30, false},
+                    {300ms, 100, 95, false}};
+  for (const auto& [round_trip, own_percent, standby_percent, expects_handover] : kTestCases) {
+    PlacementDriver driver(0, kPlacementOptions);
+    driver.standby_busy_percent = standby_percent;
+    EXPECT_EQ(driver.RunWindows(1, {.busy_percent = own_percent}, {}, round_trip).has_value(),
+              expects_handover);
+  }
+}
+
+TEST(HostLoadTest, LastingStealMovesTheRoleToTheStandbyWithTheLeast) {
+  constexpr PlacementOptions kOptions{.leaves_degraded_member = true, .leaves_stolen_cpu = true};
+  const struct {
+    int window_count;
+    uint8_t own_percent;
+    std::array<uint8_t, 2> standby_percents;
+    std::optional<MemberIndex> expected_target;
+  } kTestCases[] = {{4, 40, {10, 2}, 2},
+                    {4, 40, {2, 30}, 0},
+                    {3, 40, {2, 2}, {}},
+                    {20, 40, {25, 30}, {}},
+                    {20, 20, {0, 0}, {}}};
+  for (const auto& [window_count, own_percent, standby_percents, expected_target] : kTestCases) {
+    const auto handover =
+        PlacementDriver(1, kOptions).RunWindows(window_count, {own_percent}, standby_percents);
+    EXPECT_EQ(handover ? handover->target : std::nullopt, expected_target);
+  }
+  EXPECT_FALSE(PlacementDriver(0, kPlacementOptions).RunWindows(20, {40}, {}));
+}
+
+TEST(HostLoadTest, RoleDoesNotReturnBetweenBurstsOfSteal) {
+  PlacementDriver driver(1, kPlacementOptions);
+  for (int burst = 0; burst < 3; ++burst) {
+    ASSERT_FALSE(driver.RunWindows(5, {}, {45, 0}));
+    ASSERT_FALSE(driver.RunWindows(200, {}, {}));
+  }
+  EXPECT_TRUE(driver.RunWindows(200, {}, {}));
+}
+
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
