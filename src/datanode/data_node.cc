@@ -103,6 +103,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
       backoff_end_time_ = environment_.loop.GetTime() + kSlowReadBackoff;
     primary_.reset();
   }
+  bool PollHandoverDrain() override { return primary_->PollHandoverDrain(); }
   void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
   // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {

@@ -67,6 +67,16 @@ TEST_P(HotRowFailoverTest, FullRateReturnsWithinHalfASecond) {
   EXPECT_GT(RunTraffic(250ms), 200 * kRatePerMillisecond);
 }
 
+TEST_P(HotRowFailoverTest, PlannedHandoverAbortsNothing) {
+  RunTraffic(750ms);
+  const uint64_t initial_abort_count = GetCounterValue("coordinator_aborts_total");
+  SimulatedNode* const primary = cluster_.deployment.FindPrimary(GetDataNodeId(GetParam(), 0));
+  primary->Get<Application>()->GetLog()->AssignPrimary((primary->GetId().index + 1) % kMemberCount);
+  EXPECT_GT(RunTraffic(750ms), 700 * kRatePerMillisecond);
+  EXPECT_NE(cluster_.deployment.FindPrimary(GetDataNodeId(GetParam(), 0)), primary);
+  EXPECT_EQ(GetCounterValue("coordinator_aborts_total"), initial_abort_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(, HotRowFailoverTest, testing::Values(1, 3));
 
 }  // namespace
