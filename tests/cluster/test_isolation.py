@@ -106,6 +106,18 @@ def test_postgresql_gives_the_expected_read_committed_results(postgresql_url, st
     run_scenario([postgresql_url], steps, "read committed")
 
 
+@pytest.mark.parametrize(
+    "steps", read_scenarios("serializable.txt") + read_scenarios("serializable_differences.txt")
+)
+def test_serializable_scenario(cluster, steps):
+    run_scenario(cluster.get_urls(), steps, "serializable")
+
+
+@pytest.mark.parametrize("steps", read_scenarios("serializable.txt"))
+def test_postgresql_gives_the_expected_serializable_results(postgresql_url, steps):
+    run_scenario([postgresql_url], steps, "serializable")
+
+
 def test_holder_of_an_updated_row_sees_the_previous_commit_on_another_connection(
     cluster, connection
 ):

@@ -98,7 +98,7 @@ def test_start_up_option_overrides_a_stored_setting(cluster, step_results):
 
 @pytest.mark.parametrize("setting, expected_code", [
     ("role = migrator", "0A000"),
-    ("default_transaction_isolation = serializable", "0A000"),
+    ("default_transaction_isolation = strict", "22023"),
     pytest.param(f"app.note = '{'x' * 20_000}'", "54000", id="size"),
 ])
 def test_refused_settings(cluster, step_results, setting, expected_code):
