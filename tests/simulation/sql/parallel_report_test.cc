@@ -5,11 +5,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <list>
-
-#include "simulation/base_cluster/random_run.h"
 #include "simulation/environment/seeds.h"
-#include "simulation/sql/wire_connection.h"
+#include "simulation/sql/client_set.h"
 
 namespace snapshard::simulation {
 namespace {
@@ -44,40 +41,15 @@ constexpr struct {
 class ReportWorkload {
  public:
   ReportWorkload(SqlCluster& cluster, EventCounts& counts)
-      : cluster_(cluster),
-        counts_(counts),
-        disk_(cluster.simulation.GetScheduler(), {}),
-        loop_(cluster.simulation.GetScheduler(), process_, disk_, {}) {
-    for (const bool is_reporter : {false, false, true})
-      tasks_.emplace_back(RunClient(is_reporter)).Start();
+      : cluster_(cluster), clients_(cluster, counts) {
+    for (int count = 0; count < 2; ++count)
+      clients_.AddClient(milliseconds(20), std::bind_front(&ReportWorkload::RunTransfer, this));
+    clients_.AddClient(milliseconds(200), std::bind_front(&ReportWorkload::RunReport, this));
   }
-  ~ReportWorkload() { process_->is_alive = false; }
 
-  // Returns whether each client has completed one further transaction.
-  bool FinishClients() {
-    is_stopping_ = true;
-    return cluster_.simulation.RunUntil(
-        [&] { return std::ranges::all_of(tasks_, &Task<>::IsDone); }, seconds(120));
-  }
+  bool FinishClients() { return clients_.FinishClients(); }
 
  private:
-  Task<> RunClient(bool is_reporter) {
-    std::unique_ptr<WireConnection> connection;
-    for (bool has_succeeded = false; !has_succeeded || !is_stopping_;) {
-      co_await Sleep(loop_, random_.GenerateDuration({}, milliseconds(is_reporter ? 200 : 20)));
-      has_succeeded = false;
-      if (connection != nullptr && connection->IsOpen()) {
-        has_succeeded = co_await (is_reporter ? RunReport(*connection) : RunTransfer(*connection));
-        continue;
-      }
-      const NodeId coordinator_id =
-          GetCoordinatorId(random_.GenerateBelow(cluster_.GetOptions().coordinator_count));
-      if (!cluster_.GetNode(coordinator_id).IsRunning()) continue;
-      connection = std::make_unique<WireConnection>(cluster_, loop_, coordinator_id, history_);
-      co_await connection->LogIn(/*is_read_committed=*/random_.IsOneIn(2));
-    }
-  }
-
   Task<bool> RunTransfer(WireConnection& connection) {
     const uint64_t id = random_.GenerateBelow(kPaymentCount);
     const auto update_entry = [](uint64_t entry_id, int change) {
@@ -90,46 +62,30 @@ class ReportWorkload {
         update_entry(2 * id, -1),
         update_entry(2 * id + 1, 1)};
     const Response response = co_await connection.SendRequest(statements, QueryMode::kSimple);
-    co_return CountOutcome("transfer", response);
+    co_return clients_.CountOutcome("transfer", response);
   }
 
   Task<bool> RunReport(WireConnection& connection) {
     const auto& report = kReports[random_.GenerateBelow(std::size(kReports))];
     const std::vector<Statement> statements = {{std::string(kSetting)}, {std::string(report.text)}};
     // A random fault seldom falls into a report, which is short.
-    const auto handover_timer = loop_.CreateTimer([this] {
+    const auto handover_timer = clients_.GetLoop().CreateTimer([this] {
       const GroupId group = random_.GenerateBelow(cluster_.GetGroupCount());
       RequestPromotion(cluster_.deployment,
                        GetDataNodeId(group, random_.GenerateBelow(kMemberCount)));
     });
     if (random_.IsOneIn(4)) handover_timer->Start(random_.GenerateDuration({}, milliseconds(10)));
     const Response response = co_await connection.SendRequest(statements, QueryMode::kSimple);
-    if (!CountOutcome("report", response)) co_return false;
+    if (!clients_.CountOutcome("report", response)) co_return false;
     EXPECT_EQ(fmt::to_string(fmt::join(response.results.at(1).rows.at(0), ",")),
               report.expected_result)
         << report.text;
     co_return true;
   }
 
-  // Returns whether the request has succeeded.
-  bool CountOutcome(std::string_view name, const Response& response) {
-    if (response.is_connection_lost) return false;
-    const std::string code(response.error.IsOk() ? "ok" : response.error.GetError().code.GetText());
-    EXPECT_THAT(code, testing::MatchesRegex("ok|40...|08007|57P.."))
-        << response.error.GetError().message;
-    ++counts_[fmt::format("{} {}", name, code)];
-    return response.error.IsOk();
-  }
-
   SqlCluster& cluster_;
-  EventCounts& counts_;
   Random& random_ = cluster_.simulation.GetRandom();
-  std::shared_ptr<Process> process_ = std::make_shared<Process>(Process{.name = "clients"});
-  SimulatedDisk disk_;
-  SimulatedLoop loop_;
-  History history_;
-  bool is_stopping_ = false;
-  std::list<Task<>> tasks_;
+  ClientSet clients_;
 };
 
 void CreateTables(SqlCluster& cluster) {
