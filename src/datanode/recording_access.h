@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "txn/key_access_set.h"
 #include "txn/shard_access.h"
 

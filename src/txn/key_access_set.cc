@@ -50,7 +50,7 @@ void KeyAccessSet::MergeAccesses() {
     });
     groups.emplace_back(std::exchange(first, last), last);
   }
-  std::ranges::stable_sort(groups, std::greater(), std::ranges::size);
+  std::ranges::sort(groups, std::greater(), std::ranges::size);
 
   std::vector<KeyAccess> merged;
   size_t remaining_count = accesses_.size();
