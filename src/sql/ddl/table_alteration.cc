@@ -96,10 +96,12 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kSetTriggerMode:
     case kAttachPartition:
     case kDetachPartition:
+    case kEraseDroppedColumns:
     case kEnableRowSecurity:
     case kDisableRowSecurity:
     case kForceRowSecurity:
     case kExemptOwnerFromRowSecurity:
+    case kSetReplicaIdentity:
     case kSetOwner:
       return Pass::kOther;
   }
@@ -175,6 +177,12 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
   }
   if (action.kind == ActionKind::kValidateConstraint) {
     return ValidateConstraint(std::move(table), action.name);
+  }
+  if (action.kind == ActionKind::kSetReplicaIdentity)
+    return SetReplicaIdentity(std::move(table), action);
+  if (action.kind == ActionKind::kEraseDroppedColumns) {
+    RewriteTable(std::move(table));
+    return {};
   }
   if (action.kind >= ActionKind::kEnableRowSecurity &&
       action.kind <= ActionKind::kExemptOwnerFromRowSecurity) {

@@ -69,8 +69,6 @@ constexpr Overload kOverloads[] = {{"age", 1, kXid},
                                    {"ltrim", 2, kBytea},
                                    {"pg_get_viewdef", 2},
                                    {"pg_has_role", 2},
-                                   {"pg_relation_size", 2},
-                                   {"pg_size_pretty", 1, kNumeric},
                                    {"pg_terminate_backend", 2},
                                    {"regexp_count", 3},
                                    {"regexp_replace", 4},
@@ -82,8 +80,8 @@ constexpr std::string_view kCatalogRelationNames =
     "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "
     "pg_backend_memory_contexts pg_config pg_file_settings pg_group pg_hba_file_rules "
     "pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_policies "
-    "pg_prepared_statements pg_prepared_xacts pg_publication_tables pg_replication_origin "
-    "pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_shadow pg_shdepend "
+    "pg_prepared_statements pg_prepared_xacts pg_replication_origin "
+    "pg_replication_origin_status pg_rules pg_seclabel pg_shadow pg_shdepend "
     "pg_shdescription pg_shmem_allocations pg_stat_all_indexes pg_stat_all_tables "
     "pg_stat_archiver pg_stat_bgwriter pg_stat_database pg_stat_database_conflicts pg_stat_gssapi "
     "pg_stat_progress_analyze pg_stat_progress_basebackup pg_stat_progress_cluster "
@@ -122,7 +120,7 @@ constexpr std::string_view kVariableNames =
     "backend_flush_after backslash_quote backtrace_functions block_size bonjour bonjour_name "
     "client_connection_check_interval cluster_name commit_delay commit_siblings "
     "composite_type_mismatch compute_query_id config_file constraint_exclusion "
-    "cursor_tuple_fraction data_checksums data_directory data_directory_mode data_sync_retry "
+    "cursor_tuple_fraction data_checksums data_directory data_sync_retry "
     "db_user_namespace default_statistics_target default_text_search_config "
     "default_toast_compression dynamic_library_path dynamic_shared_memory_type "
     "effective_io_concurrency event_source exit_on_error extension_destdir external_pid_file "
