@@ -93,7 +93,8 @@ void AddWorkloadOptions(CLI::App& command, Options& options) {
   AddNumber(command, "--rate", options.rate, 0.01, 1e7,
             "Transactions per second, open loop (default: closed loop)");
   command.add_flag("--pipeline", scenario.is_pipelined, "Send each transaction in one round trip");
-  AddChoice(command, "--isolation", scenario.isolation, {"repeatable-read", "read-committed"},
+  AddChoice(command, "--isolation", scenario.isolation,
+            {"repeatable-read", "read-committed", "serializable"},
             "Isolation level of the explicit transactions");
   AddNumber(command, "--transfer-accounts", scenario.transfer_account_count, 2, 16,
             "Accounts per transfer: one pays the others");

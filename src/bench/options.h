@@ -14,7 +14,7 @@ enum class Profile : uint8_t {
   kB,  // Every transaction is explicit and pauses after its first statement; uniform accounts.
 };
 
-enum class Isolation : uint8_t { kRepeatableRead, kReadCommitted };
+enum class Isolation : uint8_t { kRepeatableRead, kReadCommitted, kSerializable };
 enum class ReportMode : uint8_t { kNone, kRepeat, kHeld };
 
 // What must be equal in runs whose results are merged.

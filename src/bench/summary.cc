@@ -194,6 +194,7 @@ json::object ConvertSettings(const RunResult& result) {
           {"rate", result.rate},
           {"pipeline", scenario.is_pipelined},
           {"read_committed", scenario.isolation == Isolation::kReadCommitted},
+          {"serializable", scenario.isolation == Isolation::kSerializable},
           {"warmup_s", scenario.warmup_s},
           {"duration_s", scenario.duration_s},
           {"start_time_ms", scenario.start_time_ms}};

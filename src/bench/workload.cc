@@ -17,6 +17,8 @@ constexpr __uint128_t kRankMultiplier = (uint64_t{1} << 61) - 1;
 constexpr Statement kBegin{"begin", "BEGIN ISOLATION LEVEL REPEATABLE READ"};
 constexpr Statement kBeginReadCommitted{"begin_read_committed",
                                         "BEGIN ISOLATION LEVEL READ COMMITTED"};
+constexpr Statement kBeginSerializable{"begin_serializable", "BEGIN ISOLATION LEVEL SERIALIZABLE"};
+constexpr std::array kBeginByIsolation = {&kBegin, &kBeginReadCommitted, &kBeginSerializable};
 constexpr Statement kCommit{"commit", "COMMIT"};
 constexpr Statement kUpdateBalance{
     "update_balance", "UPDATE accounts SET balance = balance + $1 WHERE id = $2", 2, 1, 1};
@@ -38,8 +40,7 @@ void BuildSteps(Transaction& transaction, bool is_explicit, Isolation isolation)
   auto& steps = transaction.steps;
   const Transaction::Entry& first = transaction.entries.front();
   steps.clear();
-  if (is_explicit)
-    steps.push_back({isolation == Isolation::kReadCommitted ? &kBeginReadCommitted : &kBegin});
+  if (is_explicit) steps.push_back({kBeginByIsolation[static_cast<size_t>(isolation)]});
   switch (transaction.type) {
     case TransactionType::kTransfer:
     case TransactionType::kMerchant:
@@ -67,9 +68,9 @@ void BuildSteps(Transaction& transaction, bool is_explicit, Isolation isolation)
 }  // namespace
 
 std::span<const Statement* const> GetStatements() {
-  static constexpr std::array kStatements = {&kBegin,         &kBeginReadCommitted, &kCommit,
-                                             &kUpdateBalance, &kInsertEntry,        &kLockAccount,
-                                             &kInsertHold,    &kReadBalance,        &kReadEntries};
+  static constexpr std::array kStatements = {
+      &kBegin,       &kBeginReadCommitted, &kBeginSerializable, &kCommit,      &kUpdateBalance,
+      &kInsertEntry, &kLockAccount,        &kInsertHold,        &kReadBalance, &kReadEntries};
   return kStatements;
 }
 

@@ -220,6 +220,8 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     initial_write_count_ = transaction_->writes.GetWriteCount();
     initial_acquisition_count_ = transaction_->owner.acquisitions.GetSize();
   }
+  RecordingAccess recording_access(*access, access_recorder_);
+  if (message_.is_serializable) access = &recording_access;
   int remaining_restart_count = kMaxRestartCount;
   std::unique_ptr<FragmentExecution> execution;
   while (true) {
@@ -300,6 +302,12 @@ void Request::SendResponse(Response response) {
       response.conflict_mode = transaction_->lock_request.mode;
   }
   response.conflict_key = conflict_key_;
+  if (message_.is_serializable) {
+    response.accesses = access_recorder_.TakeAccesses([&](std::string_view key) {
+      return transaction_ != nullptr &&
+             transaction_->ExcludesWriters(context_.transactions.GetLocks(), key);
+    });
+  }
   owner_.SendReply(std::move(response));
 }
 

@@ -9,6 +9,7 @@
 #include "datanode/group_snapshot.h"
 #include "datanode/primary_context.h"
 #include "datanode/read_tracker.h"
+#include "datanode/recording_access.h"
 #include "runtime/loop_computation.h"
 #include "txn/data_protocol.h"
 
@@ -186,6 +187,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   bool has_used_scan_worker_ = false;
   bool is_done_ = false;
   ReadTracker read_tracker_;
+  AccessRecorder access_recorder_;
   SnapshotVersion required_version_ = 0;
   Duration lock_wait_time_{};
   std::string conflict_key_;

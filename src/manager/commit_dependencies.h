@@ -44,6 +44,14 @@ class CommitDependencies {
     return commits;
   }
 
+  std::vector<TransactionId> ListDeferredIds() const {
+    std::vector<TransactionId> ids;
+    for (const auto& [predecessor_id, commits] : deferred_commits_) {
+      for (const DeferredCommit& deferred : commits) ids.push_back(deferred.commit.transaction_id);
+    }
+    return ids;
+  }
+
   SNAPSHARD_FIELDS(aborted_ids_, deferred_commits_)
 
  private:

@@ -268,6 +268,13 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   failure_detector_.RecordUnreachableRoutes(connection.session_id,
                                             std::move(submit.unreachable_routes));
   if (submit.is_urgent) log_.ExpediteBatch();
+  for (const auto& [id, version, accesses] : std::exchange(submit.commit_accesses, {})) {
+    if (!read_validator_.AcceptCommit(id, version, accesses))
+      submit.batch.unserializable_ids.push_back(id);
+  }
+  std::string encoded_batch;
+  if (!submit.batch.unserializable_ids.empty())
+    submit.encoded_batch = encoded_batch = Encode(submit.batch);
   // The reply needs only the batch's name.
   Batch name{.session_id = submit.batch.session_id, .sequence = submit.batch.sequence};
   Batch batch = std::exchange(submit.batch, std::move(name));
@@ -405,6 +412,11 @@ void ManagerPrimary::HandleStepApplied(LogIndex index,
   std::vector<Function<void()>> callbacks = std::move(proposed_steps_.front().callbacks);
   proposed_steps_.pop_front();
   CHECK_EQ(requests.size(), opened_session_ids.size());
+  const ManagerState& state = store_.GetState();
+  if (!read_validator_.IsStarted())
+    read_validator_.Start(state.GetVersion(), state.ListDeferredIds());
+  read_validator_.RecordStep(state.GetVersion(),
+                             [&](TransactionId id) { return state.IsInFlight(id); });
 
   for (size_t request_index = 0; request_index < requests.size(); ++request_index) {
     const auto entry = connections_.find(requests[request_index].connection_id);

@@ -14,6 +14,7 @@
 #include "manager/failure_detector.h"
 #include "manager/manager_store.h"
 #include "manager/outcome_retention.h"
+#include "manager/read_validator.h"
 #include "manager/resize_driver.h"
 #include "manager/slot_server.h"
 #include "replication/replicated_log.h"
@@ -120,6 +121,7 @@ class ManagerPrimary {
   const std::shared_ptr<const BucketLayout> initial_layout_ =
       CreateInitialLayout(environment_.group_count);
   ResizeDriver resize_driver_;
+  ReadValidator read_validator_;
   SlotServer slot_server_{
       environment_, store_, [this](Command command) { AddCommand(std::move(command), {}); },
       [this](Function<void()> callback) { CallAfterCommit(std::move(callback)); }};

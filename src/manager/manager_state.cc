@@ -102,6 +102,12 @@ void ManagerState::Apply(const Batch& batch, Step& step) {
   }
   BatchResult& result = session.recent_results.emplace_back(BatchResult{.first_id = xmax_});
 
+  // Their commits are then rejected a second time, but the proxy uses the first reason.
+  for (const TransactionId id : batch.unserializable_ids) {
+    if (!Finish(id, batch.session_id, step)) continue;
+    RecordAbort(id, step);
+    result.rejections.push_back({id, RejectionReason::kUnserializable});
+  }
   for (const Commit& commit : batch.commits) {
     if (const auto reason = DecideCommit(commit, batch.session_id, step)) {
       result.rejections.push_back({commit.transaction_id, *reason});

@@ -77,6 +77,7 @@ class ManagerState {
   StepResult ApplyStep(std::span<const Command> commands);
 
   SnapshotVersion GetVersion() const { return version_; }
+  std::vector<TransactionId> ListDeferredIds() const { return dependencies_.ListDeferredIds(); }
   TransactionId ComputeXmin() const { return in_flight_.FindMinId().value_or(xmax_); }
   TransactionId GetXmax() const { return xmax_; }
   size_t GetInFlightCount() const { return in_flight_.GetSize(); }

@@ -56,7 +56,8 @@ class ReadValidator {
     std::vector<KeyMap::iterator> keys;
   };
 
-  bool IsCurrent(const KeyAccess& read, SnapshotVersion snapshot_version, size_t& scan_budget) const;
+  bool IsCurrent(const KeyAccess& read, SnapshotVersion snapshot_version,
+                 size_t& scan_budget) const;
   Storage& GetStorage(std::string_view key);
   void EvictOldestKey();
 

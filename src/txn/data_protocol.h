@@ -12,11 +12,12 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "txn/group_command.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
+#include "txn/key_access_set.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
-#include "txn/group_command.h"
 
 namespace snapshard::data_protocol {
 
@@ -102,6 +103,7 @@ struct Execute {
   SnapshotVersion latest_version = 0;
   CommandId read_command_offset = 0;  // As in FragmentRequest.
   SnapshotVersion map_version = 0;    // Of the snapshot's BucketMap.
+  bool is_serializable = false;       // Its responses have `accesses`.
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
@@ -109,7 +111,7 @@ struct Execute {
                    locking_request_count, acquires_locks, prepares, is_snapshot_provisional,
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
                    skipped_row_count, fragment_id, arguments, history_position, latest_version,
-                   read_command_offset, map_version)
+                   read_command_offset, map_version, is_serializable)
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from
@@ -362,11 +364,12 @@ struct Response {
   uint64_t lock_wait_us = 0;  // Since the previous response.
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
-  OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
-  bool has_lock_queue = false;   // As in LockTable::HasLongQueue(), for the transaction.
+  OrderTimestamp timestamp = 0;     // Of the transaction, as far as this group knows it.
+  bool has_lock_queue = false;      // As in LockTable::HasLongQueue(), for the transaction.
+  std::vector<KeyAccess> accesses;  // Since the previous response.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
-                   predecessor_ids, timestamp, published_writes, has_lock_queue)
+                   predecessor_ids, timestamp, published_writes, has_lock_queue, accesses)
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.

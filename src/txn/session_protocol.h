@@ -25,6 +25,7 @@
 #include "txn/exported_snapshot.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
+#include "txn/key_access_set.h"
 #include "txn/lock_protocol.h"
 #include "txn/retention.h"
 #include "txn/sequence_operation.h"
@@ -124,10 +125,12 @@ struct Batch {
   std::vector<SequenceOperation> sequence_operations;
   TransactionId min_xmax = kInvalidTransactionId;  // After the begins, all lower IDs are skipped.
   std::vector<ExportedSnapshot> exported_snapshots;
+  std::vector<TransactionId> unserializable_ids;  // The primary sets them. Their commits abort.
 
   SNAPSHARD_FIELDS(session_id, sequence, begin_count, commits, read_only_commit_ids, abort_ids,
                    counter_operations, retention)
-  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax, exported_snapshots)
+  SNAPSHARD_ADDED_FIELDS(lock_operations, sequence_operations, min_xmax, exported_snapshots,
+                         AddedIn<4>(unserializable_ids))
 };
 
 struct Route {
@@ -139,6 +142,15 @@ struct Route {
   SNAPSHARD_FIELDS(group, term, member_index)
 };
 
+// The part of a SERIALIZABLE transaction's Commit that only the primary needs.
+struct CommitAccesses {
+  TransactionId transaction_id = kInvalidTransactionId;
+  SnapshotVersion snapshot_version = 0;
+  std::vector<KeyAccess> accesses;
+
+  SNAPSHARD_FIELDS(transaction_id, snapshot_version, accesses)
+};
+
 struct SubmitBatch {
   Batch batch;
   SnapshotVersion known_version = 0;  // The latest version in the proxy's mirror.
@@ -147,9 +159,10 @@ struct SubmitBatch {
   std::vector<TransactionId> export_queries;
   std::string_view encoded_batch;  // After decoding, the part of the input that holds `batch`.
   bool is_urgent = false;          // One of its commits releases a row with many waiters.
+  std::vector<CommitAccesses> commit_accesses;  // In the order of the commits.
 
   SNAPSHARD_FIELDS(batch, known_version, outcome_queries, unreachable_routes, export_queries,
-                   is_urgent)
+                   is_urgent, commit_accesses)
 
   void DecodeFrom(Decoder& decoder) {
     encoded_batch = decoder.GetRemainingBytes();
@@ -195,9 +208,10 @@ enum class RejectionReason : uint8_t {
   kTableLocked,     // Aborted: another transaction holds an exclusive lock on a table that it used.
   kDeferred,        // Still in flight: it is decided when its predecessors have finished.
   kPredecessorAborted,
-  kReadTableUsed,  // Aborted: one of its read_table_ids was used after its base_version.
-  kWritesLost,     // Aborted: a later primary lacks one of its write_positions.
-  kBucketsMoved,   // Aborted: the BucketMap of its map_version has been replaced.
+  kReadTableUsed,   // Aborted: one of its read_table_ids was used after its base_version.
+  kWritesLost,      // Aborted: a later primary lacks one of its write_positions.
+  kBucketsMoved,    // Aborted: the BucketMap of its map_version has been replaced.
+  kUnserializable,  // Aborted: it is among the unserializable_ids.
 };
 
 struct Rejection {

@@ -68,6 +68,7 @@ struct Attempt {
   TransactionId id = kInvalidTransactionId;
   TransactionId age = kInvalidTransactionId;
   SnapshotValidity snapshot;
+  KeyAccessSet key_accesses;
   boost::container::small_vector<Participant, 2> participants;
   std::optional<SnapshotVersion> map_version;  // Of its first locking request.
   // Locking requests have been outstanding on several groups at once.
@@ -119,6 +120,7 @@ struct WaitContext {
   Function<void()> handle_contention;  // May be null.
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
+  bool is_serializable = false;
   WaitTimes wait_times;
   GroupClient* reserving_client = nullptr;  // The group on which it waits for a reservation.
   bool blocks_prioritized_request = false;  // Set by each probe with `passes_priority`.

@@ -208,6 +208,7 @@ Status DistributedTransaction::RollBackOnGroups(CommandId command_id, uint32_t r
         data_protocol::RollBackToCommand{GetId(), command_id, repetition_number});
   }
   attempt_.snapshot.RecordRollback(command_id);
+  attempt_.key_accesses.RecordRollback(command_id);
   attempt_.request_failure = {};
   context_.retry_policy.ClearContendedRow();
   return {};
@@ -272,7 +273,14 @@ Task<Status> DistributedTransaction::Commit() {
   // Without votes, nothing else shows that the catalog of a provisional snapshot is current.
   if (commit_.IsActive() && attempt_.snapshot.IsProvisional() && attempt_.participants.empty())
     return ConfirmAndCommit();
+  if (attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead)) return CommitAfterPredecessors();
   return commit_.Commit(catalog_change_);
+}
+
+// The manager validates reads when their commit arrives, so it must not defer that commit.
+Task<Status> DistributedTransaction::CommitAfterPredecessors() {
+  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
+  co_return co_await commit_.Commit(catalog_change_);
 }
 
 Task<Status> DistributedTransaction::ConfirmAndCommit() {

@@ -82,6 +82,9 @@ class DistributedTransaction final : public Transaction {
   }
   void SetCatalogChange(CatalogChange change) override;
 
+  void SetSerializable(bool is_serializable) override {
+    context_.is_serializable = is_serializable;
+  }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = timeout;
   }
@@ -121,6 +124,7 @@ class DistributedTransaction final : public Transaction {
   // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
   Task<Status> ConfirmAndCommit();
+  Task<Status> CommitAfterPredecessors();
   // Releases what Retry() has reserved. The rows of a client's retry have their own timeout.
   void ReleaseRetryReservations();
   void StartAttempt(TransactionStart start);

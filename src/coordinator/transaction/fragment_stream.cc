@@ -95,7 +95,8 @@ void FragmentStream::SendRequest() {
       .fragment_id = request_.code->id,
       .arguments = request_.arguments,
       .read_command_offset = request_.read_command_offset,
-      .map_version = request_.map_version};
+      .map_version = request_.map_version,
+      .is_serializable = context_.is_serializable};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
@@ -156,6 +157,8 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
+  for (const KeyAccess& access : response.accesses)
+    attempt_.key_accesses.Add(access.kind, access.begin, access.end, request_.command_id);
   attempt_.is_urgent |= response.has_lock_queue && !attempt_.snapshot.IsWhole();
   attempt_.RequestPolling(GetClient().GetLoop());
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {

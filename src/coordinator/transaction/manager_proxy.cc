@@ -185,10 +185,11 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
 }
 
 Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout,
-                                  bool is_urgent) {
+                                  bool is_urgent, session_protocol::CommitAccesses accesses) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
-                      (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
+                      (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0) +
+                      (accesses.accesses.empty() ? 0 : Encode(accesses).size());
   if (size > kMaxCommitSize) {
     Abort(id);
     co_return MakeError(sql_state::kProgramLimitExceeded,
@@ -199,6 +200,7 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock
   std::optional<OutcomeWatches::Watch> watch;
   if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
   batch->request.batch.commits.push_back(std::move(commit));
+  if (!accesses.accesses.empty()) batch->request.commit_accesses.push_back(std::move(accesses));
   batch->request.is_urgent |= is_urgent;
   RequestBatch();
 
@@ -221,6 +223,8 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock
     if (rejection->reason == RejectionReason::kWritesLost) {
       co_return MakeConflictError("the loss of the transaction's prepared writes on a data group");
     }
+    if (rejection->reason == RejectionReason::kUnserializable)
+      co_return MakeConflictError("read/write dependencies among transactions");
     if (rejection->reason == RejectionReason::kBucketsMoved) co_return MakeOutdatedMapError();
     if (rejection->reason == RejectionReason::kPredecessorAborted) co_return MakePredecessorError();
     const bool is_deferred = rejection->reason == RejectionReason::kDeferred;

@@ -76,7 +76,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   // Returns OK for a recorded commit, 40001 for a recorded abort, and otherwise 08007.
   // The abort is 55P03 if a predecessor was undecided for `lock_timeout`, unless that is 0.
   Task<Status> Commit(session_protocol::Commit commit, Duration lock_timeout = {},
-                      bool is_urgent = false);
+                      bool is_urgent = false, session_protocol::CommitAccesses accesses = {});
   // Rides on the next batch without causing one: nobody waits for this outcome.
   void CommitReadOnly(TransactionId transaction_id);
   void Abort(TransactionId transaction_id);

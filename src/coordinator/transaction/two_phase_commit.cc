@@ -90,6 +90,8 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
     commit_counter.Increment();
     co_return Status();
   }
+  // A read-only transaction is serialized at its snapshot.
+  if (attempt_.participants.empty() && catalog_change == nullptr) attempt_.key_accesses = {};
   const TimePoint start_time = cluster_.loop.GetTime();
   if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
     Abort();
@@ -97,8 +99,9 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
 
   const TimePoint decision_start_time = cluster_.loop.GetTime();
-  Status status = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()),
-                                                 context_.lock_timeout, attempt_.is_urgent);
+  Status status = co_await cluster_.proxy.Commit(
+      StartDecision(catalog_change.get()), context_.lock_timeout, attempt_.is_urgent,
+      {attempt_.id, attempt_.snapshot.GetVersion(), attempt_.key_accesses.TakeAccesses()});
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);
@@ -119,6 +122,8 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
                                                         locks_.GetTableAccesses(), catalog_change);
   attempt_.snapshot.AddCommitConditions(request);
   request.map_version = attempt_.map_version;
+  // After DDL, the writers of a row that it has read may use other keys.
+  request.is_provisional |= attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead);
   for (Participant& participant : attempt_.participants) {
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)

@@ -45,6 +45,7 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
                        "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     modes_.isolation_level = level;
+    if (transaction_ != nullptr) ApplyIsolationLevel();
   }
   if (modes.is_read_only) {
     if (is_fixed && modes_.is_read_only && !*modes.is_read_only) {
@@ -54,6 +55,10 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
     modes_.is_read_only = *modes.is_read_only;
   }
   return {};
+}
+
+void TransactionBlock::ApplyIsolationLevel() {
+  transaction_->SetSerializable(modes_.isolation_level == IsolationLevel::kSerializable);
 }
 
 void TransactionBlock::RecordConflict() {
@@ -124,6 +129,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   } else {
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
+    ApplyIsolationLevel();
   }
   if (status.IsOk()) status = co_await LoadCatalog();
   if (!status.IsOk()) {
@@ -155,6 +161,7 @@ bool TransactionBlock::BeginProvisionally() {
     return false;
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
+  ApplyIsolationLevel();
   catalog_ = *std::move(catalog);
   return true;
 }

@@ -192,7 +192,7 @@ class TransactionBlock {
 
   // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
   // each statement has its own snapshot, and is treated like the transaction's first query.
-  bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
+  bool IsReadCommitted() const { return modes_.isolation_level < IsolationLevel::kRepeatableRead; }
   bool UsesStatementSnapshots() const {
     return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
   }
@@ -273,6 +273,7 @@ class TransactionBlock {
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
   void MarkWhole();
+  void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
   // Removes the later savepoints.

@@ -15,8 +15,8 @@ namespace {
 constexpr size_t kMaxVariableCount = 1000;
 constexpr size_t kMaxVariableSize = size_t{64} << 10;
 constexpr size_t kMaxRetainedNameSize = 256;  // Bounds `custom_names_`, which has no memory charge.
-constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
-    "read uncommitted", "read committed", "repeatable read"};
+constexpr std::array<std::string_view, 4> kIsolationLevelNames = {
+    "read uncommitted", "read committed", "repeatable read", "serializable"};
 
 bool IsCustomName(std::string_view name) { return name.find('.') != std::string_view::npos; }
 
@@ -64,12 +64,7 @@ Result<IsolationLevel> ParseIsolationLevel(std::string_view text) {
   if (name != kIsolationLevelNames.end()) {
     return static_cast<IsolationLevel>(name - kIsolationLevelNames.begin());
   }
-  if (text != "serializable") {
-    return MakeError(sql_state::kInvalidParameterValue, R"(invalid isolation level "{}")", text);
-  }
-  return Error{.code = sql_state::kFeatureNotSupported,
-               .message = "isolation level SERIALIZABLE is not supported",
-               .hint = "Use REPEATABLE READ, with SELECT ... FOR UPDATE to prevent write skew."};
+  return MakeError(sql_state::kInvalidParameterValue, R"(invalid isolation level "{}")", text);
 }
 
 std::string_view GetIsolationLevelName(IsolationLevel level) {

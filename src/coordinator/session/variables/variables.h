@@ -21,9 +21,13 @@
 namespace snapshard {
 
 // The level that a client has requested. The first two behave alike.
-enum class IsolationLevel : uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
+enum class IsolationLevel : uint8_t {
+  kReadUncommitted,
+  kReadCommitted,
+  kRepeatableRead,
+  kSerializable
+};
 
-// Refuses "serializable" with 0A000.
 Result<IsolationLevel> ParseIsolationLevel(std::string_view text);
 std::string_view GetIsolationLevelName(IsolationLevel level);
 // Accepts PostgreSQL's spellings. `name` appears in the error.
