@@ -304,8 +304,12 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
   if (request_.GetMessage().locks_first && !request_.IsInTrial() && newest->value &&
       mode != LockMode::kKeyShare)
     NewRowReservations::RecordRowLock(transaction, key, request_.GetGroupSnapshot());
-  if (newest->undecided_command_id)
-    co_return DescribeOwnRow(newest->value, *newest->undecided_command_id);
+  if (const std::optional<CommandId> command_id = newest->undecided_command_id) {
+    LockedRow row = DescribeOwnRow(newest->value, *command_id);
+    row.is_published_spill =
+        transaction.spills != nullptr && transaction.spills->HasPublishedRows(*command_id, key);
+    co_return row;
+  }
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
   if (is_newer && policy == LockWaitPolicy::kSkip && request_.GetMessage().is_read_committed) {
     requester_.ReleaseNewLock();

@@ -253,9 +253,12 @@ class ChangeStream {
   }
 
   Task<Status> StoreConfirmations() {
-    while (true) {
+    for (int64_t round = 1;; ++round) {
       co_await Sleep(loop_, kConfirmationInterval);
       CO_RETURN_IF_ERROR(co_await slot_.StoreConfirmation());
+      // The stream of an invalidated slot could otherwise wait for a group that has been removed.
+      if (round % (kKeepaliveInterval / kConfirmationInterval) == 0)
+        CO_RETURN_IF_ERROR((co_await slot_.ReadCommits(read_lsn_, /*max_size=*/0)).GetStatus());
     }
   }
 
