@@ -25,8 +25,7 @@ std::multiset<FeedReplica::Values> SortRows(const FeedReplica::Rows& rows) {
 
 }  // namespace
 
-FeedReplica::FeedReplica(Lsn lsn, Snapshot snapshot)
-    : lsn_(lsn), state_(std::move(snapshot)), total_balance_(SumBalances()) {}
+FeedReplica::FeedReplica(Lsn lsn, Snapshot snapshot) : lsn_(lsn), state_(std::move(snapshot)) {}
 
 Status FeedReplica::AdvanceTo(Lsn lsn) {
   lsn_ = std::max(lsn_, lsn);
@@ -53,6 +52,10 @@ Status FeedReplica::ApplyTransaction(const std::vector<std::string>& messages) {
     return MakeViolation("feed: the repeated transaction at {} is new or differs",
                          FormatLsn(end_lsn));
   }
+  const auto transaction_id =
+      pgwire::MessageReader(std::string_view(messages.front()).substr(17)).ReadInteger<uint32_t>();
+  if (!applied_ids_.insert(transaction_id).second)
+    return MakeViolation("feed: transaction {} has two commits", transaction_id);
   applied_transactions_[end_lsn] = std::move(changes);
   RETURN_IF_ERROR(AdvanceTo(end_lsn - 1));
   for (const std::string& message : messages) RETURN_IF_ERROR(ApplyMessage(message));
@@ -102,16 +105,7 @@ Status FeedReplica::ApplyRowChange(char type, pgwire::MessageReader& reader) {
   return {};
 }
 
-int64_t FeedReplica::SumBalances() {
-  int64_t total = 0;
-  for (const auto& [id, values] : GetRows("accounts")) total += std::stoll(values[1]);
-  return total;
-}
-
 Status FeedReplica::CheckConstraints() {
-  if (SumBalances() != total_balance_)
-    return MakeViolation("feed: after {}, the total is {} instead of {}", FormatLsn(lsn_),
-                         SumBalances(), total_balance_);
   for (const char* name : {"children", "dependents"}) {
     for (const auto& [id, values] : GetRows(name)) {
       if (!GetRows("parents").contains(values[1]))

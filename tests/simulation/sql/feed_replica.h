@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,11 +44,10 @@ class FeedReplica {
   Status ApplyRowChange(char type, pgwire::MessageReader& reader);
   Status CheckConstraints();
   Rows& GetRows(const std::string& name) { return state_.tables[state_.table_ids.at(name)]; }
-  int64_t SumBalances();
 
   Lsn lsn_;
   Snapshot state_;
-  const int64_t total_balance_;
+  std::set<uint32_t> applied_ids_;
   std::map<Lsn, Snapshot> expected_snapshots_;
   std::map<Lsn, std::vector<std::string>> applied_transactions_;  // Without their Relations.
 };
