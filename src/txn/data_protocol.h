@@ -16,6 +16,7 @@
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
+#include "txn/group_command.h"
 
 namespace snapshard::data_protocol {
 
@@ -232,7 +233,8 @@ struct Prepare {
   uint32_t locking_request_count = 0;
   // It may be withdrawn. A large transaction is refused, and stays as it is.
   bool is_early = false;
-  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early)
+  bool is_urgent = false;  // A Response of any group had `has_lock_queue`.
+  SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early, is_urgent)
 };
 
 // Makes the transaction active again after an early Prepare, which has been answered or cancelled,
@@ -303,6 +305,13 @@ struct EstimateRowCount {
   SNAPSHARD_FIELDS(request_id, storage_id)
 };
 
+// Answered by a Response whose chunk holds an encoded string: the command's encoded Reply.
+struct RunCommand {
+  RequestId request_id = 0;
+  GroupCommand command;
+  SNAPSHARD_FIELDS(request_id, command)
+};
+
 // Sent on the arrival of each Response that IsLarge(), also of a cancelled request. Not answered.
 struct AcknowledgeResponse {
   uint64_t chunk_size = 0;
@@ -313,7 +322,7 @@ using Request = std::variant<Open, AddStatuses, AddSnapshot, DefineFragment, Cle
                              Execute, Fetch, Cancel, RollBackToCommand, Prepare, Decide, ReserveRow,
                              ReleaseRows, Probe, GetActivity, WithdrawPrepare, AcknowledgeResponse,
                              Proceed, ConfirmRelease, SetHistory, EstimateRowCount,
-                             RequestTimestamp, WithdrawTimestamp, PrioritizeLocks>;
+                             RequestTimestamp, WithdrawTimestamp, PrioritizeLocks, RunCommand>;
 
 // How the result of a request, so far, depends on its snapshot.
 struct SnapshotUse {
@@ -354,9 +363,10 @@ struct Response {
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
   OrderTimestamp timestamp = 0;  // Of the transaction, as far as this group knows it.
+  bool has_lock_queue = false;   // As in LockTable::HasLongQueue(), for the transaction.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
-                   predecessor_ids, timestamp, published_writes)
+                   predecessor_ids, timestamp, published_writes, has_lock_queue)
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.
