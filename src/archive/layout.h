@@ -104,8 +104,8 @@ class GroupArchive {
   std::string GetManifestKey(BackupNumber number) const;
   std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;
 
-  // Ordered by last_index. They may overlap.
-  Result<std::vector<IndexRange>> ListLogRanges() const;
+  // Ordered by last_index. They may overlap. Omits those that end at or before `previous_index`.
+  Result<std::vector<IndexRange>> ListLogRanges(LogIndex previous_index = 0) const;
   // Ordered by number. Those of the managers stand for the complete base backups.
   // Damaged ones are omitted, and are added to `defects` unless that is null.
   Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
@@ -120,6 +120,11 @@ class GroupArchive {
   NodeId member_;
   uint32_t incarnation_;
 };
+
+// Of the RestorePlan from which the cluster was created.
+inline std::string GetOriginKey(uint64_t cluster_id) {
+  return fmt::format("{:016x}/origin", cluster_id);
+}
 
 // Returns the manager archive of each cluster that has started to archive its log.
 Result<std::vector<GroupArchive>> ListClusters(ObjectStore& store);

@@ -5,40 +5,60 @@
 namespace snapshard::archive {
 
 Result<LogReader> LogReader::Open(const GroupArchive& archive, LogIndex previous_index) {
-  // The head is read first, so that the list has each object that it covers.
-  auto stored_head = FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey());
-  if (IsDamage(stored_head.GetStatus())) stored_head = std::nullopt;
-  ASSIGN_OR_RETURN(const auto head, stored_head);
-  ASSIGN_OR_RETURN(std::vector<IndexRange> ranges, archive.ListLogRanges());
-  std::ranges::sort(ranges, {}, &IndexRange::first_index);
   LogReader reader(archive, previous_index);
-  LogIndex last_missing_index = head ? head->last_index : 0;
-  for (const IndexRange range : ranges) {
-    if (range.last_index <= reader.end_index_) continue;
-    if (range.first_index > reader.end_index_ + 1) {
-      // Beyond the head, a list may omit an object that was written during the call.
-      last_missing_index = std::min(head ? head->last_index : UINT64_MAX, range.first_index - 1);
-      break;
-    }
-    reader.ranges_.push_back(range);
-    reader.end_index_ = range.last_index;
-  }
-  if (last_missing_index > reader.end_index_) {
-    reader.gap_ = MakeError(sql_state::kDataCorrupted,
-                            "the archive has a gap: the log of {} lacks indexes {} to {}",
-                            archive.GetName(), reader.end_index_ + 1, last_missing_index);
-  }
+  RETURN_IF_ERROR(reader.FindNewObjects());
   return reader;
 }
 
-Result<bool> LogReader::HasHistoryIdFrom(LogIndex index,
-                                         absl::FunctionRef<bool(HistoryId)> is_accepted) const {
+Status LogReader::FindNewObjects() {
+  // The head is read first, so that the list has each object that it covers.
+  std::optional<LogHead> head;
+  if (needs_head_) {
+    auto stored_head = FindObject<LogHead>(archive_.GetStore(), archive_.GetHeadKey());
+    if (IsDamage(stored_head.GetStatus())) stored_head = std::nullopt;
+    ASSIGN_OR_RETURN(head, stored_head);
+  }
+  ASSIGN_OR_RETURN(const std::optional<LogIndex> next_index, AddListedRanges());
+  LogIndex last_missing_index = head ? head->last_index : 0;
+  // Beyond the head, a list may omit an object that was written during the call.
+  if (next_index && needs_head_)
+    last_missing_index = std::min(head ? head->last_index : UINT64_MAX, *next_index - 1);
+  gap_ = {};
+  if (last_missing_index > end_index_) {
+    gap_ = MakeError(sql_state::kDataCorrupted,
+                     "the archive has a gap: the log of {} lacks indexes {} to {}",
+                     archive_.GetName(), end_index_ + 1, last_missing_index);
+  }
+  needs_head_ = next_index || !gap_.IsOk();
+  return {};
+}
+
+Result<std::optional<LogIndex>> LogReader::AddListedRanges() {
+  ASSIGN_OR_RETURN(std::vector<IndexRange> ranges, archive_.ListLogRanges(end_index_));
+  std::ranges::sort(ranges, {}, &IndexRange::first_index);
+  for (; loaded_count_ > 1; --loaded_count_) ranges_.pop_front();
+  for (const IndexRange range : ranges) {
+    if (range.last_index <= end_index_) continue;
+    if (range.first_index > end_index_ + 1) return std::optional(range.first_index);
+    ranges_.push_back(range);
+    end_index_ = range.last_index;
+  }
+  return std::optional<LogIndex>();
+}
+
+Result<bool> LogReader::ConfirmHistoryFrom(LogIndex index, const manager::ManagerState& state) {
+  const HistoryId current_id = state.GetHistoryId();
+  if (confirmed_history_id_ == current_id) return true;
   LogReader reader(archive_, index - 1);
   reader.ranges_.assign(std::ranges::lower_bound(ranges_, index, {}, &IndexRange::last_index),
                         ranges_.end());
   for (const IndexRange range : reader.ranges_) {
     RETURN_IF_ERROR(reader.LoadNextObject());
-    if (is_accepted(reader.object_.history_id)) return true;
+    const HistoryId id = reader.object_.history_id;
+    if (id == current_id || !state.FindLastVersion(id)) {
+      confirmed_history_id_ = current_id;
+      return true;
+    }
     reader.index_ = range.last_index;
   }
   return false;

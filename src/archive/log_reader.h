@@ -1,19 +1,24 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "archive/layout.h"
+#include "manager/manager_state.h"
 
 namespace snapshard::archive {
 
 // Reads one group's archived entries in order. Its calls block.
 class LogReader {
  public:
-  // The first entry is the one after `previous_index`. Later uploads are not read.
+  // The first entry is the one after `previous_index`. It knows no object yet.
+  LogReader(const GroupArchive& archive, LogIndex previous_index)
+      : archive_(archive), index_(previous_index), end_index_(previous_index) {}
+  // The same, followed by FindNewObjects().
   static Result<LogReader> Open(const GroupArchive& archive, LogIndex previous_index);
+
+  // Advances GetEndIndex() over the uploads since the last call.
+  Status FindNewObjects();
 
   // Of the last entry that was read.
   LogIndex GetIndex() const { return index_; }
@@ -22,25 +27,26 @@ class LogReader {
   // Returns XX001 with the missing indexes, unless the log ends at GetEndIndex().
   const Status& GetGap() const { return gap_; }
 
-  // Returns whether the object with `index`, or one that continues it, has an accepted HistoryId.
-  // Requires: GetIndex() < `index`.
-  Result<bool> HasHistoryIdFrom(LogIndex index,
-                                absl::FunctionRef<bool(HistoryId)> is_accepted) const;
+  // Returns whether the object with `index`, or one that continues it, has the HistoryId of `state`
+  // or a later one. Entries that were uploaded only under earlier IDs may be those of another history.
+  // Requires: GetIndex() < `index`, and no earlier call had a higher one.
+  Result<bool> ConfirmHistoryFrom(LogIndex index, const manager::ManagerState& state);
 
   // Fails at GetEndIndex(). The payload is valid until the next call.
   Result<std::string_view> ReadEntry();
 
  private:
-  LogReader(const GroupArchive& archive, LogIndex index)
-      : archive_(archive), index_(index), end_index_(index) {}
-
+  // Adds the objects that continue the log. Returns the first index of the next other one, if any.
+  Result<std::optional<LogIndex>> AddListedRanges();
   Status LoadNextObject();
 
   GroupArchive archive_;
   LogIndex index_;
   LogIndex end_index_;
   Status gap_;
-  std::vector<IndexRange> ranges_;  // Each continues or overlaps the previous one.
+  bool needs_head_ = true;  // To tell a gap from an incomplete list.
+  HistoryId confirmed_history_id_ = 0;
+  std::deque<IndexRange> ranges_;  // Each continues or overlaps the previous one.
   size_t loaded_count_ = 0;
   LogObject object_;  // Of ranges_[loaded_count_ - 1].
 };

@@ -4,6 +4,7 @@
 #include "datanode/group_state.h"
 #include "manager/manager_store.h"
 #include "replication/log_builder.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::archive {
 namespace {
@@ -36,7 +37,7 @@ class ManagerReplay {
   static bool IsBacklogged(const State& state, size_t /*max_size*/) { return state.IsSaving(); }
 
   // They abort the source's transactions, release its snapshots, locks and slots, and skip its
-  // later IDs.
+  // later IDs. They also add or remove the marker of a standby.
   static std::vector<std::string> BuildFinalEntries(const State& store, const RestorePlan& plan) {
     auto state = *Decode<manager::ManagerState>(Encode(store.GetState()));
     std::vector<std::string> entries;
@@ -52,6 +53,15 @@ class ManagerReplay {
       remove_session(session_id);
     const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
     add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
+    if (plan.target.is_standby != IsStandby(state.GetCatalog().GetImage())) {
+      const session_protocol::Commit commit{
+          .transaction_id = state.GetXmax(),
+          .base_version = state.GetVersion(),
+          .catalog_change =
+              std::make_shared<CatalogChange>(BuildStandbyMarkerChange(plan.target.is_standby))};
+      add_step(manager::Batch{.session_id = session_id, .sequence = 2, .begin_count = 1});
+      add_step(manager::Batch{.session_id = session_id, .sequence = 3, .commits = {commit}});
+    }
     remove_session(session_id);
     for (const auto& slot : store.GetState().GetChangeLog().GetSlots()) {
       using change_log_protocol::ChangeSlot;

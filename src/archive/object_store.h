@@ -25,6 +25,13 @@ class ObjectStore {
   // Returns the distinct components that follow `prefix` in a key, sorted. Requires: `prefix` is
   // empty or ends with "/".
   virtual Result<std::vector<std::string>> List(const std::string& prefix) = 0;
+  // The same, but only the components above `name`.
+  virtual Result<std::vector<std::string>> ListAfter(const std::string& prefix,
+                                                     const std::string& name) {
+    ASSIGN_OR_RETURN(std::vector<std::string> names, List(prefix));
+    std::erase_if(names, [&](const std::string& listed_name) { return listed_name <= name; });
+    return names;
+  }
   // Succeeds if `key` does not exist.
   virtual Status Remove(const std::string& key) = 0;
 };

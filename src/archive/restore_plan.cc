@@ -5,6 +5,7 @@
 
 #include "archive/log_reader.h"
 #include "manager/manager_state.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::archive {
 namespace {
@@ -68,6 +69,11 @@ class Planner {
                        "the log that base backup {} needs is not archived", backup.number);
     }
     ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader));
+    if (plan_.target.is_standby && is_source_standby_) {
+      return MakeError(sql_state::kFeatureNotSupported,
+                       "a standby cannot follow cluster {:016x}, which is a standby itself",
+                       plan_.source_cluster_id);
+    }
     if (has_reached_target || (!plan_.target.time && !plan_.target.before_transaction_id))
       return plan_;
     return MakeError(sql_state::kInvalidParameterValue, "the archive ends at {}, before {}",
@@ -82,7 +88,6 @@ class Planner {
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
     group_readers_.push_back(std::move(reader));
-    confirmed_history_ids_.push_back(0);
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
     return {};
   }
@@ -136,22 +141,18 @@ class Planner {
     }
     plan_.manager_cut.last_index = manager_index;
     plan_.first_id = state_.GetXmax();
+    is_source_standby_ = IsStandby(state_.GetCatalog().GetImage());
     return true;
   }
 
-  // Entries that were uploaded only under earlier HistoryIds may be those of another history.
   Result<bool> HasRequiredEntries(GroupId group) {
     const LogIndex cut_index = plan_.group_cuts[group].last_index;
     const LogIndex index = std::max(cut_index, state_.GetRestoreIndex(group));
     if (index > group_readers_[group].GetEndIndex()) return false;
-    const HistoryId current_id = state_.GetHistoryId();
-    if (index == cut_index || confirmed_history_ids_[group] == current_id) return true;
-    const auto is_current_or_later = [&](HistoryId id) {
-      return id == current_id || !state_.FindLastVersion(id);
-    };
-    ASSIGN_OR_RETURN(const bool is_confirmed,
-                     group_readers_[group].HasHistoryIdFrom(index, is_current_or_later));
-    if (is_confirmed) confirmed_history_ids_[group] = current_id;
+    bool is_confirmed = index == cut_index;
+    if (!is_confirmed) {
+      ASSIGN_OR_RETURN(is_confirmed, group_readers_[group].ConfirmHistoryFrom(index, state_));
+    }
     return is_confirmed;
   }
 
@@ -167,8 +168,8 @@ class Planner {
   RestorePlan plan_;
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
+  bool is_source_standby_ = false;  // At the cut.
   std::vector<LogReader> group_readers_;
-  std::vector<HistoryId> confirmed_history_ids_;  // By group.
 };
 
 // The source may have skipped IDs after the target. Damage there must not prevent the restore, so
@@ -232,16 +233,16 @@ Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const Resto
 Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
                                     const RestoreTarget& target, NewCluster new_cluster) {
   const uint64_t cluster_id = new_cluster.id;
-  ASSIGN_OR_RETURN(const auto archives, ListClusters(manager_archive.GetStore()));
+  ObjectStore& store = manager_archive.GetStore();
+  const std::string key = GetOriginKey(cluster_id);
+  ASSIGN_OR_RETURN(std::optional<RestorePlan> plan, FindObject<RestorePlan>(store, key));
+  ASSIGN_OR_RETURN(const auto archives, ListClusters(store));
   if (std::ranges::count(archives, cluster_id, &GroupArchive::GetClusterId) > 0) {
     return MakeError(sql_state::kInvalidParameterValue,
                      "cluster {:016x} has written to the archive; a restore needs the "
                      "configuration of a new cluster",
                      cluster_id);
   }
-  ObjectStore& store = manager_archive.GetStore();
-  const std::string key = fmt::format("{:016x}/origin", cluster_id);
-  ASSIGN_OR_RETURN(std::optional<RestorePlan> plan, FindObject<RestorePlan>(store, key));
   if (!plan) {
     ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
     RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));

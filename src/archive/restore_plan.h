@@ -14,9 +14,10 @@ struct RestoreTarget {
   std::optional<Timestamp> time;
   std::optional<TransactionId> before_transaction_id;
   std::optional<BackupNumber> backup_number;  // By default, the last one before the target.
+  bool is_standby = false;  // The new cluster is read-only, and follows the source from there on.
 
   bool operator==(const RestoreTarget&) const = default;
-  SNAPSHARD_FIELDS(time, before_transaction_id, backup_number)
+  SNAPSHARD_FIELDS(time, before_transaction_id, backup_number, is_standby)
 };
 
 struct LogCut {

@@ -112,6 +112,18 @@ Result<archive::Timestamp> ParseTimestamp(const std::string& text) {
                    text);
 }
 
+Status CopyArchiveSettings(const cluster::Config& source, const Path& config_file) {
+  ASSIGN_OR_RETURN(cluster::Config config, cluster::LoadConfig(config_file));
+  if (source.archive_location.find("://") == std::string::npos) {
+    config.archive_location = source.ResolvePath(source.archive_location);
+  } else {
+    config.archive_location = source.archive_location;
+    config.archive_credentials_file = source.ResolvePath(source.archive_credentials_file);
+    config.archive_region = source.archive_region;
+  }
+  return cluster::SaveConfig(config);
+}
+
 Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive) {
   archive::RestoreTarget target = options.target;
   if (options.time) {
@@ -124,8 +136,13 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
     new_cluster.group_count = backup.group_count;
     new_cluster.database_name = backup.database_name;
     RETURN_IF_ERROR(InitializeLocalCluster(new_cluster));
+    if (target.is_standby) RETURN_IF_ERROR(CopyArchiveSettings(options.source, config_file));
   }
   ASSIGN_OR_RETURN(const cluster::Config config, cluster::LoadConfig(config_file));
+  if (target.is_standby && config.archive_location.empty()) {
+    return MakeError(sql_state::kConfigFileError, "a standby needs the source's archive_location in {}",
+                     config_file.string());
+  }
   ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, new_cluster.host));
   ASSIGN_OR_RETURN(const archive::RestorePlan plan,
                    RegisterRestore(archive, target, {config.cluster_id, config.GetGroupCount()}));
@@ -149,6 +166,8 @@ void AddRestoreOptions(CLI::App& app, CommandOptions& options) {
       ->check(CLI::Range(1, 65535));
   app.add_option("--base-backup", options.target.backup_number,
                  "The base backup to start from (default: the last one before the target)");
+  app.add_flag("--standby", options.target.is_standby,
+               "The new cluster is read-only, and follows the archive until it is promoted");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
   target.add_option("--time", options.time,
                     "The state at this time, such as '2027-01-09 11:30:00+00'");

@@ -1,5 +1,6 @@
 #include <mutex>
 
+#include "cli/archive_settings.h"
 #include "cli/node_role.h"
 #include "cluster/machine_share.h"
 #include "cluster/process.h"
@@ -8,6 +9,7 @@
 #include "coordinator/transaction/distributed_transaction_service.h"
 #include "crypto/crypto.h"
 #include "crypto/tls_context.h"
+#include "standby/follower.h"
 
 namespace snapshard::cli {
 namespace {
@@ -108,6 +110,10 @@ class CoordinatorRole final : public Role {
       loops_.push_back(std::make_unique<CoordinatorLoop>(*node_loop, identity, session_group_,
                                                          std::move(options)));
     }
+    if (!config.Get()->archive_location.empty()) {
+      ASSIGN_OR_RETURN(object_store_, CreateObjectStore(*config.Get()));
+      follower_.emplace(loops.front()->environment, loops_.front()->transactions, *object_store_);
+    }
     const Address address =
         config.Get()->GetListenAddress(node_id_, config.Get()->nodes.at(node_id_).sql_port);
     ASSIGN_OR_RETURN(listener_, loops_.front()->loop.Listen(address, [this](AcceptedSocket socket) {
@@ -123,7 +129,7 @@ class CoordinatorRole final : public Role {
             .reaches_all_groups = transactions.IsReady()};
   }
 
-  std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator"}; }
+  std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator", "standby"}; }
 
   Status ApplyConfig(const cluster::Config& config) override {
     ASSIGN_OR_RETURN(LoginPolicy policy, LoadLoginPolicy(config, node_id_));
@@ -166,6 +172,8 @@ class CoordinatorRole final : public Role {
   std::shared_ptr<const LoginPolicy> login_policy_;
   SessionServerGroup session_group_;
   std::vector<std::unique_ptr<CoordinatorLoop>> loops_;
+  std::unique_ptr<archive::ObjectStore> object_store_;
+  std::optional<standby::Follower> follower_;
   std::unique_ptr<Listener> listener_;
   size_t accepted_count_ = 0;
   size_t drained_loop_count_ = 0;

@@ -115,6 +115,16 @@ void CatalogState::ApplyChange(const CatalogChange& change, SnapshotVersion vers
   if (!change.dropped_storage_ids.empty()) dropped_storage_[version] = change.dropped_storage_ids;
 }
 
+uint64_t CatalogState::GetCounter(ObjectId counter_id) const {
+  const auto entry = counters_.find(counter_id);
+  return entry == counters_.end() ? 0 : entry->second;
+}
+
+std::optional<SequencePosition> CatalogState::FindSequencePosition(ObjectId counter_id) const {
+  const auto entry = sequence_positions_.find(counter_id);
+  return entry == sequence_positions_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 uint64_t CatalogState::ApplyCounterOperation(const session_protocol::CounterOperation& operation) {
   if (!operation.IsValidIn(image_)) return 0;
   uint64_t& value = counters_[operation.counter_id];

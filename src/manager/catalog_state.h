@@ -42,6 +42,9 @@ class CatalogState {
   // Of the last commit that did so for any table, or changed the catalog.
   SnapshotVersion GetLastCommitVersion() const;
 
+  uint64_t GetCounter(ObjectId counter_id) const;
+  std::optional<SequencePosition> FindSequencePosition(ObjectId counter_id) const;
+
   // The storage that each version dropped, until every group has removed it.
   using DroppedStorage = std::map<SnapshotVersion, std::vector<StorageId>>;
   const DroppedStorage& GetDroppedStorage() const { return dropped_storage_; }

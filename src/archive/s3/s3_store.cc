@@ -79,15 +79,21 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::vector<std::string>> List(const std::string& prefix) override {
+    return ListAfter(prefix, "");
+  }
+
+  Result<std::vector<std::string>> ListAfter(const std::string& prefix,
+                                             const std::string& name) override {
     const std::string full_prefix = options_.prefix + prefix;
     std::vector<std::string> names;
     std::string token;
     do {
       // libcurl 7.88 signs the parameters as given, so they must be sorted and escaped.
       const std::string target =
-          fmt::format("?{}delimiter=%2F&list-type=2&prefix={}",
+          fmt::format("?{}delimiter=%2F&list-type=2&prefix={}{}",
                       token.empty() ? "" : "continuation-token=" + EscapeParameter(token) + "&",
-                      EscapeParameter(full_prefix));
+                      EscapeParameter(full_prefix),
+ name.empty() ? "" : "&start-after=" + EscapeParameter(full_prefix + name));
       ASSIGN_OR_RETURN(const std::string response, SendWithRetries({.target = target}));
       const ptree tree = ParseXml(response);
       const auto page = tree.get_child_optional("ListBucketResult");

@@ -1,0 +1,1 @@
+snapshard_add_library(standby archive standby_promotion)

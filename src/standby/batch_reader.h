@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "standby/step_reader.h"
+#include "standby/write_reader.h"
+
+namespace snapshard::standby {
+
+// What consecutive steps of the source have changed, apart from their rows.
+struct Batch {
+  bool has_steps = false;
+  std::optional<CatalogChange> catalog_change;
+  std::set<ObjectId> used_table_ids;
+  SequencePositions sequences;
+};
+
+// Reads the source's archive in batches. After any failure it must be discarded.
+class BatchReader {
+ public:
+  // `workers` run the blocking calls, and must be destroyed first. A batch ends with the step that
+  // gives one group `batch_size` bytes of rows.
+  BatchReader(EventLoop& loop, std::span<const std::unique_ptr<Worker>> workers,
+              archive::ObjectStore& store, uint64_t cluster_id, size_t batch_size)
+      : loop_(loop), workers_(workers), store_(store), cluster_id_(cluster_id), batch_size_(batch_size) {}
+
+  // Returns the batch after `progress`, and advances that. Requires: `progress` has been committed,
+  // and is the result of the previous call, if any.
+  Task<Result<Batch>> ReadBatch(Progress& progress);
+  // Whether TakeWrites() has more rows of the last batch.
+  bool HasWrites() const;
+  // Returns the next RowWrites of each group.
+  Task<Result<std::vector<std::string>>> TakeWrites();
+  // Requires: ReadBatch() has succeeded.
+  SnapshotVersion GetMapVersion() const { return step_reader_->GetMapVersion(); }
+
+ private:
+  Status Open(Progress& progress);
+  Status TakeSteps(Progress& progress, Batch& batch);
+  Status AddStep(const SourceStep& step, Progress& progress, Batch& batch);
+  const WriteReader* FindIncompleteGroup(const SourceStep& step) const;
+  // Calls `job` with each index below `count`, and waits for all calls.
+  Task<Status> RunInParallel(size_t count, std::function<Status(size_t)> job);
+
+  EventLoop& loop_;
+  const std::span<const std::unique_ptr<Worker>> workers_;
+  archive::ObjectStore& store_;
+  const uint64_t cluster_id_;
+  const size_t batch_size_;
+  std::optional<StepReader> step_reader_;
+  std::deque<SourceStep> steps_;
+  std::vector<WriteReader> write_readers_;  // By group.
+  bool has_started_groups_ = false;
+};
+
+}  // namespace snapshard::standby

@@ -1,0 +1,1 @@
+snapshard_add_library(standby_promotion runtime storage txn)

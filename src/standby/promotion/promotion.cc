@@ -1,0 +1,64 @@
+#include "standby/promotion/promotion.h"
+
+#include "txn/standby_marker.h"
+
+namespace snapshard::standby {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+
+Task<Status> SealProgress(StandbyTransaction& standby) {
+  standby.progress.is_sealed = true;
+  CO_RETURN_IF_ERROR(co_await standby.WriteProgress());
+  standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/true));
+  co_return co_await standby.transaction->Commit();
+}
+
+// The batch after `batch_count` may have listed the archive before this call.
+Task<Status> WaitUntilCaughtUp(EventLoop& loop, TransactionService& service, uint64_t cluster_id,
+                               uint64_t batch_count) {
+  for (const TimePoint deadline = loop.GetTime() + kCatchUpTimeout; loop.GetTime() < deadline;) {
+    co_await Sleep(loop, kPollInterval);
+    CO_ASSIGN_OR_RETURN(const auto standby, co_await StandbyTransaction::Begin(service, cluster_id));
+    if (!standby || standby->progress.is_sealed ||
+        (standby->progress.is_caught_up && standby->progress.batch_count >= batch_count + 2))
+      co_return Status();
+  }
+  Error error = MakeError(sql_state::kObjectNotInPrerequisiteState,
+                          "the standby has not reached the end of the archive within {} s",
+                          kCatchUpTimeout.count());
+  error.hint =
+      "See the coordinators' logs, and try again. snapshard_force_promotion() promotes without the "
+      "commits that the standby lacks.";
+  co_return error;
+}
+
+}  // namespace
+
+Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64_t cluster_id,
+                            bool is_forced) {
+  CO_ASSIGN_OR_RETURN(auto standby, co_await StandbyTransaction::Begin(service, cluster_id));
+  if (!standby)
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState, "recovery is not in progress");
+  if (!is_forced) {
+    CO_RETURN_IF_ERROR(
+        co_await WaitUntilCaughtUp(loop, service, cluster_id, standby->progress.batch_count));
+  }
+  while (true) {
+    standby.reset();
+    CO_ASSIGN_OR_RETURN(standby, co_await StandbyTransaction::Begin(service, cluster_id));
+    if (!standby) co_return Status();
+    const Status status = co_await (standby->progress.is_sealed ? FinishPromotion(*standby)
+                                                                : SealProgress(*standby));
+    if (!status.HasCode(sql_state::kSerializationFailure)) CO_RETURN_IF_ERROR(status);
+  }
+}
+
+Task<Status> FinishPromotion(const StandbyTransaction& standby) {
+  CO_RETURN_IF_ERROR(co_await standby.DeleteProgress());
+  CO_RETURN_IF_ERROR(co_await standby.AssignSequences(standby.progress.sequences));
+  standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/false));
+  co_return co_await standby.transaction->Commit();
+}
+
+}  // namespace snapshard::standby

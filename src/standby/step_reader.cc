@@ -1,0 +1,132 @@
+#include "standby/step_reader.h"
+
+namespace snapshard::standby {
+namespace {
+
+// A new reader replays about this much of the source's time.
+constexpr archive::Timestamp kCheckpointIntervalUs = 10'000'000;
+
+}  // namespace
+
+Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
+                                    const archive::RestorePlan& plan, std::string checkpoint_key,
+                                    LogIndex applied_index) {
+  archive::ObjectStore& store = archive.GetStore();
+  ASSIGN_OR_RETURN(auto checkpoint, archive::FindObject<Checkpoint>(store, checkpoint_key));
+  if (!checkpoint) {
+    ASSIGN_OR_RETURN(const auto backup, archive::ReadObject<archive::Manifest>(
+                                            store, archive.GetManifestKey(plan.backup_number)));
+    checkpoint = Checkpoint{.index = backup.index, .map_version = backup.map_version};
+    ASSIGN_OR_RETURN(checkpoint->state, archive::ReadObject<manager::ManagerState>(
+                                            store, archive.GetChunkKey(backup, 0)));
+    checkpoint->backup_xmax = checkpoint->state.GetXmax();
+  }
+  if (checkpoint->index > applied_index) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "the standby is at index {}, but had reached index {} on other data "
+                     "directories; create a standby with a new configuration",
+                     applied_index, checkpoint->index);
+  }
+  ASSIGN_OR_RETURN(auto log, archive::LogReader::Open(archive, checkpoint->index));
+  return StepReader(store, std::move(checkpoint_key), *std::move(checkpoint), std::move(log),
+                    applied_index);
+}
+
+StepReader::StepReader(archive::ObjectStore& store, std::string checkpoint_key,
+                       Checkpoint checkpoint, archive::LogReader log, LogIndex start_index)
+    : store_(store),
+      checkpoint_key_(std::move(checkpoint_key)),
+      checkpoint_(std::move(checkpoint)),
+      log_(std::move(log)),
+      start_index_(start_index) {}
+
+Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
+                             std::deque<SourceStep>& steps) {
+  RETURN_IF_ERROR(StoreCheckpoint(applied_index));
+  RETURN_IF_ERROR(log_.FindNewObjects());
+  size_t size = 0;
+  for (const SourceStep& step : steps) size += step.size;
+  while (size < max_size && log_.GetIndex() < log_.GetEndIndex() && step_error_.IsOk()) {
+    if (log_.GetIndex() == start_index_) start_snapshot_ = GetState().BuildSnapshot();
+    ASSIGN_OR_RETURN(const std::string_view payload, log_.ReadEntry());
+    Result<SourceStep> step = ApplyEntry(payload);
+    step_error_ = step.GetStatus();
+    if (!step.IsOk()) break;
+    size += step->size;
+    if (step->index <= start_index_) continue;
+    if (size >= max_size || step->index == log_.GetEndIndex())
+      step->snapshot = GetState().BuildSnapshot();
+    steps.push_back(*std::move(step));
+  }
+  const bool is_at_end = !step_error_.IsOk() || log_.GetIndex() == log_.GetEndIndex();
+  return steps.empty() && is_at_end ? GetEndError() : Status();
+}
+
+Result<SourceStep> StepReader::ApplyEntry(std::string_view payload) {
+  manager::ManagerState& state = checkpoint_.state;
+  auto& undecided_commits = checkpoint_.undecided_commits;
+  checkpoint_.index = log_.GetIndex();
+  SourceStep step{.index = log_.GetIndex(), .size = sizeof(SourceStep) + payload.size()};
+  const std::vector<manager::Command> commands = manager::DecodeStep(payload);
+  std::vector<ObjectId> counter_ids;
+  for (const manager::Command& command : commands) {
+    if (const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&command)) {
+      time_ = step.time = bounds->time_us;
+    } else if (const auto* batch = std::get_if<manager::Batch>(&command)) {
+      for (const session_protocol::Commit& commit : batch->commits) {
+        if (state.IsInFlight(commit.transaction_id))
+          undecided_commits.try_emplace(commit.transaction_id, commit);
+      }
+      for (const auto& operation : batch->sequence_operations)
+        counter_ids.push_back(operation.counter_id);
+    }
+  }
+  const manager::StepResult result = state.ApplyStep(commands);
+  for (const TransactionId id : result.aborted_ids) undecided_commits.erase(id);
+  for (auto& [id, commit] : undecided_commits) {
+    if (!state.IsInFlight(id)) step.commits.push_back(std::move(commit));
+  }
+  for (const auto& commit : step.commits) undecided_commits.erase(commit.transaction_id);
+  for (const ObjectId counter_id : counter_ids) {
+    if (const auto position = state.GetCatalog().FindSequencePosition(counter_id))
+      step.sequences[counter_id] = {position->last_value, position->is_called};
+  }
+  step.object_counter = state.GetCatalog().GetCounter(kObjectIdCounter);
+  RETURN_IF_ERROR(CheckStep(step));
+  return step;
+}
+
+Status StepReader::CheckStep(const SourceStep& step) const {
+  const auto& layout = GetState().GetLayout();
+  if (layout != nullptr && layout->map.version != checkpoint_.map_version) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "the source was resized to {} groups at {}, which a standby cannot follow; "
+                     "create a new standby",
+                     layout->map.group_count, archive::FormatTimestamp(time_));
+  }
+  if (GetState().GetStateLossReporter()) {
+    return MakeError(sql_state::kDataCorrupted,
+                     "the source's managers had lost committed entries at index {}", step.index);
+  }
+  for (const session_protocol::Commit& commit : step.commits) {
+    if (commit.transaction_id >= checkpoint_.backup_xmax || commit.write_positions.empty()) continue;
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "transaction {} of the source began before the standby's base backup, and "
+                     "committed after its creation; create a new standby",
+                     commit.transaction_id);
+  }
+  return {};
+}
+
+Status StepReader::StoreCheckpoint(LogIndex applied_index) {
+  if (!unstored_checkpoint_ && step_error_.IsOk() &&
+      std::abs(time_ - checkpoint_time_) >= kCheckpointIntervalUs) {
+    checkpoint_time_ = time_;
+    unstored_checkpoint_.emplace(checkpoint_.index, Encode(checkpoint_));
+  }
+  if (!unstored_checkpoint_ || unstored_checkpoint_->first > applied_index) return {};
+  return WriteObjectBody(store_, checkpoint_key_, std::exchange(unstored_checkpoint_, {})->second,
+                         archive::WriteMode::kReplace);
+}
+
+}  // namespace snapshard::standby

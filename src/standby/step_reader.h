@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "archive/log_reader.h"
+#include "archive/restore_plan.h"
+#include "manager/manager_state.h"
+#include "standby/promotion/progress.h"
+
+namespace snapshard::standby {
+
+// What one entry of the source managers' log has changed.
+struct SourceStep {
+  LogIndex index = 0;
+  size_t size = 0;              // Of the entry.
+  archive::Timestamp time = 0;  // 0 if it has none.
+  std::vector<session_protocol::Commit> commits;  // In no particular order.
+  SequencePositions sequences;
+  uint64_t object_counter = 0;
+  std::optional<Snapshot> snapshot;  // After the step. Only the last step of each read has it.
+};
+
+// Replays the archived log of the source's managers. Its calls block.
+class StepReader {
+ public:
+  // The first step follows `applied_index`. `checkpoint_key` names the object in which the readers
+  // of one standby store the source's state.
+  static Result<StepReader> Open(const archive::GroupArchive& archive,
+                                 const archive::RestorePlan& plan, std::string checkpoint_key,
+                                 LogIndex applied_index);
+
+  // Reads newly archived entries, until `steps` holds about `max_size` bytes of them. The standby
+  // has committed the steps up to `applied_index`. Fails only once `steps` is empty if the log
+  // cannot be followed further.
+  Status ReadSteps(LogIndex applied_index, size_t max_size, std::deque<SourceStep>& steps);
+  bool HasUnreadEntries() const {
+    return log_.GetIndex() < log_.GetEndIndex() || !GetEndError().IsOk();
+  }
+
+  // After the last entry that was read.
+  const manager::ManagerState& GetState() const { return checkpoint_.state; }
+  SnapshotVersion GetMapVersion() const { return checkpoint_.map_version; }
+  // Precedes the first step. Nothing until the replay has reached that.
+  const std::optional<Snapshot>& GetStartSnapshot() const { return start_snapshot_; }
+
+ private:
+  struct Checkpoint {
+    LogIndex index = 0;
+    manager::ManagerState state;
+    HashMap<TransactionId, session_protocol::Commit> undecided_commits;
+    TransactionId backup_xmax = kInvalidTransactionId;
+    SnapshotVersion map_version = 0;
+
+    SNAPSHARD_FIELDS(index, backup_xmax, map_version, state, undecided_commits)
+  };
+
+  StepReader(archive::ObjectStore& store, std::string checkpoint_key, Checkpoint checkpoint,
+             archive::LogReader log, LogIndex start_index);
+
+  const Status& GetEndError() const { return step_error_.IsOk() ? log_.GetGap() : step_error_; }
+  Result<SourceStep> ApplyEntry(std::string_view payload);
+  Status CheckStep(const SourceStep& step) const;
+  Status StoreCheckpoint(LogIndex applied_index);
+
+  archive::ObjectStore& store_;
+  std::string checkpoint_key_;
+  Checkpoint checkpoint_;
+  archive::LogReader log_;
+  LogIndex start_index_;
+  std::optional<Snapshot> start_snapshot_;
+  Status step_error_;  // Of the last entry that was read.
+  archive::Timestamp time_ = 0;
+  archive::Timestamp checkpoint_time_ = 0;
+  std::optional<std::pair<LogIndex, std::string>> unstored_checkpoint_;
+};
+
+}  // namespace snapshard::standby

@@ -1,0 +1,144 @@
+#include "standby/write_reader.h"
+
+#include <algorithm>
+
+#include "datanode/log_record.h"
+#include "storage/write_set.h"
+
+namespace snapshard::standby {
+namespace {
+
+constexpr size_t kMaxBufferedBatchCount = 16;
+constexpr size_t kRequestCountPerBatch = 4;
+
+}  // namespace
+
+Status WriteReader::ReadEntries(const manager::ManagerState& state) {
+  RETURN_IF_ERROR(ConfirmHistory(state));
+  const LogIndex last_index = std::min(confirmed_index_, state.GetRestoreIndex(archive_.GetGroup()));
+  for (size_t size = 0; size < batch_size_ && log_.GetIndex() < last_index;) {
+    ASSIGN_OR_RETURN(const std::string_view payload, log_.ReadEntry());
+    AddEntry(payload);
+    size += payload.size();
+  }
+  return {};
+}
+
+Status WriteReader::ConfirmHistory(const manager::ManagerState& state) {
+  const LogIndex first_index = std::max(confirmed_index_, log_.GetIndex()) + 1;
+  if (first_index > log_.GetEndIndex()) return {};
+  ASSIGN_OR_RETURN(const bool is_confirmed, log_.ConfirmHistoryFrom(first_index, state));
+  if (is_confirmed) confirmed_index_ = log_.GetEndIndex();
+  return {};
+}
+
+void WriteReader::AddEntry(std::string_view payload) {
+  const auto add_record = [&](TransactionId id, Record record, std::string_view writes = {}) {
+    if (finished_.IsVisible(id)) return;
+    LoggedTransaction& transaction = transactions_[id];
+    record.index = log_.GetIndex();
+    record.offset = writes.empty() ? 0 : writes.data() - payload.data();
+    record.size = writes.size();
+    if (transaction.buffered_size < batch_size_ &&
+        buffered_size_ < kMaxBufferedBatchCount * batch_size_) {
+      record.writes = writes;
+      transaction.buffered_size += writes.size();
+      buffered_size_ += writes.size();
+    }
+    transaction.records.push_back(std::move(record));
+  };
+  using enum Record::Kind;
+  const Overloaded visit_record{
+      [&](const datanode::PrepareRecord& record) {
+        add_record(record.transaction_id, {kPrepare}, record.writes);
+      },
+      [&](const datanode::SpillRecord& record) {
+        add_record(record.transaction_id, {kSpill, record.command_id}, record.rows);
+      },
+      [&](const datanode::SpillRollbackRecord& record) {
+        add_record(record.transaction_id,
+                   {kSpillRollback, record.first_command_id, record.last_command_id});
+      },
+      [&](const datanode::DecisionRecord& record) {
+        if (!record.is_committed) add_record(record.transaction_id, {kAbort});
+      },
+      [](const auto& /*record*/) {}};
+  VisitRecords<datanode::LogRecord>(
+      payload, [&](const datanode::LogRecord& record) { std::visit(visit_record, record); });
+}
+
+void WriteReader::DiscardFinished(const Snapshot& snapshot) {
+  finished_ = snapshot;
+  erase_if(transactions_, [&](const auto& entry) {
+    if (!snapshot.IsVisible(entry.first)) return false;
+    buffered_size_ -= entry.second.buffered_size;
+    return true;
+  });
+}
+
+LogIndex WriteReader::ComputeRestartIndex() const {
+  LogIndex index = log_.GetIndex();
+  for (const auto& [id, transaction] : transactions_)
+    index = std::min(index, transaction.records.front().index - 1);
+  return index;
+}
+
+Status WriteReader::QueueCommit(TransactionId transaction_id, LogIndex write_index) {
+  const auto entry = transactions_.find(transaction_id);
+  if (entry == transactions_.end()) {
+    return MakeError(sql_state::kDataCorrupted,
+                     "the archived log of {} lacks the writes of transaction {} up to index {}",
+                     archive_.GetName(), transaction_id, write_index);
+  }
+  const ptrdiff_t first_position = std::ssize(queue_);
+  for (Record& record : entry->second.records) {
+    if (record.index > write_index) break;  // It stems from a late request.
+    if (record.kind == Record::Kind::kPrepare || record.kind == Record::Kind::kSpill) {
+      if (record.size > 0) queue_.push_back(std::move(record));
+      continue;
+    }
+    const auto is_undone = [&](const Record& earlier) {
+      return record.kind == Record::Kind::kAbort ||
+             (earlier.kind == Record::Kind::kSpill &&
+              earlier.first_command_id >= record.first_command_id &&
+              earlier.first_command_id <= record.last_command_id);
+    };
+    queue_.erase(std::remove_if(queue_.begin() + first_position, queue_.end(), is_undone),
+                 queue_.end());
+  }
+  for (auto record = queue_.begin() + first_position; record != queue_.end(); ++record)
+    queued_size_ += record->size;
+  is_queue_sorted_ = false;
+  buffered_size_ -= entry->second.buffered_size;
+  transactions_.erase(entry);
+  return {};
+}
+
+Result<std::string> WriteReader::TakeWrites() {
+  if (!std::exchange(is_queue_sorted_, true)) {
+    std::ranges::sort(queue_, {},
+                      [](const Record& record) { return std::pair(record.index, record.offset); });
+  }
+  std::string writes;
+  for (; !queue_.empty() && writes.size() <= batch_size_ / kRequestCountPerBatch;
+       queue_.pop_front()) {
+    std::string_view record_writes = queue_.front().writes;
+    if (record_writes.empty()) {
+      ASSIGN_OR_RETURN(record_writes, ReadWritesAgain(queue_.front()));
+    }
+    writes.append(record_writes);
+  }
+  queued_size_ -= writes.size();
+  if (queue_.empty()) second_log_.reset();
+  return writes;
+}
+
+Result<std::string_view> WriteReader::ReadWritesAgain(const Record& record) {
+  if (!second_log_) RETURN_IF_ERROR(second_log_.emplace(archive_, record.index - 1).FindNewObjects());
+  while (second_log_->GetIndex() < record.index) {
+    ASSIGN_OR_RETURN(second_payload_, second_log_->ReadEntry());
+  }
+  return second_payload_.substr(record.offset, record.size);
+}
+
+}  // namespace snapshard::standby
