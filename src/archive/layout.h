@@ -87,6 +87,7 @@ class GroupArchive {
 
   ObjectStore& GetStore() const { return store_; }
   uint64_t GetClusterId() const { return cluster_id_; }
+  GroupId GetGroup() const { return member_.group; }
   // Returns "manager", "data-12", or with an incarnation "data-12.3".
   std::string GetName() const;
   GroupArchive GetManagerArchive() const { return {store_, cluster_id_, {NodeRole::kManager}}; }

@@ -3,6 +3,7 @@
 // Internal to DDL.
 
 #include "sql/ddl/ddl_steps.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::sql {
 
@@ -42,6 +43,9 @@ class StepRunner {
     } else {
       CO_RETURN_IF_ERROR(co_await transaction->Retry());
     }
+    // A coordinator's own DDL would take the source's online builds for abandoned ones.
+    if (IsStandby(*transaction->GetCatalog()))
+      co_return MakeError(sql_state::kReadOnlySqlTransaction, "cannot execute DDL on a standby");
     if (lock_tables) {
       const Status status = co_await lock_tables(*transaction);
       has_lock_failed_ = !status.IsOk();

@@ -31,6 +31,8 @@ struct ClusterOptions {
   int client_count = 2;
   archive::ObjectStore* archive_store = nullptr;  // If set, each member runs an Archiver.
   archive::ArchiveOptions archive;
+  archive::ObjectStore* standby_store = nullptr;  // If set, each coordinator runs a Follower.
+  size_t standby_batch_size = 0;
   // The disks of a restored cluster's members.
   std::map<NodeId, SimulatedDisk::Image> disk_images;
 };

@@ -1,1 +1,2 @@
-snapshard_add_test(simulation_test base_cluster SHARD_BY_SEED RandomFaultTest.KeepsThePromises)
+snapshard_add_test(simulation_test base_cluster standby
+                   SHARD_BY_SEED RandomFaultTest.KeepsThePromises)

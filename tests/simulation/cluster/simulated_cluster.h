@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "coordinator/transaction/distributed_transaction_service.h"
+#include "datanode/built_in_fragments.h"
 #include "simulation/base_cluster/base_cluster.h"
 #include "simulation/cluster/workload.h"
+#include "standby/follower.h"
 
 namespace snapshard::simulation {
 
@@ -29,6 +31,10 @@ class Coordinator final : public Application {
   Future Start(Task<Status> task);
   void StartClient(Task<> client);
   bool AreClientsDone() const;
+  void StartFollower(NodeEnvironment& environment, archive::ObjectStore& store, size_t batch_size) {
+    follower_.emplace(environment, services_.front(), store, standby::FollowerOptions{.batch_size = batch_size});
+  }
+  const Status& GetFollowerStatus() const { return follower_->GetStatus(); }
 
  private:
   EventLoop& loop_;
@@ -37,6 +43,7 @@ class Coordinator final : public Application {
   std::list<RecordedTransaction> transactions_;
   std::list<Task<>> tasks_;
   std::list<Task<>> clients_;
+  std::optional<standby::Follower> follower_;
 };
 
 // The production manager, data nodes and transaction services, with loaded accounts.
@@ -68,7 +75,7 @@ class SimulatedCluster final : public BaseCluster {
 
  private:
   std::unique_ptr<Application> OpenCoordinator(NodeEnvironment& environment) override;
-  FragmentDecoder GetFragmentDecoder() const override { return DecodeTestFragment; }
+  FragmentDecoder GetFragmentDecoder() const override { return datanode::AddBuiltInFragments(DecodeTestFragment); }
   void StartClients(Coordinator& coordinator);
 
   Status CheckWritesResume();

@@ -1,0 +1,250 @@
+// Standby clusters. A source runs first, and its uploads are repeated while the standby runs.
+
+#include "simulation/base_cluster/random_resizes.h"
+#include "simulation/base_cluster/random_run.h"
+#include "simulation/cluster/archived_run.h"
+#include "simulation/environment/seeds.h"
+#include "standby/promotion/promotion.h"
+#include "storage/key_range.h"
+#include "txn/standby_marker.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr ObjectId kTableId = 1;
+constexpr ObjectId kSequenceCounterId = 100;
+
+// Returns the previous value of the sequence.
+int64_t DrawSequenceValues(SimulatedCluster& cluster, uint64_t count) {
+  SequencePosition position;
+  const auto draw_values = [&](TransactionService& service) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto transaction, co_await service.Begin());
+    const SequenceOperation operation{
+        .counter_id = kSequenceCounterId,
+        .sequence_id = kTableId,
+        .sequence_version = transaction->GetCatalog()->GetDefinitionVersion(kTableId),
+        .parameters = {.maximum = 1000},
+        .draw_count = count};
+    CO_ASSIGN_OR_RETURN(position, co_await service.UpdateSequence(operation));
+    co_return Status();
+  };
+  CHECK_OK(cluster.Run(0, draw_values(cluster.GetCoordinator(0).GetClient().service)));
+  return position.last_value;
+}
+
+// Returns the previous value.
+uint64_t AdvanceObjectCounter(SimulatedCluster& cluster, uint64_t amount) {
+  uint64_t value = 0;
+  const auto advance = [&](TransactionService& service) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(value, co_await service.AdvanceCounter(kObjectIdCounter, amount));
+    co_return Status();
+  };
+  CHECK_OK(cluster.Run(0, advance(cluster.GetCoordinator(0).GetClient().service)));
+  return value;
+}
+
+class StandbyRun {
+ public:
+  // The standby is created once the archive has `upload_count` of the source's uploads.
+  StandbyRun(const ArchivedRun& source, size_t upload_count, size_t batch_size)
+      : source_(source), run(source.options) {
+    RepeatUploads(upload_count);
+    ClusterOptions options = *run.RestoreDisks({.is_standby = true});
+    options.standby_store = &run.store;
+    options.standby_batch_size = batch_size;
+    cluster.emplace(options);
+  }
+
+  void RepeatUploads(size_t count) {
+    const auto& uploads = source_.store.uploads;
+    for (; count > 0 && upload_count_ < uploads.size(); --count, ++upload_count_)
+      run.store.objects[uploads[upload_count_].first] = uploads[upload_count_].second;
+  }
+
+  // Checks that a report shows whole transactions of the source, and all those of earlier reports.
+  Task<Status> CheckReport(Client client, Duration pause = {}) {
+    const std::set<TransactionId> earlier_ids = writer_ids_;
+    RecordedTransaction report(client);
+    CO_RETURN_IF_ERROR(co_await report.Begin());
+    co_await Sleep(client.loop, pause);
+    CO_RETURN_IF_ERROR(co_await ScanAllGroups(report, cluster->GetGroupCount()));
+    rows = {report.GetRecord().reads.begin(), report.GetRecord().reads.end()};
+    const std::set<TransactionId> ids = FindRequiredWriters(source_.history, rows);
+    CheckTransactionsAreWhole(source_.history, rows, ids);
+    CheckTransactionsAreWhole(source_.history, rows, earlier_ids);
+    writer_ids_.insert(ids.begin(), ids.end());
+    states.insert(ids.size());
+    co_return Status();
+  }
+
+  Future StartPromotion(bool is_forced) {
+    const Client client = cluster->GetCoordinator(0).GetClient();
+    return cluster->GetCoordinator(0).Start(
+        standby::PromoteStandby(client.loop, client.service, run.last_cluster_id, is_forced));
+  }
+  Status Promote(bool is_forced) { return cluster->Await(StartPromotion(is_forced), 30s); }
+
+  // Checks a report, and then that the cluster is an ordinary one.
+  void CheckPromotedCluster() {
+    const Client client = cluster->GetCoordinator(0).GetClient();
+    CHECK_OK(cluster->Run(0, CheckReport(client)));
+    EXPECT_FALSE(IsStandby(*client.service.GetCachedCatalog()));
+    EXPECT_GT(cluster->history.attempts.back().id,
+              std::ranges::max(source_.history.attempts, {}, &AttemptRecord::id).id);
+    cluster->GetCoordinator(0).DestroyTransactions();
+    CHECK_OK(cluster->Run(0, UpdateAllRows(client, cluster->GetGroupCount())));
+    const KeyRange truncated_range{GetStorageRange(kAccountStorageId).end,
+                                   GetStorageRange(rows.at(kDefinitionKey)->balance).begin};
+    CHECK_OK(cluster->WaitForCleanup([&](std::string_view key) {
+      return Contains(truncated_range, key) || Contains(GetStorageRange(kStandbyMarkerId), key);
+    }));
+  }
+
+  std::string WaitForFollowerError() {
+    const Coordinator& coordinator = cluster->GetCoordinator(0);
+    cluster->simulation.RunFor(10s);
+    std::ignore = cluster->simulation.RunUntil([&] { return !coordinator.GetFollowerStatus().IsOk(); }, 10s);
+    return coordinator.GetFollowerStatus().ToString();
+  }
+
+ private:
+  const ArchivedRun& source_;
+  size_t upload_count_ = 0;
+  std::set<TransactionId> writer_ids_;
+
+ public:
+  ArchivedRun run;
+  Rows rows;                // Of the last report.
+  std::set<size_t> states;  // The reports' numbers of required writers.
+  std::optional<SimulatedCluster> cluster;
+};
+
+// Returns the number of uploads after which no ID from before the base backup is in flight.
+size_t WaitForBaseBackup(SimulatedCluster& cluster, const ArchivedRun& run) {
+  WaitUntilRestorable(cluster, run);
+  cluster.simulation.RunFor(2s);
+  return run.store.uploads.size();
+}
+
+Rows ReadRows(SimulatedCluster& cluster) {
+  RecordedTransaction& report = cluster.Begin(0);
+  CHECK_OK(cluster.Run(0, ScanAllGroups(report, cluster.GetGroupCount())));
+  return {report.GetRecord().reads.begin(), report.GetRecord().reads.end()};
+}
+
+RecordedTransaction& StartTransfer(SimulatedCluster& cluster) {
+  RecordedTransaction& transfer = cluster.Begin(0);
+  CHECK_OK(cluster.Run(
+      0, transfer.Execute({{OperationType::kAdd, {0, 0}, 1}, {OperationType::kAdd, {1, 0}, -1}})));
+  return transfer;
+}
+
+TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
+  EventCounts totals;
+  ForEachSeed(12, [&](uint64_t seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    ArchivedRun source(GenerateClusterOptions(seed));
+    EventCounts fault_counts;
+    size_t upload_count = 0;
+    Rows expected_rows;
+    {
+      SimulatedCluster cluster(source.options);
+      upload_count = WaitForBaseBackup(cluster, source);
+      FaultInjector faults(cluster.deployment);
+      cluster.StartWorkload();
+      InjectRandomFaults(cluster, faults, fault_counts);
+      FinishSource(cluster, source);
+      expected_rows = ReadRows(cluster);
+      DrawSequenceValues(cluster, 7);
+      AdvanceObjectCounter(cluster, 5);
+      cluster.simulation.RunFor(5s);
+    }
+    const size_t later_count = source.store.uploads.size() - upload_count;
+    StandbyRun standby(source, upload_count + random.GenerateBelow(later_count / 8),
+                       size_t{1} << random.GenerateBetween(12, 18));
+    SimulatedCluster& cluster = *standby.cluster;
+    FaultInjector faults(cluster.deployment);
+    bool has_faults = true;
+    const std::function<void()> run_periodic_work = [&] {
+      if (!has_faults) return;
+      standby.RepeatUploads(random.GenerateBelow(later_count / 100 + 2));
+      const NodeId node_id = GetCoordinatorId(random.GenerateBelow(source.options.coordinator_count));
+      if (auto* coordinator = cluster.deployment.GetApplication<Coordinator>(node_id))
+        coordinator->Start(standby.CheckReport(coordinator->GetClient(), random.IsOneIn(10) ? 8s : 0s));
+      cluster.simulation.Schedule(100ms, run_periodic_work);
+    };
+    run_periodic_work();
+    standby.run.store.failure_period = random.IsOneIn(2) ? 0 : 200;
+    InjectRandomFaults(cluster, faults, fault_counts, /*gap_factor=*/random.GenerateBetween(1, 4));
+    has_faults = false;
+    standby.run.store.failure_period = 0;
+    cluster.simulation.RunFor(kWriteResumptionTimeout);
+
+    standby.RepeatUploads(SIZE_MAX);
+    const Status status = standby.Promote(/*is_forced=*/false);
+    // Members that lose their logs in turn can cause a gap.
+    if (!status.IsOk() && !source.ListDefects().empty()) {
+      EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("has a gap"));
+      return;
+    }
+    ASSERT_TRUE(status.IsOk()) << status.ToString() << standby.WaitForFollowerError();
+    standby.CheckPromotedCluster();
+    EXPECT_EQ(standby.rows, expected_rows);
+    EXPECT_EQ(DrawSequenceValues(cluster, 1), 7);
+    EXPECT_GE(AdvanceObjectCounter(cluster, 1), 5);
+    ++totals["promotions"];
+    totals["states"] += standby.states.size();
+  });
+  EXPECT_GT(totals["states"], 2 * totals["promotions"]);
+}
+
+TEST(StandbyTest, StopsAtACommitThatBeganBeforeItsBaseBackup) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    WaitForBaseBackup(cluster, source);
+    RecordedTransaction& transfer = StartTransfer(cluster);
+    CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
+    cluster.simulation.RunFor(10s);
+    upload_count = source.store.uploads.size();
+    CHECK_OK(cluster.Run(0, transfer.Commit()));
+    FinishSource(cluster, source);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("began before the standby's base backup"));
+}
+
+TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  Rows expected_rows;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    expected_rows = ReadRows(cluster);
+    source.history = cluster.history;
+    CHECK_OK(cluster.SendResizeRequest({.action = ResizeRequest::Action::kStart, .group_count = 1})
+                 .GetStatus());
+    cluster.simulation.RunFor(20s);
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    cluster.simulation.RunFor(1s);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("resized to 1 groups"));
+  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(), HasSubstr("the end of the archive"));
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/true).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, expected_rows);
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
