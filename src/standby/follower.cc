@@ -20,6 +20,18 @@ Gauge lag_gauge("standby_lag_seconds",
                 "On a standby cluster, the age of the source's state that it shows.");
 Counter failure_counter("standby_failures_total", "Failed attempts to apply the source's archive.");
 
+Task<Status> RecordTableWrites(Transaction& transaction, const Batch& batch) {
+  const std::shared_ptr<const CatalogImage> catalog = transaction.GetCatalog();
+  TableAccessSet accesses;
+  for (const ObjectId table_id : batch.used_table_ids) {
+    if (catalog->GetDefinitionVersion(table_id) != 0)
+      accesses.Add({table_id, TableAccess::kWrite, catalog->version});
+  }
+  CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
+  for (const TableAccess& access : accesses.GetAccesses()) transaction.RecordTableAccess(access);
+  co_return Status();
+}
+
 }  // namespace
 
 Follower::Follower(NodeEnvironment& environment, TransactionService& service,
@@ -100,8 +112,10 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   }
   if (!batch.has_steps && loop.GetTime() < next_empty_batch_time_) co_return Status();
 
+  // A promotion must not wait for a table lock behind the lock of the Progress.
+  CO_RETURN_IF_ERROR(co_await RecordTableWrites(transaction, batch));
   CO_RETURN_IF_ERROR(co_await standby.WriteProgress());
-  CO_RETURN_IF_ERROR(co_await WriteRows(standby, batch));
+  CO_RETURN_IF_ERROR(co_await WriteRows(standby));
   CO_RETURN_IF_ERROR(co_await standby.AssignSequences(batch.sequences));
   if (standby.progress.object_counter != previous_object_counter)
     CO_RETURN_IF_ERROR(co_await standby.RaiseObjectCounter());
@@ -113,17 +127,7 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   co_return Status();
 }
 
-Task<Status> Follower::WriteRows(const StandbyTransaction& standby, const Batch& batch) {
-  Transaction& transaction = *standby.transaction;
-  const std::shared_ptr<const CatalogImage> catalog = transaction.GetCatalog();
-  TableAccessSet accesses;
-  for (const ObjectId table_id : batch.used_table_ids) {
-    if (catalog->GetDefinitionVersion(table_id) != 0)
-      accesses.Add({table_id, TableAccess::kWrite, catalog->version});
-  }
-  CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
-  for (const TableAccess& access : accesses.GetAccesses()) transaction.RecordTableAccess(access);
-
+Task<Status> Follower::WriteRows(const StandbyTransaction& standby) {
   while (reader_->HasWrites()) {
     CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites());
     std::vector<std::unique_ptr<ResultStream>> streams;

@@ -27,7 +27,7 @@ class Follower {
   // Whether another coordinator has committed a batch recently.
   bool IsOtherFollowerActive(const Progress& progress);
   Task<Status> ApplyBatch(StandbyTransaction& standby);
-  Task<Status> WriteRows(const StandbyTransaction& standby, const Batch& batch);
+  Task<Status> WriteRows(const StandbyTransaction& standby);
 
   NodeEnvironment& environment_;
   TransactionService& service_;
