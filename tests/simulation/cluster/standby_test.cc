@@ -81,12 +81,12 @@ class StandbyRun {
     co_return Status();
   }
 
-  Future StartPromotion(bool is_forced) {
-    const Client client = cluster->GetCoordinator(0).GetClient();
-    return cluster->GetCoordinator(0).Start(
+  Future StartPromotion(Coordinator& coordinator, bool is_forced) const {
+    const Client client = coordinator.GetClient();
+    return coordinator.Start(
         standby::PromoteStandby(client.loop, client.service, run.last_cluster_id, is_forced));
   }
-  Status Promote(bool is_forced) { return cluster->Await(StartPromotion(is_forced), 30s); }
+  Status Promote(bool is_forced) { return cluster->Await(StartPromotion(cluster->GetCoordinator(0), is_forced), 30s); }
 
   // Checks a report, and then that the cluster is an ordinary one.
   void CheckPromotedCluster() {
@@ -169,13 +169,16 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
                        size_t{1} << random.GenerateBetween(12, 18));
     SimulatedCluster& cluster = *standby.cluster;
     FaultInjector faults(cluster.deployment);
+    const bool is_forced = random.IsOneIn(4);  // At any time during the faults.
     bool has_faults = true;
     const std::function<void()> run_periodic_work = [&] {
       if (!has_faults) return;
       standby.RepeatUploads(random.GenerateBelow(later_count / 100 + 2));
       const NodeId node_id = GetCoordinatorId(random.GenerateBelow(source.options.coordinator_count));
-      if (auto* coordinator = cluster.deployment.GetApplication<Coordinator>(node_id))
+      if (auto* coordinator = cluster.deployment.GetApplication<Coordinator>(node_id)) {
+        if (is_forced && random.IsOneIn(50)) standby.StartPromotion(*coordinator, is_forced);
         coordinator->Start(standby.CheckReport(coordinator->GetClient(), random.IsOneIn(10) ? 8s : 0s));
+      }
       cluster.simulation.Schedule(100ms, run_periodic_work);
     };
     run_periodic_work();
@@ -188,9 +191,13 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
     standby.RepeatUploads(SIZE_MAX);
     const Status status = standby.Promote(/*is_forced=*/false);
     // Members that lose their logs in turn can cause a gap.
-    if (!status.IsOk() && !source.ListDefects().empty()) {
+    if (status.ToString().find("the end of the archive") != std::string::npos && !source.ListDefects().empty()) {
       EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("has a gap"));
       return;
+    }
+    if (is_forced && !status.IsOk()) {
+      EXPECT_THAT(status.ToString(), HasSubstr("recovery is not in progress"));
+      return standby.CheckPromotedCluster();
     }
     ASSERT_TRUE(status.IsOk()) << status.ToString() << standby.WaitForFollowerError();
     standby.CheckPromotedCluster();
@@ -201,6 +208,41 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
     totals["states"] += standby.states.size();
   });
   EXPECT_GT(totals["states"], 2 * totals["promotions"]);
+}
+
+TEST(StandbyTest, WaitsForTheUploadsOfAGroupAcrossARestart) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  Rows initial_rows;
+  Rows final_rows;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    initial_rows = ReadRows(cluster);
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    FinishSource(cluster, source);
+    final_rows = ReadRows(cluster);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  SimulatedCluster& cluster = *standby.cluster;
+  auto& objects = standby.run.store.objects;
+  const auto initial_objects = objects;
+  standby.RepeatUploads(SIZE_MAX);
+  auto final_objects = objects;
+  std::erase_if(objects, [](const auto& object) { return object.first.find("/data-1/") != std::string::npos; });
+  objects.insert(initial_objects.begin(), initial_objects.end());
+  cluster.simulation.RunFor(5s);
+  CHECK_OK(cluster.Run(0, standby.CheckReport(cluster.GetCoordinator(0).GetClient())));
+  EXPECT_EQ(standby.rows, initial_rows);
+
+  for (uint16_t index = 0; index < source.options.coordinator_count; ++index) {
+    cluster.GetNode(GetCoordinatorId(index)).LosePower();
+    CHECK_OK(cluster.GetNode(GetCoordinatorId(index)).Start());
+  }
+  objects.merge(final_objects);
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, final_rows);
 }
 
 TEST(StandbyTest, StopsAtACommitThatBeganBeforeItsBaseBackup) {
