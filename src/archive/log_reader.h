@@ -26,6 +26,8 @@ class LogReader {
   LogIndex GetEndIndex() const { return end_index_; }
   // Returns XX001 with the missing indexes, unless the log ends at GetEndIndex().
   const Status& GetGap() const { return gap_; }
+  // Also true if only the next FindNewObjects() can tell.
+  bool MayHaveGap() const { return needs_head_; }
 
   // Returns whether the object with `index`, or one that continues it, has the HistoryId of `state`
   // or a later one. Entries that were uploaded only under earlier IDs may be those of another history.

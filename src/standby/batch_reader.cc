@@ -59,7 +59,7 @@ Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
   progress.is_caught_up = steps_.empty() && !step_reader_->HasUnreadEntries();
   if (incomplete_group != nullptr && !incomplete_group->HasUnreadEntries()) {
     if (!batch.has_steps) RETURN_IF_ERROR(incomplete_group->GetGap());
-    progress.is_caught_up = incomplete_group->GetGap().IsOk();
+    progress.is_caught_up = !incomplete_group->MayHaveGap();
   }
   std::ranges::transform(write_readers_, progress.restart_indexes.begin(),
                          &WriteReader::ComputeRestartIndex);

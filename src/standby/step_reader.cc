@@ -6,6 +6,13 @@ namespace {
 // A new reader replays about this much of the source's time.
 constexpr archive::Timestamp kCheckpointIntervalUs = 10'000'000;
 
+bool ChangesHistoryId(std::span<const manager::Command> commands, const manager::ManagerState& state) {
+  return std::ranges::any_of(commands, [&](const manager::Command& command) {
+    const auto* record = std::get_if<manager::RecordHistoryId>(&command);
+    return record != nullptr && record->history_id != state.GetHistoryId();
+  });
+}
+
 }  // namespace
 
 Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
@@ -46,10 +53,14 @@ Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
   RETURN_IF_ERROR(log_.FindNewObjects());
   size_t size = 0;
   for (const SourceStep& step : steps) size += step.size;
-  while (size < max_size && log_.GetIndex() < log_.GetEndIndex() && step_error_.IsOk()) {
-    if (log_.GetIndex() == start_index_) start_snapshot_ = GetState().BuildSnapshot();
-    ASSIGN_OR_RETURN(const std::string_view payload, log_.ReadEntry());
-    Result<SourceStep> step = ApplyEntry(payload);
+  while (size < max_size && checkpoint_.index < log_.GetEndIndex() && step_error_.IsOk()) {
+    if (checkpoint_.index == start_index_) start_snapshot_ = GetState().BuildSnapshot();
+    if (checkpoint_.index == log_.GetIndex()) {
+      ASSIGN_OR_RETURN(next_payload_, log_.ReadEntry());
+    }
+    const std::vector<manager::Command> commands = manager::DecodeStep(next_payload_);
+    if (!steps.empty() && ChangesHistoryId(commands, GetState())) break;
+    Result<SourceStep> step = ApplyEntry(commands);
     step_error_ = step.GetStatus();
     if (!step.IsOk()) break;
     size += step->size;
@@ -58,16 +69,15 @@ Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
       step->snapshot = GetState().BuildSnapshot();
     steps.push_back(*std::move(step));
   }
-  const bool is_at_end = !step_error_.IsOk() || log_.GetIndex() == log_.GetEndIndex();
+  const bool is_at_end = !step_error_.IsOk() || checkpoint_.index == log_.GetEndIndex();
   return steps.empty() && is_at_end ? GetEndError() : Status();
 }
 
-Result<SourceStep> StepReader::ApplyEntry(std::string_view payload) {
+Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> commands) {
   manager::ManagerState& state = checkpoint_.state;
   auto& undecided_commits = checkpoint_.undecided_commits;
   checkpoint_.index = log_.GetIndex();
-  SourceStep step{.index = log_.GetIndex(), .size = sizeof(SourceStep) + payload.size()};
-  const std::vector<manager::Command> commands = manager::DecodeStep(payload);
+  SourceStep step{.index = log_.GetIndex(), .size = sizeof(SourceStep) + next_payload_.size()};
   std::vector<ObjectId> counter_ids;
   for (const manager::Command& command : commands) {
     if (const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&command)) {

@@ -35,10 +35,10 @@ class StepReader {
   // cannot be followed further.
   Status ReadSteps(LogIndex applied_index, size_t max_size, std::deque<SourceStep>& steps);
   bool HasUnreadEntries() const {
-    return log_.GetIndex() < log_.GetEndIndex() || !GetEndError().IsOk();
+    return checkpoint_.index < log_.GetEndIndex() || log_.MayHaveGap() || !step_error_.IsOk();
   }
 
-  // After the last entry that was read.
+  // After the last of `steps`, which all have its HistoryId.
   const manager::ManagerState& GetState() const { return checkpoint_.state; }
   SnapshotVersion GetMapVersion() const { return checkpoint_.map_version; }
   // Precedes the first step. Nothing until the replay has reached that.
@@ -59,7 +59,7 @@ class StepReader {
              archive::LogReader log, LogIndex start_index);
 
   const Status& GetEndError() const { return step_error_.IsOk() ? log_.GetGap() : step_error_; }
-  Result<SourceStep> ApplyEntry(std::string_view payload);
+  Result<SourceStep> ApplyEntry(std::span<const manager::Command> commands);
   Status CheckStep(const SourceStep& step) const;
   Status StoreCheckpoint(LogIndex applied_index);
 
@@ -67,6 +67,7 @@ class StepReader {
   std::string checkpoint_key_;
   Checkpoint checkpoint_;
   archive::LogReader log_;
+  std::string_view next_payload_;  // The last entry of `log_`, which may not be applied yet.
   LogIndex start_index_;
   std::optional<Snapshot> start_snapshot_;
   Status step_error_;  // Of the last entry that was read.

@@ -23,6 +23,7 @@ class WriteReader {
   LogIndex GetIndex() const { return log_.GetIndex(); }
   bool HasUnreadEntries() const { return log_.GetIndex() < confirmed_index_; }
   const Status& GetGap() const { return log_.GetGap(); }
+  bool MayHaveGap() const { return log_.MayHaveGap(); }
   // Forgets the transactions that have finished in `snapshot`, and ignores their later records.
   void DiscardFinished(const Snapshot& snapshot);
   // It precedes each record that has been neither queued nor discarded.
