@@ -90,12 +90,14 @@ class StandbyRun {
 
   // Checks a report, and then that the cluster is an ordinary one.
   void CheckPromotedCluster() {
+    // A paused report would replace `rows`.
+    for (uint16_t index = 0; index < run.options.coordinator_count; ++index)
+      cluster->GetCoordinator(index).DestroyTransactions();
     const Client client = cluster->GetCoordinator(0).GetClient();
     CHECK_OK(cluster->Run(0, CheckReport(client)));
     EXPECT_FALSE(IsStandby(*client.service.GetCachedCatalog()));
     EXPECT_GT(cluster->history.attempts.back().id,
               std::ranges::max(source_.history.attempts, {}, &AttemptRecord::id).id);
-    cluster->GetCoordinator(0).DestroyTransactions();
     CHECK_OK(cluster->Run(0, UpdateAllRows(client, cluster->GetGroupCount())));
     const KeyRange truncated_range{GetStorageRange(kAccountStorageId).end,
                                    GetStorageRange(rows.at(kDefinitionKey)->balance).begin};
