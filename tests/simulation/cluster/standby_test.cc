@@ -247,6 +247,31 @@ TEST(StandbyTest, WaitsForTheUploadsOfAGroupAcrossARestart) {
   EXPECT_EQ(standby.rows, final_rows);
 }
 
+TEST(StandbyTest, AppliesTheLastCommitBeforeAFailoverThatNoGroupHasSeen) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  Rows expected_rows;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    expected_rows = ReadRows(cluster);
+    cluster.simulation.RunFor(1s);
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      for (const NodeId node_id : {GetDataNodeId(0, index), GetDataNodeId(1, index), GetManagerId(index)})
+        cluster.GetNode(node_id).LosePower();
+      CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
+    }
+    cluster.simulation.RunFor(10s);
+    source.history = cluster.history;
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, expected_rows);
+}
+
 TEST(StandbyTest, StopsAtACommitThatBeganBeforeItsBaseBackup) {
   ArchivedRun source({});
   size_t upload_count = 0;
