@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/metrics.h"
+#include "datanode/built_in_fragments.h"
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
@@ -38,7 +39,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
       : environment_(environment),
         state_(std::move(state)),
         read_workers_(environment.loop, options.scan_thread_count),
-        fragment_decoder_(std::move(fragment_decoder)),
+        fragment_decoder_(AddBuiltInFragments(std::move(fragment_decoder))),
         options_(options) {}
 
   Status Start(const ReplicationOptions& options) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "coordinator/transaction/distributed_transaction_service.h"
-#include "datanode/built_in_fragments.h"
 #include "simulation/base_cluster/base_cluster.h"
 #include "simulation/cluster/workload.h"
 #include "standby/follower.h"
@@ -75,7 +74,7 @@ class SimulatedCluster final : public BaseCluster {
 
  private:
   std::unique_ptr<Application> OpenCoordinator(NodeEnvironment& environment) override;
-  FragmentDecoder GetFragmentDecoder() const override { return datanode::AddBuiltInFragments(DecodeTestFragment); }
+  FragmentDecoder GetFragmentDecoder() const override { return DecodeTestFragment; }
   void StartClients(Coordinator& coordinator);
 
   Status CheckWritesResume();
