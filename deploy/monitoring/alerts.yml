@@ -97,6 +97,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The archive lacks the recent commits of group {{ $labels.group }}."}
+      - alert: SnapshardStandbyLag
+        expr: max(snapshard_standby_lag_seconds) > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The standby cluster lacks the recent commits of its source."}
       - alert: SnapshardArchiveGap
         expr: increase(snapshard_archive_gaps_total[1h]) > 0
         labels: {severity: critical}

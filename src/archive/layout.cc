@@ -47,7 +47,8 @@ std::string GroupArchive::GetChunkKey(const Manifest& manifest, uint64_t chunk_i
 }
 
 Result<std::vector<IndexRange>> GroupArchive::ListLogRanges(LogIndex previous_index) const {
-  ASSIGN_OR_RETURN(const auto names, store_.ListAfter(GetPrefix() + "log/", fmt::format("{:020}", previous_index + 1)));
+  ASSIGN_OR_RETURN(const auto names, store_.ListAfter(GetPrefix() + "log/",
+                                                      fmt::format("{:020}", previous_index + 1)));
   const RE2 pattern(R"((\d+)-(\d+))");
   std::vector<IndexRange> ranges;
   for (const std::string& name : names) {

@@ -54,11 +54,10 @@ class ManagerReplay {
     const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
     add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
     if (plan.target.is_standby != IsStandby(state.GetCatalog().GetImage())) {
-      const session_protocol::Commit commit{
-          .transaction_id = state.GetXmax(),
-          .base_version = state.GetVersion(),
-          .catalog_change =
-              std::make_shared<CatalogChange>(BuildStandbyMarkerChange(plan.target.is_standby))};
+      const session_protocol::Commit commit{.transaction_id = state.GetXmax(),
+                                            .base_version = state.GetVersion(),
+                                            .catalog_change = std::make_shared<CatalogChange>(
+                                                BuildStandbyMarkerChange(plan.target.is_standby))};
       add_step(manager::Batch{.session_id = session_id, .sequence = 2, .begin_count = 1});
       add_step(manager::Batch{.session_id = session_id, .sequence = 3, .commits = {commit}});
     }

@@ -140,8 +140,8 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
   }
   ASSIGN_OR_RETURN(const cluster::Config config, cluster::LoadConfig(config_file));
   if (target.is_standby && config.archive_location.empty()) {
-    return MakeError(sql_state::kConfigFileError, "a standby needs the source's archive_location in {}",
-                     config_file.string());
+    return MakeError(sql_state::kConfigFileError,
+                     "a standby needs the source's archive_location in {}", config_file.string());
   }
   ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, new_cluster.host));
   ASSIGN_OR_RETURN(const archive::RestorePlan plan,

@@ -129,7 +129,9 @@ class CoordinatorRole final : public Role {
             .reaches_all_groups = transactions.IsReady()};
   }
 
-  std::vector<std::string_view> GetMetricSubsystems() const override { return {"coordinator", "standby"}; }
+  std::vector<std::string_view> GetMetricSubsystems() const override {
+    return {"coordinator", "standby"};
+  }
 
   Status ApplyConfig(const cluster::Config& config) override {
     ASSIGN_OR_RETURN(LoginPolicy policy, LoadLoginPolicy(config, node_id_));

@@ -6,6 +6,7 @@
 #include "manager/replies.h"
 #include "manager/sent_deltas.h"
 #include "rpc/transfer_monitor.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::manager {
 namespace {
@@ -356,6 +357,8 @@ Result<ResizeStatus> ManagerPrimary::HandleResizeRequest(const ResizeRequest& re
   const BucketLayout& layout = GetLayout();
   if (request.action != ResizeRequest::Action::kGetStatus &&
       request.base_revision == layout.revision) {
+    if (IsStandby(store_.GetState().GetCatalog().GetImage()))
+      return MakeError(sql_state::kFeatureNotSupported, "a standby cannot be resized");
     ASSIGN_OR_RETURN(ChangeLayout command, BuildLayoutChange(request, layout));
     command.initial_group_count = environment_.group_count;
     AddCommand(std::move(command), {});

@@ -1,6 +1,7 @@
 #include "manager/slot_server.h"
 
 #include "common/logging.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::manager {
 namespace {
@@ -75,6 +76,11 @@ void SlotServer::Handle(Server::Caller caller, ListSlots /*request*/) {
 }
 
 void SlotServer::Handle(Server::Caller caller, const change_log_protocol::AcquireSlot& request) {
+  if (IsStandby(store_.GetState().GetCatalog().GetImage())) {
+    return server_.SendReply(caller,
+                             {MakeError(sql_state::kFeatureNotSupported,
+                                        "replication slots are not supported on a standby")});
+  }
   const Slot* slot = GetChangeLog().FindSlot(request.slot_id);
   if (const SlotOwner* owner = FindOwner(request.slot_id);
       slot != nullptr && owner != nullptr && owner->token != request.owner.token) {

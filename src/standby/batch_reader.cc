@@ -30,11 +30,13 @@ Status BatchReader::Open(Progress& progress) {
 }
 
 Task<Result<Batch>> BatchReader::ReadBatch(Progress& progress) {
-  if (!step_reader_) CO_RETURN_IF_ERROR(co_await RunInParallel(1, [&](size_t) { return Open(progress); }));
+  if (!step_reader_)
+    CO_RETURN_IF_ERROR(co_await RunInParallel(1, [&](size_t) { return Open(progress); }));
   const size_t group_count = write_readers_.size();
   CO_RETURN_IF_ERROR(co_await RunInParallel(group_count + 1, [&](size_t index) {
-    return index < group_count ? write_readers_[index].FindNewObjects()
-                               : step_reader_->ReadSteps(progress.manager_index, batch_size_, steps_);
+    return index < group_count
+               ? write_readers_[index].FindNewObjects()
+               : step_reader_->ReadSteps(progress.manager_index, batch_size_, steps_);
   }));
   if (!steps_.empty()) {
     const bool is_first_read = !std::exchange(has_started_groups_, true);
@@ -49,7 +51,9 @@ Task<Result<Batch>> BatchReader::ReadBatch(Progress& progress) {
 }
 
 Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
-  const auto is_full = [&](const WriteReader& reader) { return reader.GetQueuedSize() >= batch_size_; };
+  const auto is_full = [&](const WriteReader& reader) {
+    return reader.GetQueuedSize() >= batch_size_;
+  };
   const WriteReader* incomplete_group = nullptr;
   for (; !steps_.empty() && std::ranges::none_of(write_readers_, is_full); steps_.pop_front()) {
     incomplete_group = FindIncompleteGroup(steps_.front());
@@ -84,7 +88,8 @@ Status BatchReader::AddStep(const SourceStep& step, Progress& progress, Batch& b
   progress.object_counter = step.object_counter;
   for (const session_protocol::Commit& commit : step.commits) {
     for (const session_protocol::WritePosition& position : commit.write_positions)
-      RETURN_IF_ERROR(write_readers_[position.group].QueueCommit(commit.transaction_id, position.index));
+      RETURN_IF_ERROR(
+          write_readers_[position.group].QueueCommit(commit.transaction_id, position.index));
     batch.used_table_ids.insert(commit.used_table_ids.begin(), commit.used_table_ids.end());
     if (commit.catalog_change == nullptr) continue;
     if (!batch.catalog_change) batch.catalog_change.emplace();

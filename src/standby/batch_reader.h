@@ -23,7 +23,11 @@ class BatchReader {
   // gives one group `batch_size` bytes of rows.
   BatchReader(EventLoop& loop, std::span<const std::unique_ptr<Worker>> workers,
               archive::ObjectStore& store, uint64_t cluster_id, size_t batch_size)
-      : loop_(loop), workers_(workers), store_(store), cluster_id_(cluster_id), batch_size_(batch_size) {}
+      : loop_(loop),
+        workers_(workers),
+        store_(store),
+        cluster_id_(cluster_id),
+        batch_size_(batch_size) {}
 
   // Returns the batch after `progress`, and advances that. Requires: `progress` has been committed,
   // and is the result of the previous call, if any.
@@ -32,8 +36,6 @@ class BatchReader {
   bool HasWrites() const;
   // Returns the next RowWrites of each group.
   Task<Result<std::vector<std::string>>> TakeWrites();
-  // Requires: ReadBatch() has succeeded.
-  SnapshotVersion GetMapVersion() const { return step_reader_->GetMapVersion(); }
 
  private:
   Status Open(Progress& progress);

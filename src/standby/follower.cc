@@ -56,7 +56,8 @@ Task<> Follower::Run() {
     const auto result = co_await RunRound();
     const bool had_failed = !std::exchange(status_, result.GetStatus()).IsOk();
     delay = result.IsOk() ? *result : kIdleInterval;
-    if (result.IsOk() || !IsStandby(*service_.GetCachedCatalog())) continue;
+    const auto& catalog = service_.GetCachedCatalog();
+    if (result.IsOk() || catalog == nullptr || !IsStandby(*catalog)) continue;
     reader_.reset();
     failure_counter.Increment();
     if (had_failed && loop.GetTime() < next_log_time) continue;
@@ -71,7 +72,8 @@ Task<> Follower::Run() {
 Task<Result<std::optional<Duration>>> Follower::RunRound() {
   EventLoop& loop = environment_.loop;
   const TimePoint next_poll_time = loop.GetTime() + options_.poll_interval;
-  CO_ASSIGN_OR_RETURN(auto standby, co_await StandbyTransaction::Begin(service_, environment_.cluster_id));
+  CO_ASSIGN_OR_RETURN(auto standby,
+                      co_await StandbyTransaction::Begin(service_, environment_.cluster_id));
   if (!standby) co_return std::nullopt;
   if (standby->progress.batch_count > 0) applied_time_ = standby->progress.time_us;
   if (!applied_time_) applied_time_ = archive::ConvertToTimestamp(loop.GetWallTime());
@@ -82,7 +84,8 @@ Task<Result<std::optional<Duration>>> Follower::RunRound() {
     co_return options_.poll_interval;
   }
   CO_RETURN_IF_ERROR(co_await ApplyBatch(*standby));
-  co_return standby->progress.is_caught_up ? std::max<Duration>(next_poll_time - loop.GetTime(), 0s) : 0s;
+  co_return standby->progress.is_caught_up ? std::max<Duration>(next_poll_time - loop.GetTime(), 0s)
+                                           : 0s;
 }
 
 bool Follower::IsOtherFollowerActive(const Progress& progress) {
@@ -105,11 +108,6 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   }
   const uint64_t previous_object_counter = standby.progress.object_counter;
   CO_ASSIGN_OR_RETURN(Batch batch, co_await reader_->ReadBatch(standby.progress));
-  if (transaction.GetBucketMap(nullptr)->version != reader_->GetMapVersion()) {
-    co_return MakeError(sql_state::kFeatureNotSupported,
-                        "the standby was resized to {} groups; create a new standby",
-                        transaction.GetGroupCount());
-  }
   if (!batch.has_steps && loop.GetTime() < next_empty_batch_time_) co_return Status();
 
   // A promotion must not wait for a table lock behind the lock of the Progress.
@@ -132,9 +130,11 @@ Task<Status> Follower::WriteRows(const StandbyTransaction& standby) {
     CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites());
     std::vector<std::unique_ptr<ResultStream>> streams;
     for (GroupId group = 0; group < writes.size(); ++group) {
-      if (!writes[group].empty()) streams.push_back(standby.SendWrites(group, std::move(writes[group])));
+      if (!writes[group].empty())
+        streams.push_back(standby.SendWrites(group, std::move(writes[group])));
     }
-    for (const auto& stream : streams) CO_RETURN_IF_ERROR((co_await stream->ReadChunk()).GetStatus());
+    for (const auto& stream : streams)
+      CO_RETURN_IF_ERROR((co_await stream->ReadChunk()).GetStatus());
   }
   co_return Status();
 }

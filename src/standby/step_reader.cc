@@ -6,7 +6,8 @@ namespace {
 // A new reader replays about this much of the source's time.
 constexpr archive::Timestamp kCheckpointIntervalUs = 10'000'000;
 
-bool ChangesHistoryId(std::span<const manager::Command> commands, const manager::ManagerState& state) {
+bool ChangesHistoryId(std::span<const manager::Command> commands,
+                      const manager::ManagerState& state) {
   return std::ranges::any_of(commands, [&](const manager::Command& command) {
     const auto* record = std::get_if<manager::RecordHistoryId>(&command);
     return record != nullptr && record->history_id != state.GetHistoryId();
@@ -119,7 +120,8 @@ Status StepReader::CheckStep(const SourceStep& step) const {
                      "the source's managers had lost committed entries at index {}", step.index);
   }
   for (const session_protocol::Commit& commit : step.commits) {
-    if (commit.transaction_id >= checkpoint_.backup_xmax || commit.write_positions.empty()) continue;
+    if (commit.transaction_id >= checkpoint_.backup_xmax || commit.write_positions.empty())
+      continue;
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      "transaction {} of the source began before the standby's base backup, and "
                      "committed after its creation; create a new standby",

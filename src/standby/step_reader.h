@@ -13,8 +13,8 @@ namespace snapshard::standby {
 // What one entry of the source managers' log has changed.
 struct SourceStep {
   LogIndex index = 0;
-  size_t size = 0;              // Of the entry.
-  archive::Timestamp time = 0;  // 0 if it has none.
+  size_t size = 0;                                // Of the entry.
+  archive::Timestamp time = 0;                    // 0 if it has none.
   std::vector<session_protocol::Commit> commits;  // In no particular order.
   SequencePositions sequences;
   uint64_t object_counter = 0;
@@ -40,7 +40,6 @@ class StepReader {
 
   // After the last of `steps`, which all have its HistoryId.
   const manager::ManagerState& GetState() const { return checkpoint_.state; }
-  SnapshotVersion GetMapVersion() const { return checkpoint_.map_version; }
   // Precedes the first step. Nothing until the replay has reached that.
   const std::optional<Snapshot>& GetStartSnapshot() const { return start_snapshot_; }
 

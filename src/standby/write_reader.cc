@@ -15,7 +15,8 @@ constexpr size_t kRequestCountPerBatch = 4;
 
 Status WriteReader::ReadEntries(const manager::ManagerState& state) {
   RETURN_IF_ERROR(ConfirmHistory(state));
-  const LogIndex last_index = std::min(confirmed_index_, state.GetRestoreIndex(archive_.GetGroup()));
+  const LogIndex last_index =
+      std::min(confirmed_index_, state.GetRestoreIndex(archive_.GetGroup()));
   for (size_t size = 0; size < batch_size_ && log_.GetIndex() < last_index;) {
     ASSIGN_OR_RETURN(const std::string_view payload, log_.ReadEntry());
     AddEntry(payload);
@@ -134,7 +135,8 @@ Result<std::string> WriteReader::TakeWrites() {
 }
 
 Result<std::string_view> WriteReader::ReadWritesAgain(const Record& record) {
-  if (!second_log_) RETURN_IF_ERROR(second_log_.emplace(archive_, record.index - 1).FindNewObjects());
+  if (!second_log_)
+    RETURN_IF_ERROR(second_log_.emplace(archive_, record.index - 1).FindNewObjects());
   while (second_log_->GetIndex() < record.index) {
     ASSIGN_OR_RETURN(second_payload_, second_log_->ReadEntry());
   }

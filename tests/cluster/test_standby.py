@@ -93,7 +93,7 @@ def test_is_read_only_and_follows_ddl_under_a_long_report(start_cluster, archive
     writer.execute(load, [1, 1000])
     writer.execute("CREATE TABLE dropped AS SELECT id FROM items")
     with create_standby(archive, tmp_path) as standby:
-        reader = standby.connect(target_session_attrs="standby")
+        reader = standby.connect()
         assert read_value(reader, "SELECT pg_is_in_recovery()")
         assert read_value(reader, "SHOW transaction_read_only") == "on"
         for statement in ["INSERT INTO items (code) VALUES (0)", "DELETE FROM items",
@@ -105,6 +105,9 @@ def test_is_read_only_and_follows_ddl_under_a_long_report(start_cluster, archive
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             with reader.cursor().copy("COPY dropped FROM STDIN") as copy:
                 copy.write_row([0])
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="on a standby"):
+            reader.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+        assert "a standby cannot be resized" in standby.run("remove-group", check=False).stderr
 
         report = standby.connect(autocommit=False)
         report_query = "SELECT sum(code), (SELECT count(*) FROM dropped) FROM items"
@@ -136,7 +139,6 @@ def test_is_read_only_and_follows_ddl_under_a_long_report(start_cluster, archive
                                   "WHERE indrelid = 'items'::regclass")
         assert read_value(reader, "INSERT INTO items (code) VALUES (0) RETURNING id") > 80_000
         assert not read_value(reader, "SELECT pg_is_in_recovery()")
-        assert reader.info.parameter_status("in_hot_standby") == "off"
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
             reader.execute("SELECT pg_promote()")
 

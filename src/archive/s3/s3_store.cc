@@ -93,7 +93,7 @@ class S3Store final : public ObjectStore {
           fmt::format("?{}delimiter=%2F&list-type=2&prefix={}{}",
                       token.empty() ? "" : "continuation-token=" + EscapeParameter(token) + "&",
                       EscapeParameter(full_prefix),
- name.empty() ? "" : "&start-after=" + EscapeParameter(full_prefix + name));
+                      name.empty() ? "" : "&start-after=" + EscapeParameter(full_prefix + name));
       ASSIGN_OR_RETURN(const std::string response, SendWithRetries({.target = target}));
       const ptree tree = ParseXml(response);
       const auto page = tree.get_child_optional("ListBucketResult");

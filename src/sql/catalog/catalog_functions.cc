@@ -12,6 +12,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::sql {
 namespace {
@@ -197,7 +198,8 @@ Result<const SequenceDefinition*> OpenSequence(const FunctionCall& call, Privile
     return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a sequence", relation.GetName());
   }
   RETURN_IF_ERROR(CheckSequencePrivilege(host, *relation.sequence, privileges));
-  if (!writer_name.empty() && host.IsReadOnly()) {
+  if (!writer_name.empty() &&
+      (host.IsReadOnly() || host.GetCatalog().IsCommitted(kStandbyMarkerId))) {
     return MakeError(sql_state::kReadOnlySqlTransaction,
                      "cannot execute {}() in a read-only transaction", writer_name);
   }

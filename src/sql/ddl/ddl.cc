@@ -2,6 +2,7 @@
 
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard::sql {
 namespace {
@@ -92,6 +93,8 @@ Task<Result<CatalogPointer>> GetNewestCatalog(const TransactionService& service,
 }
 
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {
+  if (context.catalog->IsCommitted(kStandbyMarkerId))
+    co_return MakeError(sql_state::kReadOnlySqlTransaction, "cannot execute DDL on a standby");
   const auto* index = std::get_if<ast::CreateIndex>(&statement.node);
   if (index != nullptr && index->is_concurrent && !context.is_only_statement) {
     co_return MakeError(sql_state::kActiveSqlTransaction,

@@ -12,10 +12,10 @@ std::unique_ptr<ResultStream> SendRequest(const StandbyTransaction& standby, Gro
                                           std::string arguments, bool is_write) {
   // FragmentCode::Create() never reaches these IDs, and would make a simulation depend on earlier
   // ones.
-  static const auto kWriteCode =
-      std::make_shared<const FragmentCode>(FragmentCode{UINT64_MAX, std::string(kWriteRowsFragment)});
-  static const auto kReadCode =
-      std::make_shared<const FragmentCode>(FragmentCode{UINT64_MAX - 1, std::string(kReadRowFragment)});
+  static const auto kWriteCode = std::make_shared<const FragmentCode>(
+      FragmentCode{UINT64_MAX, std::string(kWriteRowsFragment)});
+  static const auto kReadCode = std::make_shared<const FragmentCode>(
+      FragmentCode{UINT64_MAX - 1, std::string(kReadRowFragment)});
   return standby.transaction->Execute(
       {.group = group,
        .code = is_write ? kWriteCode : kReadCode,

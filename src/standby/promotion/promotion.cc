@@ -19,7 +19,8 @@ Task<Status> WaitUntilCaughtUp(EventLoop& loop, TransactionService& service, uin
                                uint64_t batch_count) {
   for (const TimePoint deadline = loop.GetTime() + kCatchUpTimeout; loop.GetTime() < deadline;) {
     co_await Sleep(loop, kPollInterval);
-    CO_ASSIGN_OR_RETURN(const auto standby, co_await StandbyTransaction::Begin(service, cluster_id));
+    CO_ASSIGN_OR_RETURN(const auto standby,
+                        co_await StandbyTransaction::Begin(service, cluster_id));
     if (!standby || standby->progress.is_sealed ||
         (standby->progress.is_caught_up && standby->progress.batch_count >= batch_count + 2))
       co_return Status();
@@ -48,8 +49,8 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
     standby.reset();
     CO_ASSIGN_OR_RETURN(standby, co_await StandbyTransaction::Begin(service, cluster_id));
     if (!standby) co_return Status();
-    const Status status = co_await (standby->progress.is_sealed ? FinishPromotion(*standby)
-                                                                : SealProgress(*standby));
+    const Status status =
+        co_await (standby->progress.is_sealed ? FinishPromotion(*standby) : SealProgress(*standby));
     if (!status.HasCode(sql_state::kSerializationFailure)) CO_RETURN_IF_ERROR(status);
   }
 }

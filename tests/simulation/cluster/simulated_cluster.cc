@@ -81,7 +81,8 @@ std::unique_ptr<Application> SimulatedCluster::OpenCoordinator(NodeEnvironment& 
   auto coordinator = std::make_unique<Coordinator>(environment, GetOptions().loop_count, history);
   if (is_workload_started_) StartClients(*coordinator);
   if (GetOptions().standby_store != nullptr)
-    coordinator->StartFollower(environment, *GetOptions().standby_store, GetOptions().standby_batch_size);
+    coordinator->StartFollower(environment, *GetOptions().standby_store,
+                               GetOptions().standby_batch_size);
   return coordinator;
 }
 

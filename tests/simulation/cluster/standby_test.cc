@@ -86,7 +86,9 @@ class StandbyRun {
     return coordinator.Start(
         standby::PromoteStandby(client.loop, client.service, run.last_cluster_id, is_forced));
   }
-  Status Promote(bool is_forced) { return cluster->Await(StartPromotion(cluster->GetCoordinator(0), is_forced), 30s); }
+  Status Promote(bool is_forced) {
+    return cluster->Await(StartPromotion(cluster->GetCoordinator(0), is_forced), 30s);
+  }
 
   // Checks a report, and then that the cluster is an ordinary one.
   void CheckPromotedCluster() {
@@ -109,7 +111,8 @@ class StandbyRun {
   std::string WaitForFollowerError() {
     const Coordinator& coordinator = cluster->GetCoordinator(0);
     cluster->simulation.RunFor(10s);
-    std::ignore = cluster->simulation.RunUntil([&] { return !coordinator.GetFollowerStatus().IsOk(); }, 10s);
+    std::ignore =
+        cluster->simulation.RunUntil([&] { return !coordinator.GetFollowerStatus().IsOk(); }, 10s);
     return coordinator.GetFollowerStatus().ToString();
   }
 
@@ -176,10 +179,12 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
     const std::function<void()> run_periodic_work = [&] {
       if (!has_faults) return;
       standby.RepeatUploads(random.GenerateBelow(later_count / 100 + 2));
-      const NodeId node_id = GetCoordinatorId(random.GenerateBelow(source.options.coordinator_count));
+      const NodeId node_id =
+          GetCoordinatorId(random.GenerateBelow(source.options.coordinator_count));
       if (auto* coordinator = cluster.deployment.GetApplication<Coordinator>(node_id)) {
         if (is_forced && random.IsOneIn(50)) standby.StartPromotion(*coordinator, is_forced);
-        coordinator->Start(standby.CheckReport(coordinator->GetClient(), random.IsOneIn(10) ? 8s : 0s));
+        coordinator->Start(
+            standby.CheckReport(coordinator->GetClient(), random.IsOneIn(10) ? 8s : 0s));
       }
       cluster.simulation.Schedule(100ms, run_periodic_work);
     };
@@ -193,7 +198,8 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
     standby.RepeatUploads(SIZE_MAX);
     const Status status = standby.Promote(/*is_forced=*/false);
     // Members that lose their logs in turn can cause a gap.
-    if (status.ToString().find("the end of the archive") != std::string::npos && !source.ListDefects().empty()) {
+    if (status.ToString().find("the end of the archive") != std::string::npos &&
+        !source.ListDefects().empty()) {
       EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("has a gap"));
       return;
     }
@@ -231,7 +237,9 @@ TEST(StandbyTest, WaitsForTheUploadsOfAGroupAcrossARestart) {
   const auto initial_objects = objects;
   standby.RepeatUploads(SIZE_MAX);
   auto final_objects = objects;
-  std::erase_if(objects, [](const auto& object) { return object.first.find("/data-1/") != std::string::npos; });
+  std::erase_if(objects, [](const auto& object) {
+    return object.first.find("/data-1/") != std::string::npos;
+  });
   objects.insert(initial_objects.begin(), initial_objects.end());
   cluster.simulation.RunFor(5s);
   CHECK_OK(cluster.Run(0, standby.CheckReport(cluster.GetCoordinator(0).GetClient())));
@@ -258,7 +266,8 @@ TEST(StandbyTest, AppliesTheLastCommitBeforeAFailoverThatNoGroupHasSeen) {
     expected_rows = ReadRows(cluster);
     cluster.simulation.RunFor(1s);
     for (uint16_t index = 0; index < kMemberCount; ++index) {
-      for (const NodeId node_id : {GetDataNodeId(0, index), GetDataNodeId(1, index), GetManagerId(index)})
+      for (const NodeId node_id :
+           {GetDataNodeId(0, index), GetDataNodeId(1, index), GetManagerId(index)})
         cluster.GetNode(node_id).LosePower();
       CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
     }

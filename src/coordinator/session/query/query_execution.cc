@@ -10,6 +10,7 @@
 #include "sql/executor/executable_plan.h"
 #include "sql/types/enum_type.h"
 #include "txn/catalog_image.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard {
 namespace {
@@ -370,7 +371,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
     CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   const PlannedStatement& plan = *prepared.plan;
-  if (plan.acquires_locks && session.IsReadOnly() && !options.is_explained_only) {
+  if (plan.acquires_locks && !options.is_explained_only &&
+      (session.IsReadOnly() || session.GetCatalog().IsCommitted(kStandbyMarkerId))) {
     co_return MakeReadOnlyError(options.row_source != nullptr ? "COPY FROM"
                                 : plan.command == sql::CommandKind::kSelect
                                     ? "SELECT FOR UPDATE"

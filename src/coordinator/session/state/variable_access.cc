@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/parser/parser.h"
+#include "txn/standby_marker.h"
 
 namespace snapshard {
 namespace {
@@ -57,7 +58,10 @@ Result<std::string_view> GetVariable(const SessionState& session, std::string_vi
   const std::string lower_case_name = ToLowerCase(name);
   const TransactionBlock::Modes& modes = session.block.GetModes();
   if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
-  if (lower_case_name == kReadOnlyName) return modes.is_read_only ? "on" : "off";
+  if (lower_case_name == kReadOnlyName) {
+    const auto& catalog = session.host.GetTransactionService().GetCachedCatalog();
+    return modes.is_read_only || (catalog != nullptr && IsStandby(*catalog)) ? "on" : "off";
+  }
   return session.variables.GetText(name);
 }
 

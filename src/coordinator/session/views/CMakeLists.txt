@@ -1,1 +1,1 @@
-snapshard_add_library(session_views session_replication sql_dump)
+snapshard_add_library(session_views session_replication sql_dump standby_promotion)

@@ -7,6 +7,7 @@
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/slot_views.h"
+#include "coordinator/session/views/standby_functions.h"
 #include "coordinator/session/views/statement_views.h"
 #include "crypto/crypto.h"
 #include "net/address.h"
@@ -150,8 +151,6 @@ Result<Value> GetVersion(const FunctionCall& call) {
       fmt::format("PostgreSQL {}", *GetVariable(GetSession(call), "server_version")));
 }
 
-Result<Value> ReturnFalse(const FunctionCall& /*call*/) { return Value::FromBool(false); }
-
 Result<Value> GetSetting(const FunctionCall& call) {
   const Result<std::string_view> text = GetVariable(GetSession(call), call[0].AsString());
   if (text.IsOk()) return Value::FromString(*text);
@@ -244,7 +243,6 @@ void RegisterSessionFunctions() {
                           {"in_extension", TypeId::kBool}}},
       {"pg_backend_pid", {}, TypeId::kInt4, GetProcessId, kStable},
       {"version", {}, TypeId::kText, GetVersion, kStable},
-      {"pg_is_in_recovery", {}, TypeId::kBool, ReturnFalse, kStable},
       {"current_setting", {TypeId::kText}, TypeId::kText, GetSetting, kStable},
       {"current_setting", {TypeId::kText, TypeId::kBool}, TypeId::kText, GetSetting, kStable},
       {"set_config",
@@ -270,6 +268,7 @@ void RegisterSessionFunctions() {
     definition.is_strict &= definition.name != "set_config";
   }
   sql::RegisterFunctions(std::move(definitions));
+  RegisterStandbyFunctions();
 }
 
 }  // namespace snapshard
