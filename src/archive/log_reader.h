@@ -30,8 +30,8 @@ class LogReader {
   bool MayHaveGap() const { return needs_head_; }
 
   // Returns whether the object with `index`, or one that continues it, has the HistoryId of `state`
-  // or a later one. Entries that were uploaded only under earlier IDs may be those of another history.
-  // Requires: GetIndex() < `index`, and no earlier call had a higher one.
+  // or a later one. Entries that were uploaded only under earlier IDs may be those of another
+  // history. Requires: GetIndex() < `index`, and no earlier call had a higher one.
   Result<bool> ConfirmHistoryFrom(LogIndex index, const manager::ManagerState& state);
 
   // Fails at GetEndIndex(). The payload is valid until the next call.

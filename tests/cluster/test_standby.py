@@ -163,4 +163,5 @@ def test_reports_a_gap_and_is_promoted_by_force(start_cluster, archive, tmp_path
         connection = standby.connect()
         connection.execute("SELECT snapshard_force_promotion()")
         assert read_value(connection, "UPDATE items SET id = id + 1 RETURNING id") == 2
-        wait_until(lambda: not standby.get_metrics("coordinator-0")["snapshard_standby_lag_seconds"])
+        wait_until(
+            lambda: not standby.get_metrics("coordinator-0")["snapshard_standby_lag_seconds"])

@@ -100,7 +100,7 @@ inline std::set<TransactionId> FindRequiredWriters(const History& history, const
 
 // Each account has the write of a committed transaction that none of `ids` has replaced.
 inline void CheckTransactionsAreWhole(const History& history, const Rows& rows,
-                               std::set<TransactionId> ids) {
+                                      std::set<TransactionId> ids) {
   for (const AttemptRecord* writer : ListCommittedWriters(history)) {
     if (ids.erase(writer->id) == 0) continue;
     for (const auto& [key, written_row] : writer->effects.writes) {
@@ -220,7 +220,8 @@ struct ArchivedRun {
 };
 
 inline void WaitUntilRestorable(SimulatedCluster& cluster, const ArchivedRun& run) {
-  CHECK_OK(cluster.PollUntilOk([&] { return PlanRestore(run.archive, {}).GetStatus(); }, std::chrono::seconds(120)));
+  CHECK_OK(cluster.PollUntilOk([&] { return PlanRestore(run.archive, {}).GetStatus(); },
+                               std::chrono::seconds(120)));
 }
 
 inline void FinishSource(SimulatedCluster& cluster, ArchivedRun& run) {

@@ -31,7 +31,8 @@ class Coordinator final : public Application {
   void StartClient(Task<> client);
   bool AreClientsDone() const;
   void StartFollower(NodeEnvironment& environment, archive::ObjectStore& store, size_t batch_size) {
-    follower_.emplace(environment, services_.front(), store, standby::FollowerOptions{.batch_size = batch_size});
+    follower_.emplace(environment, services_.front(), store,
+                      standby::FollowerOptions{.batch_size = batch_size});
   }
   const Status& GetFollowerStatus() const { return follower_->GetStatus(); }
 
