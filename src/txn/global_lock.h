@@ -42,10 +42,11 @@ struct GlobalLockKey {
 
   Kind kind = Kind::kTable;
   uint64_t value = 0;
+  ObjectId database_id = 0;  // Of an advisory lock.
 
   static GlobalLockKey ForTable(ObjectId table_id) { return {Kind::kTable, table_id}; }
   auto operator<=>(const GlobalLockKey&) const = default;
-  SNAPSHARD_FIELDS(kind, value)
+  SNAPSHARD_FIELDS(kind, value, database_id)
 };
 
 struct GlobalLockRequest {

@@ -180,10 +180,17 @@ Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {
 }
 
 Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
+  TransactionService& service = host_.GetTransactionService();
+  std::vector<std::shared_ptr<CatalogCache>> caches;  // Each round decodes only the changes.
   while (true) {
-    const auto catalog = co_await PollCatalog();
-    // A failure is a failover or a conflict with another coordinator; the next round tries again.
-    std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
+    const auto shared_catalog = co_await PollCatalog();
+    const auto previous_caches = std::exchange(caches, {});
+    for (const sql::DatabaseDefinition* database : sql::ListDatabases(*shared_catalog)) {
+      caches.push_back(host_.ShareCatalogCache(database->id));
+      const auto catalog = co_await caches.back()->LoadCatalog(service.GetCachedCatalog());
+      // A failure is a failover or a conflict with another coordinator; the next round tries again.
+      if (catalog.IsOk()) std::ignore = co_await sql::RemoveAbandonedBuilds(service, *catalog);
+    }
   }
 }
 

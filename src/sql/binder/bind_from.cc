@@ -194,6 +194,11 @@ Status StatementBinder::ScanRelation(Scope& scope, const Relation& relation,
     output.lock_info.tables = {
         {table, false, true,
          BuildPolicyCondition(table, kUpdatePrivilege, /*reads_columns=*/false)}};
+    if (relation.IsMaterializedView()) output.lock_info.restriction = "a materialized view";
+    if (!relation.table->is_populated && !is_view_definition_) {
+      return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                       R"(materialized view "{}" has not been populated)", object.name);
+    }
     scope.tables.push_back(table);
     output.plan.operation = TableScan{std::move(table)};
     RETURN_IF_ERROR(HideRows(kSelectPrivilege, /*reads_columns=*/false, output.plan));

@@ -48,7 +48,7 @@ Result<ColumnPosition> StatementBinder::ResolveTargetColumn(const TableDefinitio
 }
 
 Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modification& node,
-                                                   Privilege privilege) {
+                                                   Privilege privilege, bool is_restore) {
   ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(catalog_, *access_, node.table));
   if (relation.virtual_table != nullptr) {
     return MakeError(sql_state::kInsufficientPrivilege,
@@ -58,7 +58,7 @@ Result<TableReference> StatementBinder::BindTarget(Scope& scope, const ast::Modi
     return MakeError(sql_state::kFeatureNotSupported, "writing to view \"{}\" is not supported",
                      relation.GetName());
   }
-  if (!relation.IsTable()) {
+  if (!(is_restore ? relation.IsTable() : relation.IsWritableTable())) {
     return MakeError(sql_state::kWrongObjectType, "cannot change {} \"{}\"", relation.GetKindName(),
                      relation.GetName());
   }

@@ -149,6 +149,13 @@ Result<std::vector<NamedColumn>> StatementBinder::BindStoredView(const ViewDefin
   return columns;
 }
 
+Result<BindResult> StatementBinder::BindViewRows(const ViewDefinition& view) {
+  Scope scope(nullptr);
+  BoundQuery query;
+  RETURN_IF_ERROR(ExpandView(scope, {.view = &view}, query));
+  return Finish(query, CommandKind::kSelect, /*returns_rows=*/true);
+}
+
 Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& expression,
                                                       Clause clause, const TableDefinition* table) {
   Scope scope(nullptr);

@@ -28,6 +28,7 @@ class StatementBinder {
                      const ViewNesting& nesting, QueryRecord& record);
   // Returns its columns, with the collations of its query.
   Result<std::vector<NamedColumn>> BindStoredView(const ViewDefinition& view);
+  Result<BindResult> BindViewRows(const ViewDefinition& view);
   // Column IDs are positions in `table`, which may be null.
   Result<ExpressionPtr> BindStandalone(const ast::Expression& expression, Clause clause,
                                        const TableDefinition* table);
@@ -380,7 +381,7 @@ class StatementBinder {
 
   // bind_modification.cc
   Result<TableReference> BindTarget(Scope& scope, const ast::Modification& node,
-                                    Privilege privilege);
+                                    Privilege privilege, bool is_restore = false);
   static void AddTargetRange(Scope& scope, const TableReference& target);
   Status BindUpdate(Scope& scope, const ast::Update& node, BoundQuery& output);
   Status BindDelete(Scope& scope, const ast::Delete& node, BoundQuery& output);

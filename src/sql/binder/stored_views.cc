@@ -44,6 +44,10 @@ Result<BoundView> BindView(const ast::CreateView& view, const BindContext& conte
   return result;
 }
 
+Result<BindResult> BindViewRows(const ViewDefinition& view, const BindContext& context) {
+  return StatementBinder(context).BindViewRows(view);
+}
+
 std::map<ObjectId, Result<BoundView>> ResolveViews(const Catalog& catalog) {
   std::map<ObjectId, Result<BoundView>> results;
   ViewNesting nesting;

@@ -12,6 +12,9 @@ namespace snapshard::sql {
 // The columns of the result have the names of the query's outputs.
 Result<BoundView> BindView(const ast::CreateView& view, const BindContext& context);
 
+// Binds the query of `view` with its owner's privileges.
+Result<BindResult> BindViewRows(const ViewDefinition& view, const BindContext& context);
+
 // Resolves each of catalog.ListUnresolvedViews() as far as is possible now.
 std::map<ObjectId, Result<BoundView>> ResolveViews(const Catalog& catalog);
 

@@ -113,13 +113,6 @@ std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
   return schemas;
 }
 
-Status CheckDatabaseExists(std::string_view name, std::string_view database_name) {
-  if (name == database_name) return {};
-  return Error{.code = sql_state::kInvalidCatalogName,
-               .message = fmt::format(R"(database "{}" does not exist)", name),
-               .hint = fmt::format(R"(The cluster's database_name is "{}".)", database_name)};
-}
-
 Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,
                                 const ast::QualifiedName& name) {
   if (name.schema.empty()) return SearchRelation(catalog, access, name.name);

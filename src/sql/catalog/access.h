@@ -22,6 +22,7 @@ struct AccessContext {
   bool is_administrator = false;
   // Empty for a stored definition, whose text can have an earlier name of the database.
   std::string database_name;
+  std::string configured_database_name;
   // See portable_definitions.h for these two.
   bool is_restoring = false;  // check_function_bodies is off, as in the output of pg_dump.
   bool is_dumping =
@@ -58,9 +59,6 @@ void TransferOwnership(OwnedObject& object, const std::string& owner);
 // pg_catalog. The first one is current_schema().
 std::vector<const SchemaDefinition*> GetSearchSchemas(const Catalog& catalog,
                                                       const AccessContext& access);
-
-// Fails with 3D000 unless `name` is `database_name`, that of the cluster's only database.
-Status CheckDatabaseExists(std::string_view name, std::string_view database_name);
 
 // The result may not exist. Fails with 42501 if the role may not use the named schema.
 Result<Relation> LookUpRelation(const Catalog& catalog, const AccessContext& access,

@@ -19,6 +19,15 @@ namespace {
 
 constexpr size_t kDefinitionOverhead = 32;  // Its ID, version and size in a CatalogDelta.
 
+// No encoded CatalogObject starts with it. A varint of the database's ID follows.
+constexpr char kDatabaseTagByte = 0x7f;
+
+bool IsInAllDatabases(std::string_view bytes) {
+  static const size_t kIndexes[] = {CatalogObject(RoleDefinition()).index(),
+                                    CatalogObject(DatabaseDefinition()).index()};
+  return std::ranges::count(kIndexes, Decoder(bytes).Read<size_t>()) > 0;
+}
+
 std::string EncodeBuiltInSchema(ObjectId id, std::string name) {
   return Encode(
       CatalogObject(SchemaDefinition{{.id = id,
@@ -42,6 +51,7 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
   } else if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     if (sequence->owning_table_id != 0) ids.push_back(sequence->owning_table_id);
   } else if (const auto* table = std::get_if<TableDefinition>(&object)) {
+    for (const auto& dependency : table->query.dependencies) ids.push_back(dependency.object_id);
     for (const PolicyDefinition& policy : table->policies) {
       for (const ExpressionPtr& expression : {policy.condition, policy.check})
         std::ranges::copy(ListCalledRoutines(expression), std::back_inserter(ids));
@@ -54,6 +64,8 @@ std::vector<ObjectId> ListReferencedIds(const CatalogObject& object) {
       std::ranges::copy(ListNamedRelations(column.default_value), std::back_inserter(ids));
       std::ranges::copy(ListCalledRoutines(column.default_value), std::back_inserter(ids));
     }
+  } else if (const auto* database = std::get_if<DatabaseDefinition>(&object)) {
+    if (database->id != kDatabaseId) ids.push_back(kDatabaseId);  // For ListDatabases().
   } else if (const auto* routine = std::get_if<RoutineDefinition>(&object)) {
     return routine->event_triggers.empty() ? routine->dependency_ids
                                            : std::vector{kEventTriggerTypeId};
@@ -72,6 +84,32 @@ void PrepareTextView(ViewDefinition& view) {
 
 }  // namespace
 
+std::string AddDatabaseTag(ObjectId database_id, std::string_view bytes) {
+  if (database_id == kDatabaseId || bytes.starts_with(kDatabaseTagByte) || IsInAllDatabases(bytes))
+    return std::string(bytes);
+  return (kDatabaseTagByte + Encode(database_id)).append(bytes);
+}
+
+ObjectId RemoveDatabaseTag(std::string_view& bytes) {
+  if (!bytes.starts_with(kDatabaseTagByte)) return kDatabaseId;
+  Decoder decoder(bytes.substr(1));
+  const auto database_id = decoder.Read<ObjectId>();
+  bytes = decoder.GetRemainingBytes();
+  return database_id;
+}
+
+std::vector<const OwnedObject*> ListOwnedObjects(const Catalog& catalog) {
+  std::vector<const OwnedObject*> objects;
+  std::ranges::copy(catalog.List<SchemaDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<TableDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<ViewDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<SequenceDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<UserTypeDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.List<RoutineDefinition>(), std::back_inserter(objects));
+  std::ranges::copy(catalog.ListPublications(), std::back_inserter(objects));
+  return objects;
+}
+
 ObjectId Relation::GetId() const { return index != nullptr ? index->id : GetOwnedObject().id; }
 
 const std::string& Relation::GetName() const {
@@ -80,6 +118,7 @@ const std::string& Relation::GetName() const {
 
 const char* Relation::GetKindName() const {
   if (index != nullptr) return "index";
+  if (IsMaterializedView()) return "materialized view";
   if (sequence != nullptr) return "sequence";
   const bool is_system_view = virtual_table != nullptr && !virtual_table->query_text.empty();
   return view != nullptr || is_system_view ? "view" : "table";
@@ -109,9 +148,10 @@ std::optional<ColumnPosition> Relation::FindColumn(std::string_view name) const 
 }
 
 Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image,
-                                                       const Catalog* previous) {
+                                                       const Catalog* previous, ObjectId database_id) {
   RegisterCatalogFunctions();  // Stored expressions refer to them.
   auto catalog = std::make_shared<Catalog>(previous == nullptr ? Catalog() : *previous);
+  if (previous == nullptr) catalog->database_id_ = database_id;
   const auto& built_in_definitions = GetBuiltInDefinitions();
   PersistentSet<ObjectId> changed_ids;
   for (const ObjectId id : image.definitions.ListDifferences(catalog->image_.definitions)) {
@@ -141,7 +181,8 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
 
 Status Catalog::Apply(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) RemoveEntry(id);
-  for (const auto& [id, bytes] : change.definitions) {
+  for (auto [id, bytes] : change.definitions) {
+    if (bytes) bytes = AddDatabaseTag(database_id_, *bytes);
     changed_definitions_.Set(id, std::make_shared<std::optional<std::string>>(bytes));
     if (bytes) RETURN_IF_ERROR(AddEntry(id, *bytes));
   }
@@ -265,11 +306,18 @@ std::vector<const TableDefinition*> Catalog::ListTablesWithBuilds() const {
 }
 
 Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
-  ASSIGN_OR_RETURN(CatalogObject object, snapshard::Decode<CatalogObject>(bytes));
+  CatalogObject object;
+  if (RemoveDatabaseTag(bytes) == database_id_ || IsInAllDatabases(bytes)) {
+    ASSIGN_OR_RETURN(object, snapshard::Decode<CatalogObject>(bytes));
+  } else if (id == kSystemSchemaId || id == kInformationSchemaId) {
+    object = *snapshard::Decode<CatalogObject>(GetBuiltInDefinitions().at(id));
+  }
   if (auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     sequence->committed_version = image_.GetDefinitionVersion(id);
     if (const auto* committed = image_.definitions.Find(id); committed && sequence->is_cyclic) {
-      ASSIGN_OR_RETURN(const auto decoded, snapshard::Decode<CatalogObject>((*committed)->bytes));
+      std::string_view old_bytes = (*committed)->bytes;
+      RemoveDatabaseTag(old_bytes);
+      ASSIGN_OR_RETURN(const auto decoded, snapshard::Decode<CatalogObject>(old_bytes));
       const auto& old = std::get<SequenceDefinition>(decoded);
       sequence->has_uncommitted_cycle =
           old.counter_id == sequence->counter_id &&

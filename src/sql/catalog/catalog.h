@@ -30,6 +30,16 @@ using CatalogObject =
                  SequenceDefinition, RoleDefinition, UserTypeDefinition, DatabaseDefinition,
                  RoutineDefinition, PublicationDefinition>;
 
+inline ObjectId GetPublicSchemaId(ObjectId database_id) {
+  return database_id == kDatabaseId ? kPublicSchemaId : database_id + 1;
+}
+
+// The stored definition of an object in a created database starts with a tag that names it. Other
+// databases see that object as a std::monostate. Roles and databases belong to all databases.
+std::string AddDatabaseTag(ObjectId database_id, std::string_view bytes);
+// Returns the database of the removed tag, or kDatabaseId if there is none.
+ObjectId RemoveDatabaseTag(std::string_view& bytes);
+
 // A system table or view; see virtual_table.h.
 struct VirtualTable;
 
@@ -43,10 +53,12 @@ struct Relation {
 
   bool Exists() const { return table || view || sequence || virtual_table; }
   bool IsTable() const { return table != nullptr && index == nullptr; }
+  bool IsMaterializedView() const { return IsTable() && table->IsMaterializedView(); }
+  bool IsWritableTable() const { return IsTable() && !table->IsMaterializedView(); }
   // These require Exists().
   ObjectId GetId() const;
   const std::string& GetName() const;
-  const char* GetKindName() const;  // "table", "index", "view" or "sequence".
+  const char* GetKindName() const;  // "table", "index", "view" and so on.
   // The object that has the schema, the owner and the grants: for an index, its table.
   const OwnedObject& GetOwnedObject() const;
   // Returns null unless this is a user's table or view that has a column at `position`.
@@ -73,14 +85,20 @@ void VisitConstraints(Table& table, Visitor visit) {
   });
 }
 
-// The decoded catalog of one snapshot, possibly with a transaction's uncommitted DDL. A shared
+// The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted DDL. A shared
 // Catalog is immutable. A copy takes constant time.
 // Returned pointers live as long as the Catalog, and are null if there is no such object.
 class Catalog {
  public:
-  // Decodes only what differs from `previous`, which may be null, older or newer.
+  // Decodes only what differs from `previous`, which may be null, older or newer. The result has
+  // its database, or else `database_id`.
   static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
-                                                       const Catalog* previous = nullptr);
+                                                       const Catalog* previous = nullptr, ObjectId database_id = kDatabaseId);
+  // Returns the committed catalog of another database. It decodes all of its definitions.
+  Result<std::shared_ptr<const Catalog>> DecodeDatabase(ObjectId database_id) const {
+    return Decode(image_, nullptr, database_id);
+  }
+  ObjectId GetDatabaseId() const { return database_id_; }
 
   // Applies `change`, and adds it to the uncommitted change. For DDL, on a private copy: it
   // invalidates the pointers to the changed objects. The time depends only on the size of `change`.
@@ -160,6 +178,7 @@ class Catalog {
   void UpdateIndexes(ObjectId id, const Entry& entry, bool is_added);
 
   CatalogImage image_;
+  ObjectId database_id_ = kDatabaseId;
   // The uncommitted change.
   PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
   PersistentSet<StorageId> dropped_storage_ids_;
@@ -180,5 +199,7 @@ class Catalog {
   PersistentSet<ObjectId> rebuild_index_ids_;
   PersistentSet<ObjectId> unresolved_view_ids_;
 };
+
+std::vector<const OwnedObject*> ListOwnedObjects(const Catalog& catalog);
 
 }  // namespace snapshard::sql

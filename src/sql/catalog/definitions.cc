@@ -51,4 +51,11 @@ TableDefinition UserTypeDefinition::MakeValueTable() const {
   return table;
 }
 
+ViewDefinition TableDefinition::MakeView() const {
+  ViewDefinition view{OwnedObject(*this), {}, query};
+  for (const ColumnDefinition& column : columns)
+    view.columns.push_back({column.name, column.type, column.domain_id, column.collation});
+  return view;
+}
+
 }  // namespace snapshard::sql

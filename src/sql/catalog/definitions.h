@@ -332,6 +332,28 @@ struct PublicationDefinition : OwnedObject {
 // The values of pg_class.relreplident.
 enum class ReplicaIdentity : uint8_t { kDefault = 'd', kFull = 'f', kIndex = 'i', kNothing = 'n' };
 
+// A relation or a user type that a StoredQuery names.
+struct QueryDependency {
+  ObjectId object_id = 0;
+  std::set<ColumnPosition> used_columns;  // A whole-row reference uses none.
+
+  SNAPSHARD_FIELDS(object_id, used_columns)
+};
+
+// A query whose meaning depends on no name and on no session. See binder/query_resolution.h.
+struct StoredQuery {
+  // An encoded ast::Query. Each use decodes it, since the tree takes many times more memory.
+  std::string tree;
+  std::vector<QueryDependency> dependencies;
+  std::set<ObjectId> grouped_table_ids;  // Its GROUP BY may rely on their primary keys.
+  // A literal of regclass or a similar type denotes no object yet, so each use looks it up.
+  bool has_unresolved_literal = false;
+
+  SNAPSHARD_FIELDS(tree, dependencies, grouped_table_ids, has_unresolved_literal)
+};
+
+struct ViewDefinition;
+
 struct TableDefinition : OwnedObject {
   StorageId storage_id = 0;
   std::vector<ColumnDefinition> columns;
@@ -359,6 +381,8 @@ struct TableDefinition : OwnedObject {
   std::vector<PolicyDefinition> policies;
   // The number of dropped columns when the storage was created. Its rows have no value of those.
   uint32_t erased_column_count = 0;
+  StoredQuery query;  // Empty unless the table is a materialized view.
+  bool is_populated = true;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   ObjectId identity_index_id = 0;  // For ReplicaIdentity::kIndex.
   uint8_t published_actions = 0;   // Derived from all publications.
@@ -371,6 +395,9 @@ struct TableDefinition : OwnedObject {
 
   bool IsReplicated() const { return !distribution_column.has_value(); }
   bool IsPartitioned() const { return partition_column.has_value(); }
+  bool IsMaterializedView() const { return !query.tree.empty(); }
+  // Returns a view with the ID, the columns and the query of this materialized view.
+  ViewDefinition MakeView() const;
   uint32_t CountDroppedColumns() const {
     return std::ranges::count_if(columns, &ColumnDefinition::is_dropped);
   }
@@ -389,7 +416,7 @@ struct TableDefinition : OwnedObject {
   SNAPSHARD_ADDED_FIELDS(domain_checks, triggers, partition_column, is_list_partitioned, partitions,
                          parent_id, bound, partition_condition, has_row_security,
                          forces_row_security, policies, replica_identity, identity_index_id,
-                         published_actions, truncation_id, erased_column_count)
+                         published_actions, truncation_id, erased_column_count, query, is_populated)
 };
 
 struct NamedColumn {
@@ -401,26 +428,6 @@ struct NamedColumn {
 
   SNAPSHARD_FIELDS(name, type)
   SNAPSHARD_ADDED_FIELDS(domain_id, collation)
-};
-
-// A relation or a user type that a StoredQuery names.
-struct QueryDependency {
-  ObjectId object_id = 0;
-  std::set<ColumnPosition> used_columns;  // A whole-row reference uses none.
-
-  SNAPSHARD_FIELDS(object_id, used_columns)
-};
-
-// A query whose meaning depends on no name and on no session. See binder/query_resolution.h.
-struct StoredQuery {
-  // An encoded ast::Query. Each use decodes it, since the tree takes many times more memory.
-  std::string tree;
-  std::vector<QueryDependency> dependencies;
-  std::set<ObjectId> grouped_table_ids;  // Its GROUP BY may rely on their primary keys.
-  // A literal of regclass or a similar type denotes no object yet, so each use looks it up.
-  bool has_unresolved_literal = false;
-
-  SNAPSHARD_FIELDS(tree, dependencies, grouped_table_ids, has_unresolved_literal)
 };
 
 // What a name in ViewDefinition::query_text meant when the view was created.
@@ -510,9 +517,10 @@ struct RoleDefinition {
   std::string password_verifier;
   std::vector<std::string> parent_roles;  // It inherits their privileges.
   bool can_replicate = false;
+  bool can_create_databases = false;
 
   SNAPSHARD_FIELDS(id, name, is_superuser, can_login, password_verifier, parent_roles)
-  SNAPSHARD_ADDED_FIELDS(can_replicate)
+  SNAPSHARD_ADDED_FIELDS(can_replicate, can_create_databases)
 };
 
 }  // namespace snapshard::sql

@@ -34,7 +34,9 @@ SnapshotVersion FindEquivalentVersion(const SequenceDefinition& sequence,
   const auto stored = image.definitions.FindOrDefault(sequence.id);
   if (stored == nullptr || stored->version == sequence.committed_version)
     return sequence.committed_version;
-  Result<CatalogObject> object = Decode<CatalogObject>(stored->bytes);
+  std::string_view bytes = stored->bytes;
+  RemoveDatabaseTag(bytes);
+  Result<CatalogObject> object = Decode<CatalogObject>(bytes);
   if (!object.IsOk()) return sequence.committed_version;
   auto& newest = std::get<SequenceDefinition>(*object);
   newest.owner = sequence.owner;

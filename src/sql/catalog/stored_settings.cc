@@ -9,10 +9,37 @@
 
 namespace snapshard::sql {
 
-const DatabaseDefinition& GetDatabase(const Catalog& catalog) {
+const DatabaseDefinition& GetDatabase(const Catalog& catalog, ObjectId id) {
   static const DatabaseDefinition kEmpty;
-  const auto* database = catalog.Find<DatabaseDefinition>(kDatabaseId);
+  const auto* database = catalog.Find<DatabaseDefinition>(id);
   return database != nullptr ? *database : kEmpty;
+}
+
+std::vector<const DatabaseDefinition*> ListDatabases(const Catalog& catalog) {
+  auto databases = catalog.ListDependents<DatabaseDefinition>(kDatabaseId);
+  databases.insert(databases.begin(), &GetDatabase(catalog));
+  return databases;
+}
+
+Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::string_view name,
+                                                  std::string_view configured_name) {
+  for (const DatabaseDefinition* database : ListDatabases(catalog)) {
+    if (name == (database->id == kDatabaseId ? configured_name : database->name)) return database;
+  }
+  return Error{.code = sql_state::kInvalidCatalogName,
+               .message = fmt::format(R"(database "{}" does not exist)", name),
+               .hint = fmt::format(R"(The cluster's database_name is "{}".)", configured_name)};
+}
+
+std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id, ObjectId role_id) {
+  std::vector<StoredSetting> settings;
+  for (const ObjectId id : {DatabaseDefinition::kAllRoles, role_id}) {
+    for (const SettingsByRole* scope : {&GetDatabase(catalog).settings, &GetDatabase(catalog, database_id).local_settings}) {
+      if (const auto entry = scope->find(id); entry != scope->end())
+        std::ranges::copy(entry->second, std::back_inserter(settings));
+    }
+  }
+  return settings;
 }
 
 Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items) {
@@ -30,7 +57,11 @@ Result<std::string> JoinVariableItems(std::string_view name, std::span<const std
 
 std::vector<std::string> DumpStoredSettings(const Catalog& catalog) {
   std::vector<std::string> statements;
-  for (const auto& [role_id, settings] : GetDatabase(catalog).settings) {
+  // The target of a restore has one database, under any name.
+  SettingsByRole all_settings = GetDatabase(catalog).settings;
+  for (const auto& [role_id, settings] : GetDatabase(catalog, catalog.GetDatabaseId()).local_settings)
+    std::ranges::copy(settings, std::back_inserter(all_settings[role_id]));
+  for (const auto& [role_id, settings] : all_settings) {
     std::string role_name = role_id == kAdministratorId ? "CURRENT_USER" : "ALL";
     if (const auto* role = catalog.Find<RoleDefinition>(role_id))
       role_name = QuoteIdentifier(role->name);

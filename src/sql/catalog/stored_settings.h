@@ -28,17 +28,33 @@ struct StoredSetting {
   SNAPSHARD_FIELDS(name, text, items)
 };
 
-// The catalog object kDatabaseId. The settings are not part of a RoleDefinition, because the
-// administrator has none, and because a change of a role aborts its writers.
+using SettingsByRole = std::map<ObjectId, std::vector<StoredSetting>>;  // No value is empty.
+
+// The configured database is the object kDatabaseId, and has no name or owner here. The settings
+// are not part of a RoleDefinition, because the administrator has none, and because a change of a
+// role aborts its writers.
 struct DatabaseDefinition {
   static constexpr ObjectId kAllRoles = 0;
 
-  std::map<ObjectId, std::vector<StoredSetting>> settings;  // By role ID. None is empty.
+  SettingsByRole settings;        // Only in kDatabaseId. They apply to all databases.
+  SettingsByRole local_settings;  // They apply to this one.
+  ObjectId id = kDatabaseId;
+  std::string name;
+  std::string owner;
 
   SNAPSHARD_FIELDS(settings)
+  SNAPSHARD_ADDED_FIELDS(local_settings, id, name, owner)
 };
 
-const DatabaseDefinition& GetDatabase(const Catalog& catalog);
+// Requires: the database exists.
+const DatabaseDefinition& GetDatabase(const Catalog& catalog, ObjectId id = kDatabaseId);
+// The configured one is first.
+std::vector<const DatabaseDefinition*> ListDatabases(const Catalog& catalog);
+// Fails with 3D000. `configured_name` is that of kDatabaseId.
+Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::string_view name,
+                                                  std::string_view configured_name);
+// Those of a new session. A later one overrides an earlier one.
+std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id, ObjectId role_id);
 // Converts the comma-separated items of a SET statement into the variable's text.
 Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items);
 // Returns the statements that store the settings again.

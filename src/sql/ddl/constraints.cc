@@ -223,7 +223,9 @@ Result<IndexKey> DdlEditor::BindIndexKey(const TableDefinition& table,
 }
 
 Status DdlEditor::Apply(const ast::CreateIndex& statement) {
-  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, ast::ObjectKind::kTable));
+  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.table, std::nullopt));
+  if (!relation.IsTable())
+    return MakeError(sql_state::kWrongObjectType, R"("{}" is not a table)", relation.GetName());
   TableDefinition table = *relation.table;
   RETURN_IF_ERROR(CheckPrivilege(*catalog_, options_.access,
                                  *catalog_->Find<SchemaDefinition>(table.schema_id),
@@ -518,7 +520,7 @@ Status DdlEditor::AddForeignKey(TableDefinition& table, const ast::Constraint& c
   static constexpr std::string_view kDescription = "referenced in foreign key constraint ";
   ASSIGN_OR_RETURN(const Relation relation,
                    ResolveRelation(*catalog_, options_.access, constraint.referenced_table));
-  if (!relation.IsTable()) {
+  if (!relation.IsWritableTable()) {
     return MakeError(sql_state::kWrongObjectType, "referenced relation \"{}\" is not a table",
                      relation.GetName());
   }

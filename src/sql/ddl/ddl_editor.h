@@ -246,6 +246,18 @@ class DdlEditor {
 
   // views.cc
   Status Apply(const ast::CreateView& statement);
+  // Also applies the statement's column names.
+  Result<BoundView> BindNewView(const ast::CreateView& statement) const;
+
+  // materialized_views.cc
+  Status Apply(const ast::CreateMaterializedView& statement);
+  Status Apply(const ast::RefreshMaterializedView& statement);
+  Status FillMaterializedView(const TableDefinition& table);
+
+  // databases.cc
+  Status Apply(const ast::CreateDatabase& statement);
+  Status Apply(const ast::DropDatabase& statement);
+  Status CheckDatabaseOwner(ObjectId database_id, std::string_view action) const;
 
   // objects.cc
   Status Apply(const ast::CreateSchema& statement);

@@ -34,7 +34,7 @@ Status DdlEditor::CheckNewSchemaName(const std::string& name) const {
 }
 
 Status DdlEditor::Apply(const ast::CreateSchema& statement) {
-  RETURN_IF_ERROR(CheckSuperuser("create schema"));
+  RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "create schema"));
   ASSIGN_OR_RETURN(const std::string owner, ResolveOwner(statement.owner));
   const std::string& name = statement.name.empty() ? owner : statement.name;
   if (const Status status = CheckNewSchemaName(name); !status.IsOk()) {
@@ -52,7 +52,7 @@ Status DdlEditor::Apply(const ast::SetSchemaOwner& statement) {
   RETURN_IF_ERROR(CheckOwner(schema, "schema"));
   RETURN_IF_ERROR(ChangeOwner(schema, statement.owner));
   if (schema.owner == old_schema->owner) return {};
-  RETURN_IF_ERROR(CheckSuperuser("change the owner of a schema"));
+  RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "change the owner of a schema"));
   Store(schema.id, schema);
   return {};
 }
@@ -64,7 +64,7 @@ Status DdlEditor::Apply(const ast::Rename& statement) {
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(object.relation.name));
     RETURN_IF_ERROR(CheckOwner(*schema, "schema"));
     // The new name could be in another role's search path.
-    RETURN_IF_ERROR(CheckSuperuser("rename schema"));
+    RETURN_IF_ERROR(CheckDatabaseOwner(catalog_->GetDatabaseId(), "rename schema"));
     RETURN_IF_ERROR(CheckNewSchemaName(statement.new_name));
     SchemaDefinition renamed = *schema;
     renamed.name = statement.new_name;

@@ -125,7 +125,7 @@ Status DdlEditor::ChangeMembers(const ast::PublicationCommand& statement,
   std::map<ObjectId, std::string> descriptions;
   for (const ast::QualifiedName& name : statement.tables) {
     ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, name));
-    if (!relation.IsTable()) {
+    if (!relation.IsWritableTable()) {
       return MakeError(sql_state::kInvalidParameterValue,
                        R"(cannot add relation "{}" to publication)", name.name);
     }

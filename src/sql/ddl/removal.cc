@@ -255,6 +255,9 @@ std::vector<ObjectId> DdlEditor::ListDependentViews(ObjectId relation_id,
   for (const ViewDefinition* view : catalog_->ListDependents<ViewDefinition>(relation_id)) {
     if (std::ranges::any_of(view->query.dependencies, is_use)) ids.push_back(view->id);
   }
+  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(relation_id)) {
+    if (std::ranges::any_of(table->query.dependencies, is_use)) ids.push_back(table->id);
+  }
   return ids;
 }
 
@@ -330,7 +333,7 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
   if (index->constraint == IndexConstraint::kPrimaryKey) {
     for (const ObjectId view_id : ListDependentViews(table_id)) {
       const Relation view = catalog_->FindRelation(view_id);
-      if (view.Exists() && HasUngroupedColumn(*view.view, GetBindContext()))
+      if (view.Exists() && HasUngroupedColumn(view.IsTable() ? view.table->MakeView() : *view.view, GetBindContext()))
         RemoveDependent(view_id);
     }
   }

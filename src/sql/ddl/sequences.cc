@@ -103,7 +103,7 @@ Status DdlEditor::SetSequenceOwner(SequenceDefinition& sequence, const ast::Name
   ASSIGN_OR_RETURN(const Relation relation,
                    ResolveRelation(*catalog_, options_.access,
                                    {names.size() == 3 ? names[0] : "", names[names.size() - 2]}));
-  if (!relation.IsTable()) {
+  if (!relation.IsWritableTable()) {
     return MakeError(sql_state::kWrongObjectType, "sequence cannot be owned by relation \"{}\"",
                      relation.GetName());
   }

@@ -41,8 +41,10 @@ Status ChangeSettings(const ast::SetVariable& change, bool is_superuser,
 }  // namespace
 
 Status DdlEditor::Apply(const ast::AlterSetting& statement) {
-  if (!statement.database.empty())
-    RETURN_IF_ERROR(CheckDatabaseExists(statement.database, options_.access.database_name));
+  const DatabaseDefinition* target = &GetDatabase(*catalog_);
+  if (!statement.database.empty()) {
+    ASSIGN_OR_RETURN(target, ResolveDatabase(*catalog_, statement.database, options_.access.configured_database_name));
+  }
   ObjectId role_id = DatabaseDefinition::kAllRoles;
   if (statement.role) {
     ASSIGN_OR_RETURN(const std::string name, ResolveRole(*statement.role));
@@ -50,14 +52,15 @@ Status DdlEditor::Apply(const ast::AlterSetting& statement) {
     const RoleDefinition* role = catalog_->FindRole(name);
     role_id = role != nullptr && name != options_.administrator_name ? role->id : kAdministratorId;
   } else {
-    RETURN_IF_ERROR(CheckSuperuser("alter settings globally"));
+    RETURN_IF_ERROR(CheckDatabaseOwner(target->id, "alter settings globally"));
   }
-  DatabaseDefinition database = GetDatabase(*catalog_);
-  std::vector<StoredSetting>& settings = database.settings[role_id];
+  DatabaseDefinition database = *target;
+  SettingsByRole& scope = statement.database.empty() ? database.settings : database.local_settings;
+  std::vector<StoredSetting>& settings = scope[role_id];
   RETURN_IF_ERROR(
       ChangeSettings(statement.change, IsSuperuser(*catalog_, options_.access), settings));
-  if (settings.empty()) database.settings.erase(role_id);
-  Store(kDatabaseId, database);
+  if (settings.empty()) scope.erase(role_id);
+  Store(database.id, database);
   return {};
 }
 

@@ -284,7 +284,7 @@ Status DdlEditor::Apply(const ast::Truncate& statement) {
   std::vector<ObjectId> ids;
   for (const ast::QualifiedName& name : statement.tables) {
     ASSIGN_OR_RETURN(const Relation relation, ResolveRelation(*catalog_, options_.access, name));
-    if (!relation.IsTable()) {
+    if (!relation.IsWritableTable()) {
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", name.name);
     }
     RETURN_IF_ERROR(CheckIncludesPartitions(name, relation));

@@ -72,7 +72,7 @@ Error MakeMissingTriggerError(const TableDefinition& table, std::string_view nam
 Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    ResolveRelation(*catalog_, options_.access, statement.table));
-  if (!relation.IsTable())
+  if (!relation.IsWritableTable())
     return MakeError(
         relation.view != nullptr ? sql_state::kFeatureNotSupported : sql_state::kWrongObjectType,
         R"(a trigger on {} "{}" is not supported)", relation.GetKindName(), relation.GetName());

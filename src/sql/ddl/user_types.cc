@@ -210,6 +210,9 @@ void DdlEditor::RemoveType(ObjectId id) {
     }
   }
   for (const auto* view : catalog_->ListDependents<ViewDefinition>(id)) RemoveDependent(view->id);
+  for (const auto* table : catalog_->ListDependents<TableDefinition>(id)) {
+    if (table->IsMaterializedView()) RemoveDependent(table->id);
+  }
   for (const auto* table : catalog_->ListDependents<TableDefinition>(id))
     RemoveTypeUses(table->id, id);
   RemoveDependentRoutines(id);

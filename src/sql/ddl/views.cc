@@ -67,7 +67,7 @@ Task<Status> ApplyViewResolution(CatalogPointer& catalog) {
 
 }  // namespace
 
-Status DdlEditor::Apply(const ast::CreateView& statement) {
+Result<BoundView> DdlEditor::BindNewView(const ast::CreateView& statement) const {
   ASSIGN_OR_RETURN(BoundView bound, BindView(statement, GetBindContext()));
   if (statement.column_names.size() > bound.columns.size()) {
     return MakeError(sql_state::kSyntaxError,
@@ -80,6 +80,11 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
     if (names.insert(name).second) continue;
     return MakeError(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
+  return bound;
+}
+
+Status DdlEditor::Apply(const ast::CreateView& statement) {
+  ASSIGN_OR_RETURN(BoundView bound, BindNewView(statement));
   ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveCreationSchema(statement.name));
   std::optional<OwnedObject> header;
   bool may_change_collation = false;

@@ -38,6 +38,7 @@ class SchemaDumper {
           "CREATE ROLE {}{}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
           role->can_replicate ? " REPLICATION" : "",
           role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
+      if (role->can_create_databases) before_.push_back(fmt::format("ALTER ROLE {} CREATEDB", name));
       for (const std::string& parent : role->parent_roles) {
         after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
       }
@@ -45,7 +46,7 @@ class SchemaDumper {
   }
 
   void AddSchemas() {
-    const auto* public_schema = catalog_.Find<SchemaDefinition>(kPublicSchemaId);
+    const auto* public_schema = catalog_.Find<SchemaDefinition>(GetPublicSchemaId(catalog_.GetDatabaseId()));
     const bool has_public_schema = public_schema != nullptr && public_schema->name == "public";
     if (!has_public_schema) before_.emplace_back("DROP SCHEMA public");
     for (const SchemaDefinition* schema : catalog_.List<SchemaDefinition>()) {
@@ -88,6 +89,7 @@ class SchemaDumper {
     }
     std::vector<std::string> expressions;
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) {
+      if (table->IsMaterializedView()) continue;
       for (const ObjectId id : ListUsedTypeIds(*table)) AddDependency(id);
       violation_queries_.merge(
           DumpTable(catalog_, *table,
@@ -95,6 +97,7 @@ class SchemaDumper {
       AddAttributes("TABLE", FormatName(*table), *table);
     }
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
+    for (const TableDefinition* table : catalog_.List<TableDefinition>()) AddDependency(table->id);
     for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>())
       AddRoutine(*routine);
     std::ranges::move(expressions, std::back_inserter(before_));
@@ -189,6 +192,7 @@ class SchemaDumper {
 
   // Views and routines can depend on later ones of either kind.
   void AddDependency(ObjectId id) {
+    if (catalog_.FindRelation(id).IsMaterializedView()) AddView(catalog_.GetTable(id)->MakeView());
     if (const auto* view = catalog_.Find<ViewDefinition>(id)) AddView(*view);
     if (const auto* routine = catalog_.Find<RoutineDefinition>(id)) AddRoutine(*routine);
   }
@@ -216,10 +220,17 @@ class SchemaDumper {
     std::vector<std::string> names;
     names.reserve(view.columns.size());
     for (const NamedColumn& column : view.columns) names.push_back(QuoteIdentifier(column.name));
-    before_.push_back(fmt::format("CREATE VIEW {}{}{} AS {}", FormatName(view),
-                                  FormatColumnList(names),
-                                  view.is_security_barrier ? " WITH (security_barrier)" : "",
-                                  FormatViewQuery(catalog_, {.search_path = {}}, view)));
+    const std::string target = FormatName(view) + FormatColumnList(names);
+    const std::string query = FormatViewQuery(catalog_, {.search_path = {}}, view);
+    if (const auto table = catalog_.GetTable(view.id)) {
+      const size_t creation_index = before_.size();  // Of CREATE TABLE, which the indexes follow.
+      DumpTable(catalog_, *table, {.creation = before_, .expressions = after_, .after_data = after_});
+      before_[creation_index] = fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", target,
+                                            table->is_populated ? " WITH (restored)" : "", query);
+      return AddAttributes("MATERIALIZED VIEW", FormatName(view), view);
+    }
+    before_.push_back(fmt::format("CREATE VIEW {}{} AS {}", target,
+                                  view.is_security_barrier ? " WITH (security_barrier)" : "", query));
     AddAttributes("VIEW", FormatName(view), view);
   }
 
@@ -239,7 +250,7 @@ class SchemaDumper {
       if (privileges == 0) continue;
       const std::string clause =
           fmt::format("{} ON {} {}", FormatBitNames(privileges, kPrivilegeNames),
-                      kind == "VIEW" ? "TABLE" : kind, name);
+                      kind.ends_with("VIEW") ? "TABLE" : kind, name);
       after_.push_back(role == kRevokedFromOwner
                            ? fmt::format("REVOKE {} FROM {}", clause, FormatGrantee(object.owner))
                            : fmt::format("GRANT {} TO {}", clause, FormatGrantee(role)));

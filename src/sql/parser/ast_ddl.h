@@ -21,12 +21,13 @@ enum class ObjectKind : uint8_t {
   kColumn,
   kConstraint,
   kType,
-  kDomain
+  kDomain,
+  kMaterializedView
 };
 
 inline const char* GetKindName(ObjectKind kind) {
   static constexpr const char* kNames[] = {"table",  "view",       "index", "sequence", "schema",
-                                           "column", "constraint", "type",  "domain"};
+                                           "column", "constraint", "type",  "domain", "materialized view"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -156,6 +157,29 @@ struct CreateView {
   bool has_legacy_nullif = false;  // WITH (legacy_nullif), which implies the former.
 };
 
+struct CreateMaterializedView {
+  CreateView view;
+  bool has_if_not_exists = false;
+  bool is_without_data = false;
+  bool is_restored = false;  // WITH (restored): it counts as populated, and COPY supplies its rows.
+};
+
+struct RefreshMaterializedView {
+  QualifiedName name;
+  bool is_without_data = false;
+};
+
+struct CreateDatabase {
+  std::string name;
+  std::string owner;  // Empty for the current role.
+};
+
+struct DropDatabase {
+  std::string name;
+  bool has_if_exists = false;
+  bool terminates_sessions = false;  // WITH (FORCE).
+};
+
 struct CreateSchema {
   std::string name;
   std::string owner;  // Empty for the current role.
@@ -268,6 +292,7 @@ struct DefineRole {
   std::optional<bool> is_superuser;
   std::optional<bool> can_login;
   std::optional<bool> can_replicate;
+  std::optional<bool> can_create_databases;
   std::optional<std::string> password;  // Empty removes the password.
   NameList parent_roles;                // IN ROLE.
 };
@@ -405,7 +430,7 @@ struct DoBlock {
 };
 
 struct Ddl {
-  std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
+  std::variant<CreateMaterializedView, RefreshMaterializedView, CreateDatabase, DropDatabase, CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,

@@ -18,8 +18,19 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return ConvertCreateTable(CastNode<CreateStmt>(node));
     case T_CreateTableAsStmt: {
       const auto& raw = CastNode<CreateTableAsStmt>(node);
-      RefuseIf(raw.objtype == OBJECT_MATVIEW, "CREATE MATERIALIZED VIEW");
+      if (raw.objtype == OBJECT_MATVIEW) return ConvertCreateMaterializedView(raw);
       return ConvertCreateTableAs(*raw.into, raw.query, raw.if_not_exists);
+    }
+    case T_RefreshMatViewStmt: {
+      const auto& raw = CastNode<RefreshMatViewStmt>(node);  // No query waits for any refresh.
+      return {ast::RefreshMaterializedView{ConvertRelationName(*raw.relation), raw.skipData},
+              "REFRESH MATERIALIZED VIEW"};
+    }
+    case T_CreatedbStmt:
+      return ConvertCreateDatabase(CastNode<CreatedbStmt>(node));
+    case T_DropdbStmt: {
+      const auto& raw = CastNode<DropdbStmt>(node);
+      return {ast::DropDatabase{raw.dbname, raw.missing_ok, raw.options != nullptr}, "DROP DATABASE"};
     }
     case T_IndexStmt:
       return ConvertCreateIndex(CastNode<IndexStmt>(node));
@@ -190,6 +201,37 @@ std::optional<ast::Ddl> TreeConverter::ConvertConditionalDdl(const std::string& 
   return std::nullopt;
 }
 
+ast::Ddl TreeConverter::ConvertCreateDatabase(const CreatedbStmt& node) {
+  // These values describe every database.
+  static const LazyRE2 kFixedOptions = {
+      R"((?i)encoding (utf-?8|unicode)|template template[01]|connection_limit -1|)"
+      R"((lc_collate|locale|lc_ctype) C\.utf-?8|lc_collate (C|POSIX)|locale_provider libc)"};
+  ast::CreateDatabase database{node.dbname};
+  for (const DefElem* option : GetElements<DefElem>(node.options)) {
+    if (option->arg == nullptr) continue;  // DEFAULT.
+    const std::string text = fmt::format("{} {}", option->defname, ConvertScalar(option->arg));
+    if (text.starts_with("owner ")) {
+      database.owner = ConvertScalar(option->arg);
+    } else {
+      RefuseIf(!RE2::FullMatch(text, *kFixedOptions), "CREATE DATABASE with " + text, option->location);
+    }
+  }
+  return {std::move(database), "CREATE DATABASE"};
+}
+
+ast::Ddl TreeConverter::ConvertCreateMaterializedView(const CreateTableAsStmt& node) {
+  const IntoClause& into = *node.into;
+  const auto options = GetElements<DefElem>(into.options);
+  const bool is_restored = options.size() == 1 && ToText(options[0]->defname) == "restored";
+  CheckStorageOptions(is_restored ? nullptr : into.options, into.tableSpaceName);
+  RefuseIf(into.accessMethod != nullptr, "a table access method");
+  return {ast::CreateMaterializedView{{.name = ConvertRelationName(*into.rel),
+                                       .column_names = ConvertNames(into.colNames),
+                                       .query = ConvertQuery(node.query)},
+                                      node.if_not_exists, into.skipData, is_restored},
+          "CREATE MATERIALIZED VIEW"};
+}
+
 ast::Ddl TreeConverter::ConvertCreateView(const ViewStmt& node) {
   RefuseIf(node.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
   bool has_legacy_nullif = false;
@@ -355,7 +397,7 @@ ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
 ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
-      {"createdb", "false"},
+      
       {"createrole", "false"},
       {"inherit", "true"},
       {"bypassrls", "false"},
@@ -368,6 +410,8 @@ ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::Defi
       role.password = value;
     } else if (name == "superuser") {
       role.is_superuser = value == "true";
+    } else if (name == "createdb") {
+      role.can_create_databases = value == "true";
     } else if (name == "canlogin") {
       role.can_login = value == "true";
     } else if (name == "isreplication") {
@@ -430,7 +474,7 @@ ast::ObjectKind TreeConverter::ConvertObjectKind(ObjectType type) {
   static constexpr std::pair<ObjectType, ast::ObjectKind> kKinds[] = {
       {OBJECT_TABLE, kTable},       {OBJECT_VIEW, kView},     {OBJECT_INDEX, kIndex},
       {OBJECT_SEQUENCE, kSequence}, {OBJECT_SCHEMA, kSchema}, {OBJECT_COLUMN, kColumn},
-      {OBJECT_TYPE, kType},         {OBJECT_DOMAIN, kDomain}, {OBJECT_TABCONSTRAINT, kConstraint}};
+      {OBJECT_TYPE, kType},         {OBJECT_DOMAIN, kDomain}, {OBJECT_TABCONSTRAINT, kConstraint}, {OBJECT_MATVIEW, kMaterializedView}};
   for (const auto& [raw_type, kind] : kKinds) {
     if (raw_type == type) return kind;
   }

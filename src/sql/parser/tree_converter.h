@@ -170,6 +170,8 @@ class TreeConverter {
   // convert_ddl.cc
   ast::Ddl ConvertDdl(const Node* node);
   static std::optional<ast::Ddl> ConvertConditionalDdl(const std::string& body);
+  ast::Ddl ConvertCreateDatabase(const CreatedbStmt& node);
+  ast::Ddl ConvertCreateMaterializedView(const CreateTableAsStmt& node);
   ast::Ddl ConvertCreateView(const ViewStmt& node);
   ast::Ddl ConvertAlterEnum(const AlterEnumStmt& node);
   ast::Ddl ConvertCreateDomain(const CreateDomainStmt& node);

@@ -31,9 +31,9 @@ std::string FormatPrivilegeLetters(PrivilegeMask privileges) {
   return letters;
 }
 
-Value FormatSettings(const Catalog& catalog, ObjectId role_id) {
-  const auto entry = GetDatabase(catalog).settings.find(role_id);
-  if (entry == GetDatabase(catalog).settings.end()) return {};
+Value FormatSettings(const SettingsByRole& settings, ObjectId role_id) {
+  const auto entry = settings.find(role_id);
+  if (entry == settings.end()) return {};
   Row items;
   for (const StoredSetting& setting : entry->second)
     items.push_back(Value::FromString(fmt::format("{}={}", setting.name, setting.text)));
@@ -105,7 +105,12 @@ void WriteCollations(RowWriter& writer) {
 }
 
 void WriteDatabases(RowWriter& writer) {
-  writer.AddRow({{"oid", kDatabaseId}, {"datname", writer.GetHost().GetDatabaseName()}});
+  const std::string& configured_name = writer.GetHost().GetAccessContext().configured_database_name;
+  for (const DatabaseDefinition* database : ListDatabases(writer.GetCatalog())) {
+    writer.AddRow({{"oid", database->id},
+                   {"datname", database->id == kDatabaseId ? configured_name : database->name},
+                   {"datdba", GetRoleId(writer.GetCatalog(), database->owner)}});
+  }
 }
 
 // pg_dump omits the grants that are listed here.
@@ -141,27 +146,28 @@ void WriteRoleMembers(RowWriter& writer) {
 }
 
 void WriteRoleSettings(RowWriter& writer) {
-  for (const auto& [role_id, settings] : GetDatabase(writer.GetCatalog()).settings) {
-    writer.AddRow({{"setdatabase", role_id == DatabaseDefinition::kAllRoles ? kDatabaseId : 0},
-                   {"setrole", role_id},
-                   {"setconfig", FormatSettings(writer.GetCatalog(), role_id)}});
-  }
+  const auto add_settings = [&](ObjectId database_id, const SettingsByRole& scope) {
+    for (const auto& [role_id, settings] : scope)
+      writer.AddRow({{"setdatabase", database_id}, {"setrole", role_id}, {"setconfig", FormatSettings(scope, role_id)}});
+  };
+  add_settings(0, GetDatabase(writer.GetCatalog()).settings);
+  for (const DatabaseDefinition* database : ListDatabases(writer.GetCatalog()))
+    add_settings(database->id, database->local_settings);
 }
 
 void WriteRoles(RowWriter& writer) {
-  const auto add_role = [&](ObjectId id, std::string_view name, bool is_superuser, bool can_login,
-                            bool can_replicate) {
-    writer.AddRow({{"oid", id},
-                   {"rolname", name},
-                   {"rolsuper", is_superuser},
-                   {"rolcanlogin", can_login},
-                   {"rolreplication", can_replicate},
-                   {"rolconfig", FormatSettings(writer.GetCatalog(), id)}});
+  const auto add_role = [&](const RoleDefinition& role) {
+    writer.AddRow({{"oid", role.id},
+                   {"rolname", role.name},
+                   {"rolsuper", role.is_superuser},
+                   {"rolcanlogin", role.can_login},
+                   {"rolreplication", role.can_replicate},
+                   {"rolcreatedb", role.can_create_databases},
+                   {"rolconfig", FormatSettings(GetDatabase(writer.GetCatalog()).settings, role.id)}});
   };
-  add_role(kAdministratorId, writer.GetHost().GetAdministratorName(), true, true, true);
-  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) {
-    add_role(role->id, role->name, role->is_superuser, role->can_login, role->can_replicate);
-  }
+  add_role({.id = kAdministratorId, .name = std::string(writer.GetHost().GetAdministratorName()),
+            .is_superuser = true, .can_login = true, .can_replicate = true, .can_create_databases = true});
+  for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) add_role(*role);
 }
 
 void WriteTablespaces(RowWriter& writer) {

@@ -5,6 +5,7 @@
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
+#include "sql/binder/stored_views.h"
 
 namespace snapshard::sql {
 namespace {
@@ -106,6 +107,7 @@ void WriteDependencies(RowWriter& writer) {
   for (const auto* table : catalog.List<TableDefinition>()) {
     AddSchemaAndTypes(writer, kClassTableId, *table);
     AddTableMembers(writer, *table);
+    if (table->IsMaterializedView()) AddViewReferences(writer, table->MakeView());
   }
   for (const auto& [id, table, position] : ListColumnDefaults(catalog)) {
     const ColumnDefinition& column = table->columns[position];
@@ -136,6 +138,23 @@ void WriteDependencies(RowWriter& writer) {
 void WriteRules(RowWriter& writer) {
   for (const auto* view : writer.GetCatalog().List<ViewDefinition>())
     writer.AddRow({{"oid", view->id}, {"ev_class", view->id}});
+  for (const auto* table : writer.GetCatalog().List<TableDefinition>()) {
+    if (table->IsMaterializedView()) writer.AddRow({{"oid", table->id}, {"ev_class", table->id}});
+  }
+}
+
+void WriteMaterializedViews(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCatalog();
+  for (const auto* table : catalog.List<TableDefinition>()) {
+    if (!table->IsMaterializedView()) continue;
+    const std::string query = FormatViewQuery(catalog, writer.GetHost().GetAccessContext(), table->MakeView());
+    writer.AddRow({{"schemaname", catalog.Find<SchemaDefinition>(table->schema_id)->name},
+                   {"matviewname", table->name},
+                   {"matviewowner", table->owner},
+                   {"hasindexes", !table->indexes.empty()},
+                   {"ispopulated", table->is_populated},
+                   {"definition", fmt::format(" {};", query)}});
+  }
 }
 
 }  // namespace snapshard::sql

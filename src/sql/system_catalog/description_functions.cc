@@ -95,10 +95,11 @@ Result<OptionalText> DescribeConstraint(int64_t id, std::optional<bool> is_prett
 }
 
 OptionalText DescribeView(int64_t id, std::optional<bool> /*is_pretty*/, const FunctionCall& call) {
-  const ViewDefinition* view = FindRelation(call, id).view;
-  if (view == nullptr) return std::nullopt;
+  const Relation relation = FindRelation(call, id);
+  if (relation.view == nullptr && !relation.IsMaterializedView()) return std::nullopt;
+  const ViewDefinition view = relation.IsTable() ? relation.table->MakeView() : *relation.view;
   const Catalog& catalog = GetHost(call).GetCatalog();
-  return fmt::format(" {};", FormatViewQuery(catalog, GetHost(call).GetAccessContext(), *view));
+  return fmt::format(" {};", FormatViewQuery(catalog, GetHost(call).GetAccessContext(), view));
 }
 
 std::string GetRoleName(int64_t id, const FunctionCall& call) {

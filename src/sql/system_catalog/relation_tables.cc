@@ -30,6 +30,7 @@ std::vector<Relation> ListRelations(const Catalog& catalog) {
 std::string_view GetKindLetter(const Relation& relation) {
   if (relation.table != nullptr && relation.table->IsPartitioned())
     return relation.IsTable() ? "p" : "I";
+  if (relation.IsMaterializedView()) return "m";
   if (relation.index != nullptr) return "i";
   if (relation.sequence != nullptr) return "S";
   const bool is_system_view =
@@ -82,7 +83,7 @@ bool HasDefault(const ColumnDefinition& column) {
 
 // pg_dump copies the options of a column into an ALTER TABLE statement verbatim.
 Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
-  if (!relation.IsTable() || !NeedsDistributionClause(*relation.table)) return {};
+  if (!relation.IsWritableTable() || !NeedsDistributionClause(*relation.table)) return {};
   const TableDefinition& table = *relation.table;
   const auto first_column = std::ranges::find(table.columns, false, &ColumnDefinition::is_dropped);
   if (position != table.distribution_column.value_or(first_column - table.columns.begin()))
@@ -232,7 +233,7 @@ void WriteClasses(RowWriter& writer) {
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
          {"relam", relation.index != nullptr ? kIndexMethodIds.at(relation.index->method)
-                   : kind == "r"             ? kHeapMethodId
+                   : kind == "r" || kind == "m"             ? kHeapMethodId
                                              : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
@@ -250,7 +251,8 @@ void WriteClasses(RowWriter& writer) {
          {"relpartbound", is_partition ? Value::FromString(FormatPartitionBound(
                                              writer.GetCatalog(), *table, writer.GetSettings()))
                                        : Value()},
-         {"relhasrules", relation.view != nullptr},
+         {"relhasrules", relation.view != nullptr || kind == "m"},
+{"relispopulated", table == nullptr || table->is_populated},
          {"relnatts", ListColumns(relation).size()},
          {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
                                                              &CheckDefinition::builder_id)

@@ -13,7 +13,6 @@ class SystemCatalogHost : public CatalogHost {
  public:
   // The superuser from the cluster's configuration, who is not in the catalog.
   virtual std::string_view GetAdministratorName() = 0;
-  virtual std::string_view GetDatabaseName() = 0;
 
  protected:
   ~SystemCatalogHost() = default;

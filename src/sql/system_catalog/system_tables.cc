@@ -86,7 +86,7 @@ std::span<const SystemTable> GetSystemTables() {
        "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
        "laninline:oid lanvalidator:oid lanacl:_aclitem"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem"},
-      {12038, "pg_matviews", nullptr,
+      {12038, "pg_matviews", WriteMaterializedViews,
        "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool "
        "ispopulated:bool definition:text"},
       {2615, "pg_namespace", WriteNamespaces, "oid:oid nspname:name nspowner:oid nspacl:_aclitem"},

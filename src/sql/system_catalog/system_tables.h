@@ -114,6 +114,7 @@ void WriteSequences(RowWriter& writer);
 
 // In dependency_tables.cc.
 void WriteDependencies(RowWriter& writer);
+void WriteMaterializedViews(RowWriter& writer);
 void WriteRules(RowWriter& writer);
 
 // In cluster_tables.cc.

@@ -18,7 +18,7 @@ CatalogCache::CatalogResult CatalogCache::FindOtherCatalog(const CatalogImage& i
   }
   if (HasLargeChange(image)) return nullptr;
   const ScopedValue computation(Computation::GetThreadState().computation, nullptr);
-  return AddCatalog(image, sql::Catalog::Decode(image, newest_.get()));
+  return AddCatalog(image, sql::Catalog::Decode(image, newest_.get(), database_id_));
 }
 
 Task<CatalogCache::CatalogResult> CatalogCache::LoadCatalog(
@@ -35,7 +35,7 @@ Task<CatalogCache::CatalogResult> CatalogCache::LoadCatalog(
   result = pending_result_ = std::make_shared<std::optional<CatalogResult>>();
   if (worker_ == nullptr) worker_ = loop_.CreateWorker({"catalog", 1});
   RunBlockingCall(
-      *worker_, [image, base = newest_] { return sql::Catalog::Decode(*image, base.get()); },
+      *worker_, [image, base = newest_, id = database_id_] { return sql::Catalog::Decode(*image, base.get(), id); },
       [this, image](CatalogResult catalog) {
         std::exchange(pending_result_, nullptr)->emplace(AddCatalog(*image, std::move(catalog)));
         decoding_finished_.NotifyAll();
@@ -47,7 +47,7 @@ Task<CatalogCache::CatalogResult> CatalogCache::LoadCatalog(
 CatalogCache::CatalogResult CatalogCache::ComputeCatalog(const CatalogImage& image) {
   ASSIGN_OR_RETURN(auto catalog, FindCatalog(image));
   if (catalog != nullptr) return catalog;
-  return AddCatalog(image, sql::Catalog::Decode(image, newest_.get()));
+  return AddCatalog(image, sql::Catalog::Decode(image, newest_.get(), database_id_));
 }
 
 bool CatalogCache::HasLargeChange(const CatalogImage& image) const {

@@ -9,13 +9,14 @@
 
 namespace snapshard {
 
-// Decodes each catalog version once per loop, so that plans can compare catalogs by identity.
+// Decodes each version of a database's catalog once per loop, so that plans can compare catalogs by identity.
 class CatalogCache {
  public:
   using CatalogResult = Result<std::shared_ptr<const sql::Catalog>>;
 
-  explicit CatalogCache(EventLoop& loop) : loop_(loop), decoding_finished_(loop) {}
+  CatalogCache(EventLoop& loop, ObjectId database_id) : loop_(loop), database_id_(database_id), decoding_finished_(loop) {}
 
+  ObjectId GetDatabaseId() const { return database_id_; }
   // Never suspends. Returns null if `image` has a large change that is not decoded yet.
   CatalogResult FindCatalog(const CatalogImage& image) {
     if (newest_ != nullptr && newest_->GetVersion() == image.version) [[likely]]
@@ -34,6 +35,7 @@ class CatalogCache {
   CatalogResult AddCatalog(const CatalogImage& image, CatalogResult catalog);
 
   EventLoop& loop_;
+  const ObjectId database_id_;
   std::shared_ptr<const sql::Catalog> newest_;
   CatalogImage newest_image_;
   std::map<SnapshotVersion, std::weak_ptr<const sql::Catalog>> catalogs_;

@@ -88,8 +88,9 @@ struct SessionRequest {
   std::optional<ObjectId> role_id;
   bool is_superuser = false;
   std::vector<Notification> notifications;
+  ObjectId database_id = 0;  // Of the notifications.
 
-  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser, notifications)
+  SNAPSHARD_FIELDS(kind, process_id, secret, role_id, is_superuser, notifications, database_id)
 };
 
 struct SessionSnapshot {

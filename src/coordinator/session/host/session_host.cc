@@ -62,4 +62,12 @@ void SessionHost::LogFailedLogin(std::string_view user, std::string_view client_
   LogWarning("password authentication failed: user={:?} client={}", user, client_address);
 }
 
+std::shared_ptr<CatalogCache> SessionHost::ShareCatalogCache(ObjectId database_id) {
+  if (auto cache = catalog_caches_[database_id].lock()) return cache;
+  std::erase_if(catalog_caches_, [](const auto& entry) { return entry.second.expired(); });
+  auto cache = std::make_shared<CatalogCache>(environment_.loop, database_id);
+  catalog_caches_[database_id] = cache;
+  return cache;
+}
+
 }  // namespace snapshard

@@ -42,7 +42,10 @@ class SessionHost {
   BackgroundThread& GetFormattingThread() { return formatting_thread_; }
   BackgroundThread& GetDecodingThread() { return decoding_thread_; }
   changelog::SlotClient& GetSlotClient();
-  CatalogCache& GetCatalogCache() { return catalog_cache_; }
+  // That of the configured database, whose catalog has all roles and databases too.
+  CatalogCache& GetCatalogCache() { return *catalog_cache_; }
+  // The cache of any other database lasts as long as it has a user.
+  std::shared_ptr<CatalogCache> ShareCatalogCache(ObjectId database_id);
   RowCountCache& GetRowCountCache() { return row_count_cache_; }
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
@@ -71,7 +74,8 @@ class SessionHost {
   BackgroundThread formatting_thread_{environment_.loop, "formatter", /*thread_count=*/1};
   BackgroundThread decoding_thread_{environment_.loop, "change-feed", /*thread_count=*/2};
   std::unique_ptr<changelog::SlotClient> slot_client_;  // Null until its first use.
-  CatalogCache catalog_cache_{environment_.loop};
+  std::map<ObjectId, std::weak_ptr<CatalogCache>> catalog_caches_;
+  std::shared_ptr<CatalogCache> catalog_cache_ = ShareCatalogCache(sql::kDatabaseId);
   RowCountCache row_count_cache_{environment_.loop, transaction_service_};
   std::shared_ptr<const VariableValues> last_initial_variables_ = VariableValues::GetDefaults();
   AdmissionControl admission_control_;

@@ -46,7 +46,7 @@ void MergeStatementTotals(std::vector<StatementTotals> addition,
   totals = std::move(merged);
 }
 
-void StatementStatistics::RecordCall(ObjectId role_id,
+void StatementStatistics::RecordCall(ObjectId database_id, ObjectId role_id,
                                      const std::shared_ptr<ParsedStatement>& statement,
                                      std::chrono::microseconds duration, uint64_t row_count) {
   Fingerprint& fingerprint =
@@ -54,7 +54,7 @@ void StatementStatistics::RecordCall(ObjectId role_id,
   if (fingerprint.statement.owner_before(statement) ||
       statement.owner_before(fingerprint.statement))
     fingerprint = {statement, std::hash<std::string>()(NormalizeText(*statement))};
-  const StatementTotals::Key key{role_id, fingerprint.query_id};
+  const StatementTotals::Key key{database_id, role_id, fingerprint.query_id};
   auto entry = entries_.find(key);
   if (entry == entries_.end()) [[unlikely]] {
     const std::string text(sql::TruncateUtf8(NormalizeText(*statement), kMaxStoredTextSize));
@@ -62,7 +62,7 @@ void StatementStatistics::RecordCall(ObjectId role_id,
            total_text_size_ + text.size() > kMaxTotalTextSize) {
       EvictEntries();
     }
-    entry = entries_.emplace(key, StatementTotals{role_id, key.second, text}).first;
+    entry = entries_.emplace(key, StatementTotals{database_id, role_id, fingerprint.query_id, text}).first;
     total_text_size_ += text.size();
   }
   const double ms = std::chrono::duration<double, std::milli>(duration).count();

@@ -16,14 +16,15 @@
 
 namespace snapshard {
 
-// The executions of one normalized statement by one login role.
+// The executions of one normalized statement by one login role in one database.
 struct StatementTotals {
-  using Key = std::pair<ObjectId, uint64_t>;
+  using Key = std::tuple<ObjectId, ObjectId, uint64_t>;
 
-  Key GetKey() const { return {role_id, query_id}; }
+  Key GetKey() const { return {database_id, role_id, query_id}; }
   // Requires: other.GetKey() == GetKey().
   void Add(const StatementTotals& other);
 
+  ObjectId database_id = 0;
   ObjectId role_id = 0;  // 0 for the administrator.
   uint64_t query_id = 0;
   std::string text;
@@ -34,7 +35,7 @@ struct StatementTotals {
   double min_ms = 0;
   double max_ms = 0;
 
-  SNAPSHARD_FIELDS(role_id, query_id, text, call_count, row_count, total_ms, total_squared_ms,
+  SNAPSHARD_FIELDS(database_id, role_id, query_id, text, call_count, row_count, total_ms, total_squared_ms,
                    min_ms, max_ms)
 };
 
@@ -48,7 +49,7 @@ class StatementStatistics {
   static constexpr size_t kMaxEntryCount = 2000;
   static constexpr size_t kMaxTotalTextSize = size_t{1} << 20;
 
-  void RecordCall(ObjectId role_id, const std::shared_ptr<ParsedStatement>& statement,
+  void RecordCall(ObjectId database_id, ObjectId role_id, const std::shared_ptr<ParsedStatement>& statement,
                   std::chrono::microseconds duration, uint64_t row_count);
   std::vector<StatementTotals> ListTotals() const;
   void Reset() { *this = {}; }

@@ -22,19 +22,9 @@ struct Account {
   bool can_login = false;
   bool is_superuser = false;
   ObjectId role_id = 0;
-  std::vector<sql::StoredSetting> settings;  // A later one overrides an earlier one.
+  std::shared_ptr<const sql::Catalog> catalog;  // Of the configured database. Set if `can_login`.
   bool can_replicate = false;
 };
-
-std::vector<sql::StoredSetting> ListSettings(const sql::Catalog& catalog, ObjectId role_id) {
-  const auto& all_settings = sql::GetDatabase(catalog).settings;
-  std::vector<sql::StoredSetting> settings;
-  for (const ObjectId id : {sql::DatabaseDefinition::kAllRoles, role_id}) {
-    if (const auto entry = all_settings.find(id); entry != all_settings.end())
-      std::ranges::copy(entry->second, std::back_inserter(settings));
-  }
-  return settings;
-}
 
 // Splits at white space. A backslash protects the next character.
 std::vector<std::string> SplitCommandLine(std::string_view text) {
@@ -120,7 +110,8 @@ class Startup {
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
     SessionIdentity& identity = session_.identity;
-    CO_RETURN_IF_ERROR(sql::CheckDatabaseExists(identity.database, options_.database_name));
+    CO_ASSIGN_OR_RETURN(const auto* database, sql::ResolveDatabase(*account.catalog, identity.database, options_.database_name));
+    session_.block.SelectDatabase(database->id);
     CO_RETURN_IF_ERROR(InitializeVariables(account));
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
@@ -236,7 +227,7 @@ class Startup {
     std::ignore = co_await interrupter.RunInterruptibly(service.GetOutcome(kFirstTransactionId));
     const auto catalog = co_await host.GetCatalogCache().LoadCatalog(service.GetCachedCatalog());
     Account account{policy_->superuser_verifier, /*can_login=*/true, /*is_superuser=*/true};
-    if (catalog.IsOk()) account.settings = ListSettings(**catalog, sql::kAdministratorId);
+    account.catalog = catalog.IsOk() ? *catalog : *sql::Catalog::Decode({});
     co_return account;
   }
 
@@ -253,7 +244,7 @@ class Startup {
                       role->can_login,
                       role->is_superuser,
                       role->id,
-                      ListSettings(*catalog, role->id),
+                      catalog,
                       role->can_replicate};
   }
 
@@ -312,7 +303,7 @@ class Startup {
       RETURN_IF_ERROR(
           values->SetText("log_min_duration_statement", fmt::to_string(threshold.count())));
     }
-    for (const sql::StoredSetting& setting : account.settings) {
+    for (const sql::StoredSetting& setting : sql::ListSettings(*account.catalog, session_.block.GetDatabaseId(), account.role_id == 0 ? sql::kAdministratorId : account.role_id)) {
       // It was valid when it was stored, but a time zone, for example, may be missing on this host.
       if (const Status status = values->SetText(setting.name, setting.text); !status.IsOk())
         session_.SendNotice(pgwire::Severity::kWarning, status.GetError());

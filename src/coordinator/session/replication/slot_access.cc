@@ -30,6 +30,10 @@ Status CheckCanReplicate(SessionState& session, const sql::Catalog& catalog) {
 }
 
 Task<CatalogCache::CatalogResult> AuthorizeReplication(SessionState& session) {
+  if (session.block.GetDatabaseId() != sql::kDatabaseId) {
+    co_return MakeError(sql_state::kFeatureNotSupported, R"(replication slots are supported only in database "{}")",
+                        session.host.GetOptions().database_name);
+  }
   CO_ASSIGN_OR_RETURN(const auto transaction, co_await BeginSeparateTransaction(session));
   CO_ASSIGN_OR_RETURN(
       auto catalog, co_await session.host.GetCatalogCache().LoadCatalog(transaction->GetCatalog()));

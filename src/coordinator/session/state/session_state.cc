@@ -57,7 +57,7 @@ Result<std::shared_ptr<const sql::Catalog>> SessionState::FindNewerCatalog() {
   const CatalogImage& image = *host.GetTransactionService().GetCachedCatalog();
   if (image.version == GetCatalog().GetVersion()) return nullptr;
   // A copy, because the cached image can be replaced during a preemption.
-  return host.GetCatalogCache().ComputeCatalog(CatalogImage(image));
+  return block.GetCatalogCache().ComputeCatalog(CatalogImage(image));
 }
 
 Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAccessSet& accesses) {
@@ -72,7 +72,7 @@ Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAcce
   }
   const auto& image = host.GetTransactionService().GetCachedCatalog();
   if (image->version == GetCatalog().GetVersion()) co_return nullptr;
-  CatalogCache& cache = host.GetCatalogCache();
+  CatalogCache& cache = block.GetCatalogCache();
   CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
   if (catalog != nullptr) co_return catalog;
   if (is_starting_early) {
@@ -95,6 +95,7 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     access_.role = role == "none" ? identity.user : role;
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
     access_.database_name = identity.database;
+    access_.configured_database_name = host.GetOptions().database_name;
     access_.is_restoring = *access_source_->GetText("check_function_bodies") == "off";
     access_.allows_row_security = *access_source_->GetText("row_security") != "off";
     access_.is_dumping = access_.search_path.empty() && !access_.allows_row_security;

@@ -51,7 +51,6 @@ class SessionState final : public sql::FunctionHost,
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
   std::string_view GetAdministratorName() override;
-  std::string_view GetDatabaseName() override { return identity.database; }
   Task<Result<std::vector<sql::Row>>> ReadVirtualTable(std::string_view name) override {
     return ReadView(block.GetCatalog(), name);
   }

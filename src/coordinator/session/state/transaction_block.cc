@@ -75,7 +75,7 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
 }
 
 Task<Status> TransactionBlock::LoadCatalog() {
-  CatalogCache& cache = host_.GetCatalogCache();
+  CatalogCache& cache = GetCatalogCache();
   auto catalog = cache.FindCatalog(*transaction_->GetCatalog());
   if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
     catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
@@ -142,7 +142,7 @@ bool TransactionBlock::BeginProvisionally() {
   ForgetUnrelatedConflict();
   if (conflict_ != nullptr) return false;
   TransactionService& service = host_.GetTransactionService();
-  auto catalog = host_.GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
+  auto catalog = GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
   if (!catalog.IsOk() || *catalog == nullptr ||
       !roles_.CheckRolesExist(**catalog, variables_).IsOk() || !admission_.TryAcquire())
     return false;
@@ -167,7 +167,7 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
   Transaction::CatalogLoader load_catalog;
   if (HasSavepoints())
-    load_catalog = std::bind_front(DecodeCatalog, &host_.GetCatalogCache(), &new_catalog);
+    load_catalog = std::bind_front(DecodeCatalog, &GetCatalogCache(), &new_catalog);
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
                     : transaction_->ConfirmSnapshot(std::move(load_catalog))));

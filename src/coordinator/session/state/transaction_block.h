@@ -167,6 +167,9 @@ class TransactionBlock {
   // unconfirmed, the transaction stays whole, and fails with 40001.
   Status EndWhole();
   Transaction& GetTransaction() { return *transaction_; }
+  void SelectDatabase(ObjectId id) { catalog_cache_ = host_.ShareCatalogCache(id); }
+  ObjectId GetDatabaseId() const { return catalog_cache_->GetDatabaseId(); }
+  CatalogCache& GetCatalogCache() { return *catalog_cache_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
   // Null unless the transaction has used a deferrable constraint.
@@ -277,6 +280,7 @@ class TransactionBlock {
   void DestroyTransaction();
 
   SessionHost& host_;
+  std::shared_ptr<CatalogCache> catalog_cache_ = host_.ShareCatalogCache(sql::kDatabaseId);
   const ClientConnection& connection_;
   SessionVariables& variables_;
   const SessionRoles& roles_;

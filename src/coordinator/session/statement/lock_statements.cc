@@ -66,10 +66,11 @@ Result<std::set<GlobalLockKey>> ResolveLockKeys(const sql::Catalog& catalog,
 }
 
 GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
+  const ObjectId database_id = call.GetHost<SessionState>().block.GetDatabaseId();
   const auto first = static_cast<uint64_t>(call[0].AsInteger());
-  if (call.arguments.size() == 1) return {GlobalLockKey::Kind::kAdvisory, first};
+  if (call.arguments.size() == 1) return {GlobalLockKey::Kind::kAdvisory, first, database_id};
   return {GlobalLockKey::Kind::kAdvisoryPair,
-          first << 32 | static_cast<uint32_t>(call[1].AsInteger())};
+          first << 32 | static_cast<uint32_t>(call[1].AsInteger()), database_id};
 }
 
 // Fails unless the manager session, and with it each lock of `session`, is still live.

@@ -9,6 +9,8 @@
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"
 #include "coordinator/session/statement/full_vacuum.h"
+#include "coordinator/session/statement/database_statements.h"
+#include "common/scoped_value.h"
 
 namespace snapshard {
 namespace {
@@ -332,6 +334,11 @@ class UtilityRunner {
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     block_.RecordDdl();
+    CO_RETURN_IF_ERROR(co_await PrepareDatabaseChange(session_, statement, position_));
+    // A refresh calls the functions of the view's owner, which must not get the caller's role.
+    const std::optional<std::string> owner = FindRefreshOwner(statement);
+    std::optional<ScopedValue<const std::string*>> role;
+    if (owner) role.emplace(session_.definer_role, &*owner);
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext(portal_.parameters);
@@ -351,7 +358,7 @@ class UtilityRunner {
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
-    if (std::holds_alternative<ast::CreateTableAs>(statement.node))
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node) || std::holds_alternative<ast::CreateMaterializedView>(statement.node) || owner)
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
@@ -425,6 +432,17 @@ class UtilityRunner {
   // After the completion of a rollback, another session must find its locks free.
   Task<> WaitForLockReleases() {
     return session_.block.WaitForLockReleases(session_.GetLockClientId(), kLockReleaseTimeout);
+  }
+
+  std::optional<std::string> FindRefreshOwner(const ast::Ddl& statement) {
+    const auto* refresh = std::get_if<ast::RefreshMaterializedView>(&statement.node);
+    if (refresh == nullptr) return std::nullopt;
+    const sql::Catalog& catalog = session_.GetCatalog();
+    const auto relation = sql::ResolveRelation(catalog, session_.GetAccessContext(), refresh->name);
+    if (!relation.IsOk()) return std::nullopt;
+    const std::string& owner = relation->GetOwnedObject().owner;
+    if (!sql::HasRole(catalog, session_.GetAccessContext(), owner)) return std::nullopt;
+    return catalog.FindRole(owner) != nullptr ? owner : std::string(session_.GetAdministratorName());
   }
 
   Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }

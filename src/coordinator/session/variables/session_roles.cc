@@ -8,6 +8,10 @@ Status SessionRoles::CheckRolesExist(const sql::Catalog& catalog,
     return MakeError(sql_state::kInvalidAuthorizationSpecification,
                      R"(terminating connection because role "{}" was dropped)", login_name_);
   }
+  if (const ObjectId id = catalog.GetDatabaseId(); id != sql::kDatabaseId && catalog.Find<sql::DatabaseDefinition>(id) == nullptr) {
+    return MakeError(sql_state::kInvalidAuthorizationSpecification,
+                     "terminating connection because its database was dropped");
+  }
   if (set_role_ids_.empty()) return {};
   for (const VariableValues* values : {&variables.GetValues(), &variables.GetCommittedValues()}) {
     const auto entry = set_role_ids_.find(*values->GetText("role"));

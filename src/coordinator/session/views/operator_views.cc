@@ -141,7 +141,7 @@ Task<Result<Rows>> ReadShardRows(SessionState& session) {
   Rows rows;
   const sql::Catalog& catalog = session.GetCatalog();
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
-    if (table->IsPartitioned()) continue;
+    if (table->IsPartitioned() || !table->is_populated) continue;
     const std::string name = FormatQualifiedName(catalog, *table);
     for (GroupId group = 0; group < session.block.GetTransaction().GetGroupCount(); ++group) {
       Result<Value> count = co_await CountRows(session, name, group);
@@ -180,7 +180,7 @@ Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
   };
   for (const auto& statement : dump.statements_before_data) add_row("before", statement, {});
   for (const sql::TableDefinition* table : catalog.List<sql::TableDefinition>()) {
-    if (table->IsPartitioned()) continue;
+    if (table->IsPartitioned() || !table->is_populated) continue;
     const GroupId count =
         table->IsReplicated() ? 1 : session.block.GetTransaction().GetGroupCount();
     add_row("data",

@@ -26,7 +26,7 @@ Task<Result<std::vector<sql::Row>>> ReadStatements(SessionState& session) {
     const double mean_ms = totals.total_ms / call_count;
     const double variance = totals.total_squared_ms / call_count - mean_ms * mean_ms;
     rows.push_back(
-        {Value::FromInteger(role_id), Value::FromInteger(sql::kDatabaseId), Value::FromBool(true),
+        {Value::FromInteger(role_id), Value::FromInteger(totals.database_id), Value::FromBool(true),
          shows_text ? Value::FromInteger(static_cast<int64_t>(totals.query_id)) : Value(),
          Value::FromString(shows_text ? totals.text : "<insufficient privilege>"),
          Value::FromInteger(static_cast<int64_t>(totals.call_count)),

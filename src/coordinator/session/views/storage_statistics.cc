@@ -73,12 +73,17 @@ Task<Result<Value>> EstimateRelationSize(const sql::FunctionCall& call) {
 
 Task<Result<Value>> EstimateDatabaseSize(const sql::FunctionCall& call) {
   auto& session = call.GetHost<SessionState>();
+  const sql::Catalog& own_catalog = session.GetCatalog();
+  const sql::DatabaseDefinition* database = nullptr;
   if (call.argument_types[0].Is(TypeId::kName)) {
-    CO_RETURN_IF_ERROR(sql::CheckDatabaseExists(call[0].AsString(), session.identity.database));
-  } else if (call[0].AsInteger() != sql::kDatabaseId) {
-    co_return Value();
+    CO_ASSIGN_OR_RETURN(database, sql::ResolveDatabase(own_catalog, call[0].AsString(), session.host.GetOptions().database_name));
+  } else {
+    for (const sql::DatabaseDefinition* candidate : sql::ListDatabases(own_catalog)) {
+      if (candidate->id == call[0].AsInteger()) database = candidate;
+    }
+    if (database == nullptr) co_return Value();
   }
-  const std::shared_ptr<const sql::Catalog> catalog = session.block.GetCatalog();
+  CO_ASSIGN_OR_RETURN(const auto catalog, own_catalog.DecodeDatabase(database->id));
   uint64_t total_size = 0;
   for (const auto* table : catalog->List<sql::TableDefinition>()) {
     CO_ASSIGN_OR_RETURN(const uint64_t size,

@@ -27,7 +27,6 @@ class PinnedCatalogHost final : public sql::SystemCatalogHost {
   sql::SequenceState& GetSequenceState() override { return session_.GetSequenceState(); }
   bool IsReadOnly() override { return session_.IsReadOnly(); }
   std::string_view GetAdministratorName() override { return session_.GetAdministratorName(); }
-  std::string_view GetDatabaseName() override { return session_.GetDatabaseName(); }
 
  private:
   SessionState& session_;

@@ -1,0 +1,50 @@
+// A materialized view is a table with a query. A refresh fills new storage, as a rewrite does.
+
+#include "sql/binder/stored_views.h"
+#include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
+
+namespace snapshard::sql {
+
+Status DdlEditor::Apply(const ast::CreateMaterializedView& statement) {
+  ASSIGN_OR_RETURN(BoundView bound, BindNewView(statement.view));
+  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.view.name, statement.has_if_not_exists));
+  if (!header) return {};
+  if (bound.query.has_unresolved_literal) {
+    return MakeError(sql_state::kUndefinedTable,
+                     R"(materialized view "{}" names an object that does not exist)", header->name);
+  }
+  TableDefinition table{*header};
+  table.storage_id = table.id;
+  table.query = std::move(bound.query);
+  table.is_populated = !statement.is_without_data || statement.is_restored;
+  for (const NamedColumn& column : bound.columns) {
+    RETURN_IF_ERROR(AppendColumn(table, column.name, column.type));
+    table.columns.back().domain_id = column.domain_id;
+    table.columns.back().collation = column.collation;
+  }
+  RETURN_IF_ERROR(CheckViewIsRestorable(table.MakeView(), GetBindContext()));
+  ChooseLayout(table);
+  StoreTable(table);
+  return statement.is_without_data ? Status() : FillMaterializedView(table);
+}
+
+Status DdlEditor::Apply(const ast::RefreshMaterializedView& statement) {
+  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
+  TableDefinition table = *relation.table;
+  // The session has assumed the owner's role before a wait, during which the owner can change.
+  if (table.owner != options_.access.role && catalog_->FindRole(table.owner) != nullptr)
+    return MakeConcurrentSchemaChangeError();
+  table.is_populated = !statement.is_without_data;
+  ReplaceStorage(table);
+  StoreTable(table);
+  return statement.is_without_data ? Status() : FillMaterializedView(table);
+}
+
+Status DdlEditor::FillMaterializedView(const TableDefinition& table) {
+  ASSIGN_OR_RETURN(BindResult query, BindViewRows(table.MakeView(), GetBindContext()));
+  AddRowWork(PlanFill(CopyCatalog(), table.id, std::move(query.statement)));
+  return {};
+}
+
+}  // namespace snapshard::sql
