@@ -31,11 +31,10 @@ constexpr size_t kDirectWindowSize = size_t{4} << 20;
 Counter route_change_counter("node_route_changes_total",
                              "Moves of an outgoing link to another route.");
 
-// The number of these channels is the product of the numbers of event loops and groups.
-bool IsSparseChannel(const RoutingEnvironment& environment, NodeId peer) {
-  const NodeRole role = environment.node_id.role;
-  return role != peer.role && role != NodeRole::kManager && peer.role != NodeRole::kManager &&
-         environment.get_topology()->IsLarge();
+// The number of such channels is the product of the numbers of event loops and groups, and the
+// close of one aborts transactions.
+bool AreCoordinatorAndDataNode(NodeRole left, NodeRole right) {
+  return left != right && left != NodeRole::kManager && right != NodeRole::kManager;
 }
 
 }  // namespace
@@ -44,11 +43,12 @@ Channel::Channel(RoutingNetwork& network, uint64_t id, NodeId peer)
     : network_(network),
       id_(id),
       peer_(peer),
-      delays_acknowledgements_(IsSparseChannel(network.environment_, peer)),
+      carries_transactions_(
+          AreCoordinatorAndDataNode(network.environment_.node_id.role, peer.role)),
+      delays_acknowledgements_(carries_transactions_ &&
+                               network.environment_.get_topology()->IsLarge()),
       send_call_(network.environment_.loop, TurnPhase::kOutput, [this] { SendSegments(); }) {
   network_.Register(id, *this);
-  if (delays_acknowledgements_ && network.environment_.get_topology()->HasManyCoordinatorHosts())
-    send_timer_ = network.environment_.loop.CreateTimer([this] { send_call_.Schedule(); });
 }
 
 Channel::~Channel() {
@@ -123,14 +123,8 @@ std::optional<NodeId> Channel::GetForwarder() const {
 }
 
 void Channel::Write(std::string_view bytes) {
-  const bool may_wait = max_send_delay_ > 0s && send_timer_ != nullptr &&
-                        (send_deadline_ || !window_.HasUnsentBytes());
   window_.Append(bytes);
-  if (!may_wait) return send_call_.Schedule();
-  const TimePoint deadline = network_.environment_.loop.GetTime() + max_send_delay_;
-  if (send_deadline_ && *send_deadline_ <= deadline) return;
-  send_deadline_ = deadline;
-  send_timer_->Start(max_send_delay_);
+  send_call_.Schedule();
 }
 
 void Channel::HandlePayload(Circuit& circuit, std::string_view payload) {
@@ -147,7 +141,7 @@ void Channel::HandleSegment(const Segment& segment) {
   const std::optional<std::string_view> bytes = window_.Receive(segment);
   if (!bytes) return ReportClose("segment outside the window");
   window_sizer_.RecordInput(window_, network_.environment_.loop);
-  if (!send_deadline_ || window_.MustAcknowledge()) send_call_.Schedule();
+  send_call_.Schedule();
   if (!bytes->empty()) handler_->HandleInput(*bytes);
 }
 
@@ -204,14 +198,18 @@ void Channel::HandleProbeFailure(const Probe& probe) {
     if (is_immediate && probe.is_confirmation) return ProbeRouteAfter(kind);
     return StartProbe(probe.route, /*is_confirmation=*/is_immediate);
   }
+  const bool awaits_all_forwarders = carries_transactions_ && generation_ > 0;
   if (kind == RouteKind::kDirect) {
     // The peer has most likely crashed, which the link's owner must learn at once. But a router or
-    // a firewall can also refuse, so the forwarders get a short time to reach it.
-    if (!allows_forwarding_ || network_.HasForwardingFailed(peer_)) return ReportClose("refused");
+    // a firewall can also refuse, so the forwarders get a short time to reach it. Transactions wait
+    // for every forwarder, up to the link's own timeout: the manager reports a crash to them
+    // anyway.
+    if (!allows_forwarding_ || (!awaits_all_forwarders && network_.HasForwardingFailed(peer_)))
+      return ReportClose("refused");
     if (!refusal_timer_) {
       refusal_timer_ =
           network_.environment_.loop.CreateTimer([this] { ReportForwardingFailure(); });
-      refusal_timer_->Start(kRefusalTimeout);
+      if (!awaits_all_forwarders) refusal_timer_->Start(kRefusalTimeout);
       if (generation_ > 0 && probe.tick_count < kSlowTickLimit) ProbeAllThirdHosts();
     }
     ProbeForwardedRoutes();
@@ -359,7 +357,6 @@ void Channel::UseCircuit(Route route, std::unique_ptr<Circuit> circuit) {
 }
 
 void Channel::SendSegments() {
-  if (std::exchange(send_deadline_, std::nullopt)) send_timer_->Cancel();
   if (!circuit_) return;
   const size_t size =
       std::min<uint64_t>(window_sizer_.GetSize(window_),

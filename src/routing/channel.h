@@ -38,7 +38,6 @@ class Channel final : public LinkStream, private CircuitHandler {
 
   void SetHandler(ByteStreamHandler& handler) override { handler_ = &handler; }
   void Write(std::string_view bytes) override;
-  void SetMaxSendDelay(std::chrono::milliseconds delay) override { max_send_delay_ = delay; }
   size_t GetQueuedSize() const override { return window_.GetUnacknowledgedSize(); }
   std::string GetPeerAddress() const override { return peer_.GetName(); }
 
@@ -87,15 +86,13 @@ class Channel final : public LinkStream, private CircuitHandler {
   RoutingNetwork& network_;
   const uint64_t id_;
   const NodeId peer_;
+  const bool carries_transactions_;
   const bool delays_acknowledgements_;
   std::array<StreamSizes, 2> sizes_at_ticks_;  // The latest first.
   ByteStreamHandler* handler_ = nullptr;
   SlidingWindow window_;
   WindowSizer window_sizer_;
   DeferredCall send_call_;
-  Duration max_send_delay_{};
-  std::unique_ptr<Timer> send_timer_;       // Null if this channel delays no output.
-  std::optional<TimePoint> send_deadline_;  // Set while send_timer_ runs.
 
   uint64_t generation_ = 0;
   Route route_;

@@ -21,8 +21,9 @@ constexpr Duration kConnectedInterval = 2s;
 // A wait for a predecessor's commit cannot be cancelled, so a long one ends in a retry.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr Duration kOutcomeRetryDelay = 5ms;
-// After this long, the loop that should pass on a delta has stalled or lost its link.
-constexpr Duration kSharedDeltaTimeout = 300ms;
+// After this long, the loop that should pass on a delta has stalled or lost its link. It exceeds a
+// change of route, and is below the expiry of a silent session.
+constexpr Duration kSharedDeltaTimeout = 1s;
 
 // An upper bound on the encoded size of an item without table IDs or DDL.
 constexpr size_t kItemSize = 32;
@@ -183,7 +184,8 @@ Task<Result<std::shared_ptr<const SharedSnapshot>>> ManagerProxy::BeginThroughLo
   co_return batch->shared_snapshot;
 }
 
-Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout) {
+Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock_timeout,
+                                  bool is_urgent) {
   const TransactionId id = commit.transaction_id;
   const size_t size = kItemSize + 2 * sizeof(ObjectId) * commit.used_table_ids.size() +
                       (commit.catalog_change ? Encode(*commit.catalog_change).size() : 0);
@@ -197,6 +199,7 @@ Task<Status> ManagerProxy::Commit(session_protocol::Commit commit, Duration lock
   std::optional<OutcomeWatches::Watch> watch;
   if (!commit.predecessor_ids.empty()) watch.emplace(outcome_watches_, id);
   batch->request.batch.commits.push_back(std::move(commit));
+  batch->request.is_urgent |= is_urgent;
   RequestBatch();
 
   if ((co_await batch.Wait()).IsOk()) {

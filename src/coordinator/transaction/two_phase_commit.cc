@@ -51,8 +51,7 @@ void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
     // An abort at the manager would release locks on which the client relies until its next error.
     for (const Participant& participant : attempt_.participants) {
       participant.client->SendDecision(
-          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()},
-          /*is_urgent=*/true);
+          {.transaction_id = attempt_.id, .version = cluster_.snapshots.GetLatest().GetVersion()});
     }
   }
   early_prepare_timer_->Start(kEarlyPrepareTimeout);
@@ -98,8 +97,8 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   }
 
   const TimePoint decision_start_time = cluster_.loop.GetTime();
-  Status status =
-      co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()), context_.lock_timeout);
+  Status status = co_await cluster_.proxy.Commit(StartDecision(catalog_change.get()),
+                                                 context_.lock_timeout, attempt_.is_urgent);
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);
@@ -114,6 +113,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
 
 session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* catalog_change) {
   state_ = State::kDeciding;
+  attempt_.RequestPolling(cluster_.loop);
   reservations_.Release();
   session_protocol::Commit request = BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(),
                                                         locks_.GetTableAccesses(), catalog_change);
@@ -151,7 +151,8 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
     calls.emplace_back(
         *participant.client,
         data_protocol::Prepare{.transaction_id = attempt_.id,
-                               .locking_request_count = participant.locking_request_count},
+                               .locking_request_count = participant.locking_request_count,
+                               .is_urgent = attempt_.is_urgent},
         context_);
     return {};
   };
@@ -202,6 +203,7 @@ void TwoPhaseCommit::AbortAttempt(bool reserves_rows) {
 void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
   state_ = State::kFinished;
   locks_.ReleaseAll();
+  attempt_.RequestPolling(cluster_.loop);
   (decision.is_committed ? commit_counter : abort_counter).Increment();
   decision.transaction_id = attempt_.id;
   decision.version = cluster_.snapshots.GetLatest().GetVersion();
@@ -211,10 +213,7 @@ void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
     decision.is_version_exact = finish_version.has_value();
   }
   for (const Participant& participant : attempt_.participants) {
-    // Only a whole transaction learns whether its rows are contended.
-    const bool is_urgent =
-        !decision.is_committed || !attempt_.snapshot.IsWhole() || participant.contention;
-    participant.client->SendDecision(decision, is_urgent);
+    participant.client->SendDecision(decision);
     if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;
     if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
   }

@@ -418,27 +418,6 @@ TEST_F(LargeClusterTest, SparseMessagesCarryTheAcknowledgements) {
   EXPECT_LE(packet_count, kMessageCount + 4);
 }
 
-TEST_F(LargeClusterTest, DelayedMessageLeavesAtTheEarliestDeadline) {
-  const auto send_within = [&](std::chrono::milliseconds max_delay) {
-    connector->link->SendWithin(std::pair(connector->sent_count++, std::string()), max_delay);
-  };
-  const auto count_messages_after = [&](Duration duration) {
-    simulation.RunFor(duration);
-    return acceptor->received_count;
-  };
-  simulation.RunFor(10ms);  // Each tick of the channel also sends all output.
-  send_within(20ms);
-  EXPECT_EQ(count_messages_after(15ms), 0);
-  send_within(20ms);
-  EXPECT_EQ(count_messages_after(10ms), 2);
-  send_within(20ms);
-  send_within(3ms);
-  EXPECT_EQ(count_messages_after(8ms), 4);
-  send_within(20ms);
-  connector->Send();
-  EXPECT_EQ(count_messages_after(5ms), 6);
-}
-
 TEST_F(LargeClusterTest, LinkSurvivesAPartition) {
   simulation.Partition(coordinator, member);
   connector->Send();
@@ -456,11 +435,32 @@ TEST_F(LargeClusterTest, CrashClosesTheLinkAtOnce) {
   EXPECT_TRUE(simulation.RunUntil([&] { return !connector->link; }, 30ms));
 }
 
-TEST(WritePacerTest, LimitsWritesByTheShortestRoundTrip) {
+TEST_F(LargeClusterTest, LinkSurvivesARefusalIfAllForwardersAreSlow) {
+  for (SimulatedNode& node : simulation.GetNodes()) {
+    if (&node != &coordinator && &node != &member) node.Pause();
+  }
+  coordinator.GetHost().refused_connectors = {&member.GetHost()};
+  member.GetHost().refused_connectors = {&coordinator.GetHost()};
+  simulation.GetNetwork().BreakLinksBetween(coordinator.GetHost(), member.GetHost());
+  connector->Send();
+  simulation.RunFor(900ms);
+  for (SimulatedNode& node : simulation.GetNodes()) node.Resume();
+  EXPECT_TRUE(simulation.RunUntil([&] { return acceptor->received_count == 1; }, 500ms));
+}
+
+TEST(WritePacerTest, LimitsWritesByTheRoundTrips) {
   const struct {
     std::vector<Duration> round_trips;
     int expected_write_count;
-  } kTestCases[] = {{{}, 1000}, {{100us}, 1000}, {{2ms}, 101}, {{2ms, 30ms}, 101}, {{80ms}, 51}};
+  } kTestCases[] = {{{}, 1000},
+                    {{100us}, 1000},
+                    {{2ms}, 101},
+                    {{2ms, 30ms}, 101},
+                    {{80ms}, 51},
+                    {{1ms, 6ms, 6ms}, 51},
+                    {{1ms, 6ms, 6ms, 6ms, 6ms, 3ms, 3ms, 3ms}, 101},
+                    {{500us, 30ms, 30ms}, 101},
+                    {{100us, 6ms, 6ms}, 1000}};
   for (const auto& test_case : kTestCases) {
     WritePacer pacer;
     for (const Duration round_trip : test_case.round_trips) pacer.RecordRoundTrip(round_trip);
