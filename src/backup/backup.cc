@@ -58,7 +58,9 @@ Result<std::vector<Step>> ReadSteps(Client& client) {
   ASSIGN_OR_RETURN(auto rows,
                    client.ReadRows("TABLE pg_catalog.snapshard_backup_steps ORDER BY step", 7));
   ASSIGN_OR_RETURN(const auto other_databases,
-                   client.ReadRows("SELECT datname FROM pg_catalog.pg_database WHERE datname <> pg_catalog.current_database()", 1));
+                   client.ReadRows("SELECT datname FROM pg_catalog.pg_database WHERE datname <> "
+                                   "pg_catalog.current_database()",
+                                   1));
   for (const auto& row : other_databases)
     fmt::print(stderr, "backup: database \"{}\" is not included\n", row[0]);
   std::vector<Step> steps;

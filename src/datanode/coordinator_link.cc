@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/logging.h"
-#include "runtime/blocking_call.h"
 #include "datanode/command_handler.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::datanode {
 namespace {

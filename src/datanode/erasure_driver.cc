@@ -44,7 +44,8 @@ EraseDeletedValues::Reply ErasureDriver::RunSteps(SnapshotVersion version, Erasu
     if (!erasure.commit_version) erasure.commit_version = FindMaxCommitVersion(state_);
     if (retention_.GetOldestVersion() < *erasure.commit_version) return kSnapshotObstacle;
 
-    if (!erasure.dropped_through_version) erasure.dropped_through_version = dropped_through_version_;
+    if (!erasure.dropped_through_version)
+      erasure.dropped_through_version = dropped_through_version_;
     if (state_.GetDroppedThroughVersion() < *erasure.dropped_through_version)
       return "dropped tables are being removed";
 

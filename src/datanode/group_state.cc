@@ -470,9 +470,8 @@ bool GroupState::HasWork() const {
   // A spill must follow the commits that the primary had stored when it found the keys absent, and
   // precede those that change its rows. A job per entry keeps that order on every member.
   if (!spills_.empty() || !edits_.empty()) return true;
-  return job_sizes_.empty() &&
-         (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() || is_flush_requested_ ||
-          finish_erasure_ || HasSweep());
+  return job_sizes_.empty() && (CountWritableCommits() > 0 || !dropped_storage_ids_.empty() ||
+                                is_flush_requested_ || finish_erasure_ || HasSweep());
 }
 
 bool GroupState::HasSweep() const {

@@ -5,13 +5,13 @@
 #include <memory>
 #include <optional>
 
+#include "datanode/command_handler.h"
 #include "datanode/coordinator_link.h"
 #include "datanode/group_resizer.h"
 #include "datanode/heartbeat_sender.h"
 #include "datanode/manager_probe.h"
 #include "datanode/read_workers.h"
 #include "datanode/slot_hold_keeper.h"
-#include "datanode/command_handler.h"
 
 namespace snapshard::datanode {
 

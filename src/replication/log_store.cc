@@ -71,7 +71,8 @@ void LogStore::Append(const LogWrite& write, Function<void()> done) {
              .last_position = write.GetLastPosition(),
              .done = std::move(done)};
   // Without a spare the current file grows, which is slower than overwriting but never waits.
-  if (spare_ && (NeedsCleanSegment() || end_offset_ + append_.frame.size() > tail_.segment.file_size)) {
+  if (spare_ &&
+      (NeedsCleanSegment() || end_offset_ + append_.frame.size() > tail_.segment.file_size)) {
     tail_.segment = spare_->segment;
     tail_.file = std::move(spare_->file);
     spare_.reset();
@@ -95,7 +96,8 @@ void LogStore::FinishAppend() {
   tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.previous_index,
                        append.last_position.index);
   end_offset_ += append.frame.size();
-  if (!spare_ && !is_preparing_spare_ && (NeedsCleanSegment() || end_offset_ > tail_.segment.file_size / 2)) {
+  if (!spare_ && !is_preparing_spare_ &&
+      (NeedsCleanSegment() || end_offset_ > tail_.segment.file_size / 2)) {
     PrepareSpareSegment();
   }
   append.done();

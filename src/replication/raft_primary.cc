@@ -168,7 +168,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
                            .needs_checkpoint = needs_checkpoint,
                            .may_repair = progress.may_repair,
                            .entries = std::move(entries),
-.erasure_index = erasure_index_});
+                           .erasure_index = erasure_index_});
 }
 
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {

@@ -6,13 +6,13 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "replication/eraser.h"
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
 #include "replication/scrubber.h"
 #include "replication/seeding.h"
 #include "replication/store_repair.h"
-#include "replication/eraser.h"
 
 namespace snapshard::replication {
 namespace {
@@ -128,7 +128,10 @@ class GroupMember final : public ReplicatedLog,
   void HandleLinkClosed(MemberIndex peer_index) override;
   void HandlePeerMessage(MemberIndex peer_index, const Message& message) override;
 
-  void HandleInstallStarted() override { Demote(); eraser_.Reset(); }
+  void HandleInstallStarted() override {
+    Demote();
+    eraser_.Reset();
+  }
   void HandleInstallFinished(LogPosition position) override;
   void HandleStoreDamage(const Status& damage) override { scrubber_.RecordStoreDamage(damage); }
   bool IsStoreDamaged() const override { return scrubber_.IsStoreDamaged(); }

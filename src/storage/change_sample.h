@@ -4,12 +4,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/status.h"
-#include <optional>
 
 namespace snapshard {
 
@@ -25,8 +25,8 @@ class ChangeSample {
   Result<uint64_t> AdjustCount(uint64_t entry_count,
                                absl::FunctionRef<Result<bool>(std::string_view key)> has_key) const;
   // The same for the bytes of its keys and values. `get_size` returns 0 for an absent key.
-  Result<uint64_t> AdjustSize(uint64_t size,
-                              absl::FunctionRef<Result<size_t>(std::string_view key)> get_size) const;
+  Result<uint64_t> AdjustSize(
+      uint64_t size, absl::FunctionRef<Result<size_t>(std::string_view key)> get_size) const;
 
  private:
   static constexpr size_t kMaxSampledCount = 256;

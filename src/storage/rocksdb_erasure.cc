@@ -12,7 +12,8 @@ namespace {
 constexpr std::chrono::milliseconds kRemovalPollInterval(50);
 
 // A MANIFEST has the first and the last key of every table file since its creation. RocksDB
-// replaces it only once it exceeds its size limit, which the record of a file with one long key does.
+// replaces it only once it exceeds its size limit, which the record of a file with one long key
+// does.
 rocksdb::Status ReplaceManifest(rocksdb::DB& database,
                                 const rocksdb::CompactRangeOptions& options) {
   rocksdb::WriteOptions write_options;

@@ -13,12 +13,12 @@
 #include "common/metrics.h"
 #include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
+#include "storage/rocksdb_erasure.h"
 #include "storage/rocksdb_manifest.h"
 #include "storage/rocksdb_metrics.h"
 #include "storage/rocksdb_scrub.h"
 #include "storage/rocksdb_settings.h"
 #include "storage/space_reclaimer.h"
-#include "storage/rocksdb_erasure.h"
 
 namespace snapshard {
 namespace {

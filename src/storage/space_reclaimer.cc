@@ -42,7 +42,9 @@ void SpaceReclaimer::CompactRanges(const std::stop_token& stop_token) {
   options.canceled = &is_canceled_;
   while (!is_canceled_) {
     std::unique_lock lock(mutex_);
-    if (!work_added_.wait(lock, stop_token, [&] { return pending_job_ || !pending_ranges_.empty(); })) return;
+    if (!work_added_.wait(lock, stop_token,
+                          [&] { return pending_job_ || !pending_ranges_.empty(); }))
+      return;
     const auto ranges_by_family = std::exchange(pending_ranges_, {});
     auto job = std::exchange(pending_job_, nullptr);
     lock.unlock();

@@ -9,8 +9,8 @@
 #include <string>
 #include <thread>
 
-#include "txn/shard_access.h"
 #include "common/functional.h"
+#include "txn/shard_access.h"
 
 namespace snapshard {
 

@@ -12,11 +12,11 @@
 #include "common/fields.h"
 #include "common/node_id.h"
 #include "common/status.h"
+#include "txn/group_command.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
-#include "txn/group_command.h"
 
 namespace snapshard::data_protocol {
 

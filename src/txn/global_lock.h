@@ -42,11 +42,12 @@ struct GlobalLockKey {
 
   Kind kind = Kind::kTable;
   uint64_t value = 0;
-  ObjectId database_id = 0;  // Of an advisory lock.
+  ObjectId database_id = 0;  // Of an advisory lock in a created database; otherwise 0.
 
   static GlobalLockKey ForTable(ObjectId table_id) { return {Kind::kTable, table_id}; }
   auto operator<=>(const GlobalLockKey&) const = default;
-  SNAPSHARD_FIELDS(kind, value, database_id)
+  SNAPSHARD_FIELDS(kind, value)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<4>(database_id))
 };
 
 struct GlobalLockRequest {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/codec.h"
 #include "common/functional.h"
 #include "common/node_id.h"
 #include "common/status.h"
@@ -18,13 +19,12 @@
 #include "txn/exported_snapshot.h"
 #include "txn/global_lock.h"
 #include "txn/group_activity.h"
+#include "txn/group_command.h"
 #include "txn/identifiers.h"
 #include "txn/sequence_operation.h"
 #include "txn/shard_access.h"
 #include "txn/snapshot.h"
 #include "txn/table_access.h"
-#include "txn/group_command.h"
-#include "common/codec.h"
 
 namespace snapshard {
 

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from support.cluster import run_snapshard
+from test_archive import Archive, enable_archive
 
 SCHEMA = """
     CREATE EXTENSION citext;
@@ -93,3 +94,20 @@ def test_a_database_survives_a_restart_a_resize_and_a_copy(start_cluster, tmp_pa
         ("A@source",), ("Another",)][:1 if tool == "backup" else 2]
     assert get_outcome(target, "TABLE empty") == "55000"
     assert get_outcome(target, "INSERT INTO users (email) VALUES ('ANOTHER')") == "23505"
+
+
+def test_an_archive_restores_every_database_after_an_erasure(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, event_loops=1)
+    archive = Archive(tmp_path / "archive")
+    archive.location.mkdir()
+    enable_archive(cluster, archive.location)
+    archive.wait_until_archived()
+    cluster.connect().execute("CREATE DATABASE source")
+    source = cluster.connect(dbname="source")
+    source.execute(SCHEMA)
+    source.execute("VACUUM FULL")
+    archive.wait_until_archived()
+    with archive.restore(tmp_path / "restored") as restored:
+        for query in ("SELECT email::text FROM users ORDER BY 1", "SELECT count(*) FROM emails"):
+            assert (restored.connect(dbname="source").execute(query).fetchall() ==
+                    source.execute(query).fetchall())

@@ -5,11 +5,11 @@
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/session_functions.h"
+#include "coordinator/session/views/storage_statistics.h"
 #include "coordinator/session/views/system_views.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/views.h"
-#include "coordinator/session/views/storage_statistics.h"
 
 namespace snapshard {
 namespace {

@@ -11,8 +11,9 @@ namespace snapshard::coordinator {
 // A request that one Response answers, and that is never resent.
 class ControlCall final : private GroupCall {
  public:
-  using Message = std::variant<data_protocol::Prepare, data_protocol::ReserveRow,
-                               data_protocol::GetActivity, data_protocol::EstimateRowCount, data_protocol::RunCommand>;
+  using Message =
+      std::variant<data_protocol::Prepare, data_protocol::ReserveRow, data_protocol::GetActivity,
+                   data_protocol::EstimateRowCount, data_protocol::RunCommand>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)

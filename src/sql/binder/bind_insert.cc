@@ -403,7 +403,8 @@ Result<std::vector<ColumnPosition>> StatementBinder::ResolveCopyColumns(
 Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   Scope scope(nullptr);
   Insert insert;
-  ASSIGN_OR_RETURN(insert.target, BindTarget(scope, {.table = copy.table}, kInsertPrivilege, copy.is_backup));
+  ASSIGN_OR_RETURN(insert.target,
+                   BindTarget(scope, {.table = copy.table}, kInsertPrivilege, copy.is_backup));
   ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*insert.target.table, copy));
   if (IsSubjectToRowSecurity(*insert.target.table))
     return MakeError(sql_state::kFeatureNotSupported,

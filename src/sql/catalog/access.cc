@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
-#include "sql/catalog/extensions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -134,7 +134,8 @@ Result<Relation> ResolveRelation(const Catalog& catalog, const AccessContext& ac
 
 Result<Type> ResolveTypeName(const ast::TypeName& name) {
   const ast::QualifiedName& qualified = name.name;
-  const bool is_built_in = qualified.schema.empty() || qualified.schema == "pg_catalog" || IsExtensionType(qualified.name);
+  const bool is_built_in = qualified.schema.empty() || qualified.schema == "pg_catalog" ||
+                           IsExtensionType(qualified.name);
   Result<Type> type = Type::FromName(is_built_in ? qualified.name : qualified.ToString(),
                                      name.modifiers, name.is_array);
   if (type.IsOk()) return type;

@@ -148,7 +148,8 @@ std::optional<ColumnPosition> Relation::FindColumn(std::string_view name) const 
 }
 
 Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image,
-                                                       const Catalog* previous, ObjectId database_id) {
+                                                       const Catalog* previous,
+                                                       ObjectId database_id) {
   RegisterCatalogFunctions();  // Stored expressions refer to them.
   auto catalog = std::make_shared<Catalog>(previous == nullptr ? Catalog() : *previous);
   if (previous == nullptr) catalog->database_id_ = database_id;

@@ -85,15 +85,16 @@ void VisitConstraints(Table& table, Visitor visit) {
   });
 }
 
-// The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted DDL. A shared
-// Catalog is immutable. A copy takes constant time.
-// Returned pointers live as long as the Catalog, and are null if there is no such object.
+// The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted
+// DDL. A shared Catalog is immutable. A copy takes constant time. Returned pointers live as long as
+// the Catalog, and are null if there is no such object.
 class Catalog {
  public:
   // Decodes only what differs from `previous`, which may be null, older or newer. The result has
   // its database, or else `database_id`.
   static Result<std::shared_ptr<const Catalog>> Decode(const CatalogImage& image,
-                                                       const Catalog* previous = nullptr, ObjectId database_id = kDatabaseId);
+                                                       const Catalog* previous = nullptr,
+                                                       ObjectId database_id = kDatabaseId);
   // Returns the committed catalog of another database. It decodes all of its definitions.
   Result<std::shared_ptr<const Catalog>> DecodeDatabase(ObjectId database_id) const {
     return Decode(image_, nullptr, database_id);

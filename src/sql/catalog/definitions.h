@@ -5,6 +5,7 @@
 // A "position" is an index into TableDefinition::columns. It never changes, and it is one less than
 // PostgreSQL's attnum. In a stored expression, a column reference holds a position.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -19,7 +20,6 @@
 #include "sql/types/comparison.h"
 #include "txn/catalog_image.h"
 #include "txn/sequence_operation.h"
-#include <algorithm>
 
 namespace snapshard::sql {
 

@@ -8,6 +8,12 @@
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
+namespace {
+
+// Names the session's database in a backup, whose target can have any name.
+constexpr std::string_view kCurrentDatabaseAlias = "$current";
+
+}  // namespace
 
 const DatabaseDefinition& GetDatabase(const Catalog& catalog, ObjectId id) {
   static const DatabaseDefinition kEmpty;
@@ -23,6 +29,7 @@ std::vector<const DatabaseDefinition*> ListDatabases(const Catalog& catalog) {
 
 Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::string_view name,
                                                   std::string_view configured_name) {
+  if (name == kCurrentDatabaseAlias) return &GetDatabase(catalog, catalog.GetDatabaseId());
   for (const DatabaseDefinition* database : ListDatabases(catalog)) {
     if (name == (database->id == kDatabaseId ? configured_name : database->name)) return database;
   }
@@ -31,10 +38,12 @@ Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::s
                .hint = fmt::format(R"(The cluster's database_name is "{}".)", configured_name)};
 }
 
-std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id, ObjectId role_id) {
+std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id,
+                                        ObjectId role_id) {
   std::vector<StoredSetting> settings;
   for (const ObjectId id : {DatabaseDefinition::kAllRoles, role_id}) {
-    for (const SettingsByRole* scope : {&GetDatabase(catalog).settings, &GetDatabase(catalog, database_id).local_settings}) {
+    for (const SettingsByRole* scope :
+         {&GetDatabase(catalog).settings, &GetDatabase(catalog, database_id).local_settings}) {
       if (const auto entry = scope->find(id); entry != scope->end())
         std::ranges::copy(entry->second, std::back_inserter(settings));
     }
@@ -57,21 +66,22 @@ Result<std::string> JoinVariableItems(std::string_view name, std::span<const std
 
 std::vector<std::string> DumpStoredSettings(const Catalog& catalog) {
   std::vector<std::string> statements;
-  // The target of a restore has one database, under any name.
-  SettingsByRole all_settings = GetDatabase(catalog).settings;
-  for (const auto& [role_id, settings] : GetDatabase(catalog, catalog.GetDatabaseId()).local_settings)
-    std::ranges::copy(settings, std::back_inserter(all_settings[role_id]));
-  for (const auto& [role_id, settings] : all_settings) {
-    std::string role_name = role_id == kAdministratorId ? "CURRENT_USER" : "ALL";
-    if (const auto* role = catalog.Find<RoleDefinition>(role_id))
-      role_name = QuoteIdentifier(role->name);
-    for (const StoredSetting& setting : settings) {
-      std::vector<std::string> literals = setting.items;
-      for (std::string& literal : literals) literal = QuoteLiteral(literal);
-      statements.push_back(fmt::format("ALTER ROLE {} SET {} = {}", role_name,
-                                       QuoteIdentifier(setting.name), fmt::join(literals, ", ")));
+  const auto add_statements = [&](const SettingsByRole& scope, std::string_view clause) {
+    for (const auto& [role_id, settings] : scope) {
+      std::string role_name = role_id == kAdministratorId ? "CURRENT_USER" : "ALL";
+      if (const auto* role = catalog.Find<RoleDefinition>(role_id))
+        role_name = QuoteIdentifier(role->name);
+      for (const StoredSetting& setting : settings) {
+        std::vector<std::string> literals = setting.items;
+        for (std::string& literal : literals) literal = QuoteLiteral(literal);
+        statements.push_back(fmt::format("ALTER ROLE {}{} SET {} = {}", role_name, clause,
+                                         QuoteIdentifier(setting.name), fmt::join(literals, ", ")));
+      }
     }
-  }
+  };
+  add_statements(GetDatabase(catalog).settings, "");
+  add_statements(GetDatabase(catalog, catalog.GetDatabaseId()).local_settings,
+                 " IN DATABASE " + QuoteIdentifier(kCurrentDatabaseAlias));
   return statements;
 }
 

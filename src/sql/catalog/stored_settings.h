@@ -54,7 +54,8 @@ std::vector<const DatabaseDefinition*> ListDatabases(const Catalog& catalog);
 Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::string_view name,
                                                   std::string_view configured_name);
 // Those of a new session. A later one overrides an earlier one.
-std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id, ObjectId role_id);
+std::vector<StoredSetting> ListSettings(const Catalog& catalog, ObjectId database_id,
+                                        ObjectId role_id);
 // Converts the comma-separated items of a SET statement into the variable's text.
 Result<std::string> JoinVariableItems(std::string_view name, std::span<const std::string> items);
 // Returns the statements that store the settings again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
@@ -9,7 +10,6 @@
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/enum_type.h"
-#include "sql/catalog/extensions.h"
 
 namespace snapshard::sql {
 namespace {
@@ -57,7 +57,9 @@ Result<const UserTypeDefinition*> LookUpUserType(const Catalog& catalog,
     RETURN_IF_ERROR(CheckPrivilege(catalog, access, *schema, kUsagePrivilege, "schema"));
     return catalog.FindType(schema->id, name.name);
   }
-  if (!IsExtensionType(name.name) && !Type::FromName(name.name).GetStatus().HasCode(sql_state::kUndefinedObject)) return nullptr;
+  if (!IsExtensionType(name.name) &&
+      !Type::FromName(name.name).GetStatus().HasCode(sql_state::kUndefinedObject))
+    return nullptr;
   for (const SchemaDefinition* schema : GetSearchSchemas(catalog, access)) {
     if (const UserTypeDefinition* type = catalog.FindType(schema->id, name.name)) return type;
   }

@@ -4,18 +4,22 @@ namespace snapshard::sql {
 
 Status DdlEditor::CheckDatabaseOwner(ObjectId database_id, std::string_view action) const {
   const std::string& owner = GetDatabase(*catalog_, database_id).owner;
-  return !owner.empty() && HasRole(*catalog_, options_.access, owner) ? Status() : CheckSuperuser(action);
+  return !owner.empty() && HasRole(*catalog_, options_.access, owner) ? Status()
+                                                                      : CheckSuperuser(action);
 }
 
 Status DdlEditor::Apply(const ast::CreateDatabase& statement) {
   const RoleDefinition* role = catalog_->FindRole(options_.access.role);
-  if (role == nullptr || !role->can_create_databases) RETURN_IF_ERROR(CheckSuperuser("create database"));
+  if (role == nullptr || !role->can_create_databases)
+    RETURN_IF_ERROR(CheckSuperuser("create database"));
   ASSIGN_OR_RETURN(const std::string owner, ResolveOwner(statement.owner));
   if (ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name).IsOk())
     return MakeError(SqlState("42P04"), R"(database "{}" already exists)", statement.name);
   const ObjectId id = AllocateId();
   Store(id, DatabaseDefinition{.id = id, .name = statement.name, .owner = owner});
-  const SchemaDefinition schema{{.id = AllocateId(), .name = "public", .owner = owner,
+  const SchemaDefinition schema{{.id = AllocateId(),
+                                 .name = "public",
+                                 .owner = owner,
                                  .grants = {{std::string(kPublicRole), kUsagePrivilege}}}};
   CHECK_EQ(schema.id, GetPublicSchemaId(id));
   ApplyChange({.definitions = {{schema.id, AddDatabaseTag(id, Encode(CatalogObject(schema)))}}});
@@ -23,7 +27,8 @@ Status DdlEditor::Apply(const ast::CreateDatabase& statement) {
 }
 
 Status DdlEditor::Apply(const ast::DropDatabase& statement) {
-  const auto database = ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name);
+  const auto database =
+      ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name);
   if (!database.IsOk()) return SkipOrFail(statement.has_if_exists, database.GetStatus().GetError());
   const ObjectId id = (*database)->id;
   RETURN_IF_ERROR(CheckDatabaseOwner(id, "drop database"));
@@ -36,9 +41,10 @@ Status DdlEditor::Apply(const ast::DropDatabase& statement) {
   ASSIGN_OR_RETURN(const auto contents, catalog_->DecodeDatabase(id));
   CatalogChange change{.definitions = {{id, std::nullopt}}};
   for (const OwnedObject* object : ListOwnedObjects(*contents)) {
- if (object->id >= kFirstUserObjectId) change.definitions[object->id];
-}
-  for (const auto* sequence : contents->List<SequenceDefinition>()) change.definitions[sequence->counter_id];
+    if (object->id >= kFirstUserObjectId) change.definitions[object->id];
+  }
+  for (const auto* sequence : contents->List<SequenceDefinition>())
+    change.definitions[sequence->counter_id];
   for (const auto* table : contents->List<TableDefinition>()) {
     change.consumed_table_ids.push_back(table->id);
     DropStorage(*table);

@@ -195,7 +195,8 @@ Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context
   for (RowWork& work : editor.GetRowWork()) {
     CO_ASSIGN_OR_RETURN(const uint64_t row_count,
                         co_await RunRowWork(std::move(work), transaction, context));
-    if (std::holds_alternative<ast::CreateTableAs>(statement.node) || std::holds_alternative<ast::CreateMaterializedView>(statement.node)) {
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
+        std::holds_alternative<ast::CreateMaterializedView>(statement.node)) {
       result.command_tag = fmt::format("SELECT {}", row_count);
     }
   }

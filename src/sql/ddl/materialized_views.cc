@@ -8,7 +8,8 @@ namespace snapshard::sql {
 
 Status DdlEditor::Apply(const ast::CreateMaterializedView& statement) {
   ASSIGN_OR_RETURN(BoundView bound, BindNewView(statement.view));
-  ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.view.name, statement.has_if_not_exists));
+  ASSIGN_OR_RETURN(const auto header,
+                   PrepareRelation(statement.view.name, statement.has_if_not_exists));
   if (!header) return {};
   if (bound.query.has_unresolved_literal) {
     return MakeError(sql_state::kUndefinedTable,
@@ -30,7 +31,8 @@ Status DdlEditor::Apply(const ast::CreateMaterializedView& statement) {
 }
 
 Status DdlEditor::Apply(const ast::RefreshMaterializedView& statement) {
-  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
+  ASSIGN_OR_RETURN(const Relation relation,
+                   OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
   TableDefinition table = *relation.table;
   // The session has assumed the owner's role before a wait, during which the owner can change.
   if (table.owner != options_.access.role && catalog_->FindRole(table.owner) != nullptr)

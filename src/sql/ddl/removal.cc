@@ -333,7 +333,8 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
   if (index->constraint == IndexConstraint::kPrimaryKey) {
     for (const ObjectId view_id : ListDependentViews(table_id)) {
       const Relation view = catalog_->FindRelation(view_id);
-      if (view.Exists() && HasUngroupedColumn(view.IsTable() ? view.table->MakeView() : *view.view, GetBindContext()))
+      if (view.Exists() && HasUngroupedColumn(view.IsTable() ? view.table->MakeView() : *view.view,
+                                              GetBindContext()))
         RemoveDependent(view_id);
     }
   }

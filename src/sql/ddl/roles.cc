@@ -42,28 +42,29 @@ Result<std::string> MakeVerifier(const std::string& password) {
 }
 
 Status CheckRoleIsUnused(const Catalog& catalog, const std::string& name) {
-  if (const auto& database = GetDatabase(catalog, catalog.GetDatabaseId()); database.owner == name) {
+  if (const auto& database = GetDatabase(catalog, catalog.GetDatabaseId());
+      database.owner == name) {
     return MakeError(sql_state::kDependentObjectsStillExist,
-                     R"(role "{}" cannot be dropped because it owns database "{}")", name, database.name);
+                     R"(role "{}" cannot be dropped because it owns database "{}")", name,
+                     database.name);
   }
-    for (const OwnedObject* object : ListOwnedObjects(catalog)) {
-      if (object->owner != name && !object->grants.contains(name)) continue;
-      return Error{
-          .code = sql_state::kDependentObjectsStillExist,
-          .message =
-              fmt::format("role \"{}\" cannot be dropped because some objects depend on it", name),
-          .detail = fmt::format("{} {}", object->owner == name ? "owner of" : "privileges for",
-                                object->name)};
+  for (const OwnedObject* object : ListOwnedObjects(catalog)) {
+    if (object->owner != name && !object->grants.contains(name)) continue;
+    return Error{.code = sql_state::kDependentObjectsStillExist,
+                 .message = fmt::format(
+                     "role \"{}\" cannot be dropped because some objects depend on it", name),
+                 .detail = fmt::format(
+                     "{} {}", object->owner == name ? "owner of" : "privileges for", object->name)};
+  }
+  for (const TableDefinition* table : catalog.List<TableDefinition>()) {
+    for (const PolicyDefinition& policy : table->policies) {
+      if (std::ranges::count(policy.roles, name) > 0)
+        return MakeError(
+            sql_state::kDependentObjectsStillExist,
+            R"(role "{}" cannot be dropped because policy {} on table {} depends on it)", name,
+            policy.name, table->name);
     }
-    for (const TableDefinition* table : catalog.List<TableDefinition>()) {
-      for (const PolicyDefinition& policy : table->policies) {
-        if (std::ranges::count(policy.roles, name) > 0)
-          return MakeError(
-              sql_state::kDependentObjectsStillExist,
-              R"(role "{}" cannot be dropped because policy {} on table {} depends on it)", name,
-              policy.name, table->name);
-      }
-    }
+  }
   return {};
 }
 
@@ -116,7 +117,8 @@ Status DdlEditor::Apply(const ast::DefineRole& statement) {
   const Result<std::string> existing_name = ResolveRole(statement.name);
   const bool is_self = existing_name.IsOk() && *existing_name == options_.access.role;
   if (statement.is_new || !is_self || statement.is_superuser || statement.can_login ||
-      statement.can_replicate || statement.can_create_databases || !statement.parent_roles.empty()) {
+      statement.can_replicate || statement.can_create_databases ||
+      !statement.parent_roles.empty()) {
     RETURN_IF_ERROR(CheckSuperuser(statement.is_new ? "create role" : "alter role"));
   }
   RoleDefinition role{.name = statement.name};
@@ -163,11 +165,14 @@ Status DdlEditor::Apply(const ast::DropRole& statement) {
     for (const DatabaseDefinition* listed : ListDatabases(*catalog_)) {
       // Earlier releases could create a role of the administrator's name. Nothing depends on it.
       if (!is_administrator) {
-        ASSIGN_OR_RETURN(const auto contents, listed->id == catalog_->GetDatabaseId() ? GetCatalog() : catalog_->DecodeDatabase(listed->id));
+        ASSIGN_OR_RETURN(const auto contents, listed->id == catalog_->GetDatabaseId()
+                                                  ? GetCatalog()
+                                                  : catalog_->DecodeDatabase(listed->id));
         RETURN_IF_ERROR(CheckRoleIsUnused(*contents, name));
       }
       DatabaseDefinition database = *listed;
-      if (database.settings.erase(role->id) + database.local_settings.erase(role->id) > 0) Store(database.id, database);
+      if (database.settings.erase(role->id) + database.local_settings.erase(role->id) > 0)
+        Store(database.id, database);
     }
     ApplyChange({.definitions = {{role->id, std::nullopt}}});
     for (const RoleDefinition* listed : catalog_->List<RoleDefinition>()) {
@@ -226,7 +231,8 @@ Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
 
 Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
   for (const std::string& name : statement.databases)
-    RETURN_IF_ERROR(ResolveDatabase(*catalog_, name, options_.access.configured_database_name).GetStatus());
+    RETURN_IF_ERROR(
+        ResolveDatabase(*catalog_, name, options_.access.configured_database_name).GetStatus());
   ASSIGN_OR_RETURN(const std::vector<ObjectId> ids, ResolveGrantObjects(statement));
   ast::NameList grantees;
   for (const std::string& name : statement.grantees) {

@@ -43,7 +43,8 @@ Status ChangeSettings(const ast::SetVariable& change, bool is_superuser,
 Status DdlEditor::Apply(const ast::AlterSetting& statement) {
   const DatabaseDefinition* target = &GetDatabase(*catalog_);
   if (!statement.database.empty()) {
-    ASSIGN_OR_RETURN(target, ResolveDatabase(*catalog_, statement.database, options_.access.configured_database_name));
+    ASSIGN_OR_RETURN(target, ResolveDatabase(*catalog_, statement.database,
+                                             options_.access.configured_database_name));
   }
   ObjectId role_id = DatabaseDefinition::kAllRoles;
   if (statement.role) {

@@ -147,7 +147,8 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
     // The grammar admits no other action beside these.
     if (action.kind == ActionKind::kAttachPartition || action.kind == ActionKind::kDetachPartition)
       return ApplyPartitionAction(statement, relation);
-    if (!relation.IsWritableTable() && (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
+    if (!relation.IsWritableTable() &&
+        (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
   }
   const ObjectId table_id = relation.GetId();

@@ -38,7 +38,8 @@ class SchemaDumper {
           "CREATE ROLE {}{}{} PASSWORD {}", name, role->is_superuser ? " SUPERUSER" : "",
           role->can_replicate ? " REPLICATION" : "",
           role->password_verifier.empty() ? "NULL" : QuoteLiteral(role->password_verifier)));
-      if (role->can_create_databases) before_.push_back(fmt::format("ALTER ROLE {} CREATEDB", name));
+      if (role->can_create_databases)
+        before_.push_back(fmt::format("ALTER ROLE {} CREATEDB", name));
       for (const std::string& parent : role->parent_roles) {
         after_.push_back(fmt::format("GRANT {} TO {}", QuoteIdentifier(parent), name));
       }
@@ -46,7 +47,8 @@ class SchemaDumper {
   }
 
   void AddSchemas() {
-    const auto* public_schema = catalog_.Find<SchemaDefinition>(GetPublicSchemaId(catalog_.GetDatabaseId()));
+    const auto* public_schema =
+        catalog_.Find<SchemaDefinition>(GetPublicSchemaId(catalog_.GetDatabaseId()));
     const bool has_public_schema = public_schema != nullptr && public_schema->name == "public";
     if (!has_public_schema) before_.emplace_back("DROP SCHEMA public");
     for (const SchemaDefinition* schema : catalog_.List<SchemaDefinition>()) {
@@ -224,13 +226,16 @@ class SchemaDumper {
     const std::string query = FormatViewQuery(catalog_, {.search_path = {}}, view);
     if (const auto table = catalog_.GetTable(view.id)) {
       const size_t creation_index = before_.size();  // Of CREATE TABLE, which the indexes follow.
-      DumpTable(catalog_, *table, {.creation = before_, .expressions = after_, .after_data = after_});
-      before_[creation_index] = fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", target,
-                                            table->is_populated ? " WITH (restored)" : "", query);
+      DumpTable(catalog_, *table,
+                {.creation = before_, .expressions = after_, .after_data = after_});
+      before_[creation_index] =
+          fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", target,
+                      table->is_populated ? " WITH (restored)" : "", query);
       return AddAttributes("MATERIALIZED VIEW", FormatName(view), view);
     }
     before_.push_back(fmt::format("CREATE VIEW {}{} AS {}", target,
-                                  view.is_security_barrier ? " WITH (security_barrier)" : "", query));
+                                  view.is_security_barrier ? " WITH (security_barrier)" : "",
+                                  query));
     AddAttributes("VIEW", FormatName(view), view);
   }
 

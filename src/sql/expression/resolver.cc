@@ -76,7 +76,15 @@ Result<std::vector<ExpressionPtr>> GetComparedOperands(const Expression& compari
 
 // The extension citext overloads these functions, so their versions for text must not be chosen.
 Status RefuseCaselessSearch(std::string_view name, std::span<const ExpressionPtr> arguments) {
-  constexpr std::string_view kNames[] = {"regexp_match", "regexp_matches", "regexp_replace", "regexp_split_to_array", "regexp_split_to_table", "replace", "split_part", "strpos", "translate"};
+  constexpr std::string_view kNames[] = {"regexp_match",
+                                         "regexp_matches",
+                                         "regexp_replace",
+                                         "regexp_split_to_array",
+                                         "regexp_split_to_table",
+                                         "replace",
+                                         "split_part",
+                                         "strpos",
+                                         "translate"};
   if (arguments.size() < 2 || std::ranges::count(kNames, name) == 0) return {};
   const std::vector<Type> types = GetTypes(arguments.first(2));
   const auto count = std::ranges::count(types, TypeId::kCitext, &Type::id);
@@ -175,12 +183,12 @@ Result<ResolvedCall> ExpressionResolver::ResolveFunction(std::string_view name,
                      CoerceToCommonType(arguments, name == "least" ? "LEAST" : "GREATEST"));
     RETURN_IF_ERROR(CheckComparable(*common_type));
   }
+  RETURN_IF_ERROR(RefuseCaselessSearch(name, arguments));
   Result<BoundFunction> function = SelectFunction(name, GetTypes(arguments), function_id);
   if (function.IsOk()) {
     if (common_type) function->result_type = *common_type;
     return CoerceArguments(*std::move(function), std::move(arguments));
   }
-  RETURN_IF_ERROR(RefuseCaselessSearch(name, arguments));
   if (const Result<Type> type = Type::FromName(name);
       type.IsOk() && arguments.size() == 1 && CanCoerce(arguments[0]->type, *type, kExplicit)) {
     return ResolveTypeNameCall(*type, arguments[0]);

@@ -309,9 +309,10 @@ void AddAggregates(FunctionSet& set) {
   set.AddAggregate<CountAccumulator>("count", {}, kInt8);
   set.AddAggregate<CountAccumulator>("count", {kAny}, kInt8);
   AddSumsAndAverages(set);
-  for (const Type& type : std::initializer_list<Type>{
-           kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kText, kBpchar, kCitext, kOid, kXid8, kDate,
-           kTime, kTimestamp, kTimestampTz, kInterval, kAnyEnum, Type::ArrayOf(kAnyElement)}) {
+  for (const Type& type :
+       std::initializer_list<Type>{kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric, kText, kBpchar,
+                                   kCitext, kOid, kXid8, kDate, kTime, kTimestamp, kTimestampTz,
+                                   kInterval, kAnyEnum, Type::ArrayOf(kAnyElement)}) {
     set.AddAggregate<Minimum>("min", {type}, type);
     set.AddAggregate<Maximum>("max", {type}, type);
   }

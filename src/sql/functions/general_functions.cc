@@ -86,9 +86,10 @@ void AddComparisonOperators(FunctionSet& set) {
       for (const TypeId right : family) AddComparisons(set, left, right);
     }
   }
-  for (const TypeId type : {kBool,  kBytea,  kChar,      kOid,         kXid,      kXid8,    kBpchar,
-                            kDate,  kTime,   kTimestamp, kTimestampTz, kInterval, kNumeric, kUuid,
-                            kJsonb, kRecord, kAnyEnum,   kBit,         kVarbit,   kInet, kCitext}) {
+  for (const TypeId type :
+       {kBool,  kBytea,  kChar,      kOid,         kXid,      kXid8,    kBpchar,
+        kDate,  kTime,   kTimestamp, kTimestampTz, kInterval, kNumeric, kUuid,
+        kJsonb, kRecord, kAnyEnum,   kBit,         kVarbit,   kInet,    kCitext}) {
     AddComparisons(set, type, type);
   }
   AddComparisons(set, Type::ArrayOf(kAnyElement), Type::ArrayOf(kAnyElement));

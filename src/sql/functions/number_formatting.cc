@@ -344,7 +344,8 @@ void AddNumberFormatting(FunctionSet& set) {
     if (count.GetAbsolute().Compare(Numeric(10240)) < 0) return count.ToString() + " bytes";
     ASSIGN_OR_RETURN(const Numeric integer, count.Round(0, Rounding::kTowardZero));
     if (const auto value = integer.ToInteger()) return FormatByteCount(*value);
-    return MakeError(sql_state::kFeatureNotSupported, "pg_size_pretty beyond the range of bigint is not supported");
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "pg_size_pretty beyond the range of bigint is not supported");
   });
   set.Add<FormatNumber>("to_char", {kNumeric, kText}, kText);
   set.Add<FormatFloat<6>>("to_char", {kFloat4, kText}, kText);

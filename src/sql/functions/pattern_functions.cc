@@ -60,7 +60,8 @@ Result<bool> MatchRegularExpression(string_view text, string_view pattern) {
 }
 
 template <auto kMatch>
-void AddMatchOperator(FunctionSet& set, const std::string& name, FunctionSet::Signature types = {kText, kBpchar}) {
+void AddMatchOperator(FunctionSet& set, const std::string& name,
+                      FunctionSet::Signature types = {kText, kBpchar}) {
   // The padding of char(n) is significant in a match.
   for (const Type& type : types) {
     set.Add<kMatch>(name, {type, kText}, kBool);
@@ -242,8 +243,10 @@ void AddRegularExpressionFunctions(FunctionSet& set) {
 }  // namespace
 
 void AddPatternFunctions(FunctionSet& set) {
-  for (const char* name : {"~~", "~~*"}) AddMatchOperator<MatchLikeIgnoringCase>(set, name, {kCitext});
-  for (const char* name : {"~", "~*"}) AddMatchOperator<MatchRegularExpression<true>>(set, name, {kCitext});
+  for (const char* name : {"~~", "~~*"})
+    AddMatchOperator<MatchLikeIgnoringCase>(set, name, {kCitext});
+  for (const char* name : {"~", "~*"})
+    AddMatchOperator<MatchRegularExpression<true>>(set, name, {kCitext});
   AddMatchOperator<MatchLike>(set, "~~");
   AddMatchOperator<MatchLikeIgnoringCase>(set, "~~*");
   AddMatchOperator<MatchRegularExpression<false>>(set, "~");

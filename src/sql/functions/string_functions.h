@@ -9,7 +9,6 @@
 
 namespace snapshard::sql {
 
-
 // Takes linear time. Returns std::string_view::npos if there is no match.
 size_t FindSubstring(std::string_view text, std::string_view pattern);
 

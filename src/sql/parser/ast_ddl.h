@@ -26,8 +26,9 @@ enum class ObjectKind : uint8_t {
 };
 
 inline const char* GetKindName(ObjectKind kind) {
-  static constexpr const char* kNames[] = {"table",  "view",       "index", "sequence", "schema",
-                                           "column", "constraint", "type",  "domain", "materialized view"};
+  static constexpr const char* kNames[] = {
+      "table",  "view",       "index", "sequence", "schema",
+      "column", "constraint", "type",  "domain",   "materialized view"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -430,7 +431,8 @@ struct DoBlock {
 };
 
 struct Ddl {
-  std::variant<CreateMaterializedView, RefreshMaterializedView, CreateDatabase, DropDatabase, CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
+  std::variant<CreateMaterializedView, RefreshMaterializedView, CreateDatabase, DropDatabase,
+               CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSchema, CreateSequence,
                AlterSequence, Drop, Truncate, AlterTable, Rename, SetSchema, Comment, DefineRole,
                DropRole, GrantPrivileges, GrantRoles, CreateEnum, AlterEnum, CreateDomain,
                AlterDomain, SetTypeOwner, SetSchemaOwner, CreateRoutine, AlterRoutine, DropRoutines,

@@ -30,7 +30,8 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
       return ConvertCreateDatabase(CastNode<CreatedbStmt>(node));
     case T_DropdbStmt: {
       const auto& raw = CastNode<DropdbStmt>(node);
-      return {ast::DropDatabase{raw.dbname, raw.missing_ok, raw.options != nullptr}, "DROP DATABASE"};
+      return {ast::DropDatabase{raw.dbname, raw.missing_ok, raw.options != nullptr},
+              "DROP DATABASE"};
     }
     case T_IndexStmt:
       return ConvertCreateIndex(CastNode<IndexStmt>(node));
@@ -213,7 +214,8 @@ ast::Ddl TreeConverter::ConvertCreateDatabase(const CreatedbStmt& node) {
     if (text.starts_with("owner ")) {
       database.owner = ConvertScalar(option->arg);
     } else {
-      RefuseIf(!RE2::FullMatch(text, *kFixedOptions), "CREATE DATABASE with " + text, option->location);
+      RefuseIf(!RE2::FullMatch(text, *kFixedOptions), "CREATE DATABASE with " + text,
+               option->location);
     }
   }
   return {std::move(database), "CREATE DATABASE"};
@@ -228,7 +230,9 @@ ast::Ddl TreeConverter::ConvertCreateMaterializedView(const CreateTableAsStmt& n
   return {ast::CreateMaterializedView{{.name = ConvertRelationName(*into.rel),
                                        .column_names = ConvertNames(into.colNames),
                                        .query = ConvertQuery(node.query)},
-                                      node.if_not_exists, into.skipData, is_restored},
+                                      node.if_not_exists,
+                                      into.skipData,
+                                      is_restored},
           "CREATE MATERIALIZED VIEW"};
 }
 
@@ -397,7 +401,7 @@ ast::Ddl TreeConverter::ConvertGrantRoles(const GrantRoleStmt& node) {
 ast::DefineRole TreeConverter::ConvertRoleOptions(const List* options, ast::DefineRole role) {
   // Each of these is accepted with the value that every role has.
   static constexpr std::pair<std::string_view, std::string_view> kFixedOptions[] = {
-      
+
       {"createrole", "false"},
       {"inherit", "true"},
       {"bypassrls", "false"},
@@ -472,9 +476,16 @@ int64_t TreeConverter::ConvertBigint(const DefElem& option) {
 ast::ObjectKind TreeConverter::ConvertObjectKind(ObjectType type) {
   using enum ast::ObjectKind;
   static constexpr std::pair<ObjectType, ast::ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, kTable},       {OBJECT_VIEW, kView},     {OBJECT_INDEX, kIndex},
-      {OBJECT_SEQUENCE, kSequence}, {OBJECT_SCHEMA, kSchema}, {OBJECT_COLUMN, kColumn},
-      {OBJECT_TYPE, kType},         {OBJECT_DOMAIN, kDomain}, {OBJECT_TABCONSTRAINT, kConstraint}, {OBJECT_MATVIEW, kMaterializedView}};
+      {OBJECT_TABLE, kTable},
+      {OBJECT_VIEW, kView},
+      {OBJECT_INDEX, kIndex},
+      {OBJECT_SEQUENCE, kSequence},
+      {OBJECT_SCHEMA, kSchema},
+      {OBJECT_COLUMN, kColumn},
+      {OBJECT_TYPE, kType},
+      {OBJECT_DOMAIN, kDomain},
+      {OBJECT_TABCONSTRAINT, kConstraint},
+      {OBJECT_MATVIEW, kMaterializedView}};
   for (const auto& [raw_type, kind] : kKinds) {
     if (raw_type == type) return kind;
   }

@@ -229,7 +229,8 @@ ast::Copy TreeConverter::ConvertCopy(const CopyStmt& node) {
 }
 
 ast::Maintenance TreeConverter::ConvertVacuum(const VacuumStmt& node) {
-  ast::Maintenance maintenance{.command_tag = node.is_vacuumcmd ? "VACUUM" : "ANALYZE", .options = ConvertOptions(node.options)};
+  ast::Maintenance maintenance{.command_tag = node.is_vacuumcmd ? "VACUUM" : "ANALYZE",
+                               .options = ConvertOptions(node.options)};
   for (const VacuumRelation* table : GetElements<VacuumRelation>(node.rels)) {
     maintenance.tables.push_back(ConvertRelationName(*table->relation));
   }

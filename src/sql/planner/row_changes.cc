@@ -333,7 +333,8 @@ ExpressionPtr MakeTextChangeCondition(const PlanBuilder& builder, const RowChang
   for (const ColumnPosition position : positions) {
     const TypeId type = change.table->columns[position].type.id;
     if (std::ranges::count(change.assigned_positions, position) == 0 ||
-        std::ranges::count(std::array{kNumeric, kFloat4, kFloat8, kInterval, kJsonb}, type) == 0)
+        std::ranges::count(std::array{kNumeric, kFloat4, kFloat8, kInterval, kJsonb, kCitext},
+                           type) == 0)
       continue;
     Expression difference = *MakeDifference(builder, change, position);
     for (ExpressionPtr& value : difference.arguments)

@@ -148,7 +148,9 @@ void WriteRoleMembers(RowWriter& writer) {
 void WriteRoleSettings(RowWriter& writer) {
   const auto add_settings = [&](ObjectId database_id, const SettingsByRole& scope) {
     for (const auto& [role_id, settings] : scope)
-      writer.AddRow({{"setdatabase", database_id}, {"setrole", role_id}, {"setconfig", FormatSettings(scope, role_id)}});
+      writer.AddRow({{"setdatabase", database_id},
+                     {"setrole", role_id},
+                     {"setconfig", FormatSettings(scope, role_id)}});
   };
   add_settings(0, GetDatabase(writer.GetCatalog()).settings);
   for (const DatabaseDefinition* database : ListDatabases(writer.GetCatalog()))
@@ -157,16 +159,21 @@ void WriteRoleSettings(RowWriter& writer) {
 
 void WriteRoles(RowWriter& writer) {
   const auto add_role = [&](const RoleDefinition& role) {
-    writer.AddRow({{"oid", role.id},
-                   {"rolname", role.name},
-                   {"rolsuper", role.is_superuser},
-                   {"rolcanlogin", role.can_login},
-                   {"rolreplication", role.can_replicate},
-                   {"rolcreatedb", role.can_create_databases},
-                   {"rolconfig", FormatSettings(GetDatabase(writer.GetCatalog()).settings, role.id)}});
+    writer.AddRow(
+        {{"oid", role.id},
+         {"rolname", role.name},
+         {"rolsuper", role.is_superuser},
+         {"rolcanlogin", role.can_login},
+         {"rolreplication", role.can_replicate},
+         {"rolcreatedb", role.can_create_databases},
+         {"rolconfig", FormatSettings(GetDatabase(writer.GetCatalog()).settings, role.id)}});
   };
-  add_role({.id = kAdministratorId, .name = std::string(writer.GetHost().GetAdministratorName()),
-            .is_superuser = true, .can_login = true, .can_replicate = true, .can_create_databases = true});
+  add_role({.id = kAdministratorId,
+            .name = std::string(writer.GetHost().GetAdministratorName()),
+            .is_superuser = true,
+            .can_login = true,
+            .can_replicate = true,
+            .can_create_databases = true});
   for (const auto* role : writer.GetCatalog().List<RoleDefinition>()) add_role(*role);
 }
 

@@ -1,11 +1,11 @@
 // pg_depend, by which pg_dump orders its statements, and pg_rewrite, through which a view has its
 // dependencies.
 
+#include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/system_catalog/system_tables.h"
-#include "sql/binder/stored_views.h"
 
 namespace snapshard::sql {
 namespace {
@@ -147,7 +147,8 @@ void WriteMaterializedViews(RowWriter& writer) {
   const Catalog& catalog = writer.GetCatalog();
   for (const auto* table : catalog.List<TableDefinition>()) {
     if (!table->IsMaterializedView()) continue;
-    const std::string query = FormatViewQuery(catalog, writer.GetHost().GetAccessContext(), table->MakeView());
+    const std::string query =
+        FormatViewQuery(catalog, writer.GetHost().GetAccessContext(), table->MakeView());
     writer.AddRow({{"schemaname", catalog.Find<SchemaDefinition>(table->schema_id)->name},
                    {"matviewname", table->name},
                    {"matviewowner", table->owner},

@@ -232,9 +232,9 @@ void WriteClasses(RowWriter& writer) {
          {"relname", relation.GetName()},
          {"relnamespace", object.schema_id},
          {"relowner", GetRoleId(writer.GetCatalog(), object.owner)},
-         {"relam", relation.index != nullptr ? kIndexMethodIds.at(relation.index->method)
-                   : kind == "r" || kind == "m"             ? kHeapMethodId
-                                             : 0},
+         {"relam", relation.index != nullptr    ? kIndexMethodIds.at(relation.index->method)
+                   : kind == "r" || kind == "m" ? kHeapMethodId
+                                                : 0},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
          {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
@@ -252,7 +252,7 @@ void WriteClasses(RowWriter& writer) {
                                              writer.GetCatalog(), *table, writer.GetSettings()))
                                        : Value()},
          {"relhasrules", relation.view != nullptr || kind == "m"},
-{"relispopulated", table == nullptr || table->is_populated},
+         {"relispopulated", table == nullptr || table->is_populated},
          {"relnatts", ListColumns(relation).size()},
          {"relchecks", table != nullptr ? std::ranges::count(table->checks, kInvalidTransactionId,
                                                              &CheckDefinition::builder_id)

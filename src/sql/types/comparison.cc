@@ -9,10 +9,10 @@
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
 #include "sql/types/key_encoding.h"
+#include "sql/types/letter_case.h"
 #include "sql/types/numeric.h"
 #include "sql/types/record_types.h"
 #include "sql/types/text.h"
-#include "sql/types/letter_case.h"
 
 namespace snapshard::sql {
 namespace {

@@ -5,9 +5,9 @@
 #include "common/preemptible_copy.h"
 #include "sql/types/datetime.h"
 #include "sql/types/jsonb.h"
+#include "sql/types/letter_case.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
-#include "sql/types/letter_case.h"
 
 namespace snapshard::sql {
 namespace {
@@ -183,7 +183,8 @@ std::optional<Value> DecodeFirstKeyValue(std::string_view key, SortOrder order) 
       bits = bits << 8 | static_cast<uint8_t>(byte);
     return Value::FromInteger(static_cast<int64_t>(bits));
   }
-  if (marker != kString && marker != kPaddedString && marker != kCaselessString) return std::nullopt;
+  if (marker != kString && marker != kPaddedString && marker != kCaselessString)
+    return std::nullopt;
   std::string text;
   for (size_t index = 1; index < bytes.size() && bytes[index] != kTerminator; ++index)
     text.push_back(bytes[index] == kEscape ? static_cast<char>(bytes[++index] - 1) : bytes[index]);

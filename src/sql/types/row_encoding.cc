@@ -17,17 +17,17 @@ enum class Tag : uint8_t {
   kNull,
   kFalse,
   kTrue,
-  kInteger,       // int64_t
-  kFloat,         // 8 little-endian bytes
-  kShortNumeric,  // uint16_t scale, int64_t coefficient
-  kLongNumeric,   // string: the text format
-  kString,        // string
-  kPaddedString,  // string
-  kJsonb,         // string
-  kInterval,      // int32_t months, int32_t days, int64_t microseconds
-  kArray,         // int32_t lower_bound, vector<Value>
-  kRecord,        // vector<Value>, vector<Type>, vector<string>
-  kNamedOid,      // uint32_t, string
+  kInteger,         // int64_t
+  kFloat,           // 8 little-endian bytes
+  kShortNumeric,    // uint16_t scale, int64_t coefficient
+  kLongNumeric,     // string: the text format
+  kString,          // string
+  kPaddedString,    // string
+  kJsonb,           // string
+  kInterval,        // int32_t months, int32_t days, int64_t microseconds
+  kArray,           // int32_t lower_bound, vector<Value>
+  kRecord,          // vector<Value>, vector<Type>, vector<string>
+  kNamedOid,        // uint32_t, string
   kCaselessString,  // string
 };
 

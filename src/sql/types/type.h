@@ -61,7 +61,7 @@ enum class TypeId : uint16_t {
   kRegrole = 4096,
   kPgSnapshot = 5038,  // kString: the text form, "xmin:xmax:id,id"
   kXid8 = 5069,        // kInteger
-  kCitext = 16000,  // kCaselessString. Drivers expect the OID of an extension's type above 9999.
+  kCitext = 16000,     // kCaselessString. Drivers expect the OID of an extension's type above 9999.
 
   // Only in function signatures. With Type::is_array: anyarray and anycompatiblearray.
   kAny = 2276,

@@ -44,7 +44,7 @@ enum class ValueKind : uint8_t {
   kJsonb,  // The bytes are in the format of jsonb.h.
   kArray,
   kRecord,
-  kNamedOid,  // Compares as its OID and prints as its name.
+  kNamedOid,        // Compares as its OID and prints as its name.
   kCaselessString,  // Compares as its lowercase form.
 };
 

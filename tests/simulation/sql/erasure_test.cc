@@ -19,15 +19,13 @@ void DeleteSecrets(SqlClient& client) {
   for (const char* statement :
        {"CREATE TABLE cards (pan text PRIMARY KEY, holder text UNIQUE)",
         "INSERT INTO cards SELECT 'SECRET' || n, 'SECRET' || n FROM generate_series(1, 9) n",
-        "INSERT INTO cards VALUES ('kept', 'SECRET')",
-        "CREATE TABLE dropped AS TABLE cards",
+        "INSERT INTO cards VALUES ('kept', 'SECRET')", "CREATE TABLE dropped AS TABLE cards",
         "CREATE TABLE narrowed AS SELECT length(pan), holder FROM cards",
         "BEGIN; INSERT INTO cards SELECT 'SECRET' || generate_series(10, 300); ROLLBACK",
-        "DELETE FROM cards WHERE pan <> 'kept'",
-        "UPDATE cards SET holder = NULL",
-        "DROP TABLE dropped",
-        "ALTER TABLE narrowed DROP holder"})
-    ASSERT_THAT(client.RunQuery(statement), testing::Not(testing::ContainsRegex("[0-9][0-9A-Z]{4};")));
+        "DELETE FROM cards WHERE pan <> 'kept'", "UPDATE cards SET holder = NULL",
+        "DROP TABLE dropped", "ALTER TABLE narrowed DROP holder"})
+    ASSERT_THAT(client.RunQuery(statement),
+                testing::Not(testing::ContainsRegex("[0-9][0-9A-Z]{4};")));
 }
 
 std::vector<std::string> ListFilesWithSecrets(SqlCluster& cluster, GroupId group_count) {
@@ -66,7 +64,8 @@ TEST(RandomErasureTest, LeavesNoDeletedValue) {
         SimulatedNode& node = cluster.GetNode(GetDataNodeId(
             random.GenerateBelow(cluster.GetGroupCount()), random.GenerateBelow(kMemberCount)));
         random.GenerateBelow(2) == 0 ? node.Kill() : node.LosePower();
-        cluster.simulation.Schedule(random.GenerateDuration(0s, 4s), [&node] { CHECK_OK(node.Start()); });
+        cluster.simulation.Schedule(random.GenerateDuration(0s, 4s),
+                                    [&node] { CHECK_OK(node.Start()); });
       }
       cluster.simulation.RunFor(10ms);
     }
@@ -77,7 +76,8 @@ TEST(RandomErasureTest, LeavesNoDeletedValue) {
       CHECK_OK(cluster.GetNode(GetDataNodeId(0, index)).Start());
     }
     EXPECT_THAT(ListFilesWithSecrets(cluster, cluster.GetGroupCount()), IsEmpty());
-    EXPECT_THAT(client->RunQuery("SELECT pan || count(*) FROM cards, narrowed GROUP BY pan"), HasSubstr("kept10;"));
+    EXPECT_THAT(client->RunQuery("SELECT pan || count(*) FROM cards, narrowed GROUP BY pan"),
+                HasSubstr("kept10;"));
     if (!workload) return;
     ASSERT_EQ(client->RunQuery("DROP TABLE cards, narrowed"), "DROP TABLE;Z;");
     client.reset();
@@ -124,17 +124,22 @@ TEST_F(ErasureTest, WaitsForAStoppedMember) {
 
 TEST_F(ErasureTest, WaitsForAResize) {
   cluster_.deployment.AddGroup(NodeRole::kData, 2);
-  client_->RunQuery("CREATE TABLE notes AS SELECT 'SECRET' || generate_series(1, 600) AS note;"
-                    "CREATE TABLE others AS SELECT generate_series(1, 6000)");
+  client_->RunQuery(
+      "CREATE TABLE notes AS SELECT 'SECRET' || generate_series(1, 600) AS note;"
+      "CREATE TABLE others AS SELECT generate_series(1, 6000)");
   const auto start_resize = [&](uint64_t max_rows_per_second) {
     const SnapshotVersion revision = cluster_.SendResizeRequest({})->layout.revision;
-    CHECK_OK(cluster_.SendResizeRequest({ResizeRequest::Action::kStart, revision, 3, {max_rows_per_second}}).GetStatus());
+    CHECK_OK(
+        cluster_
+            .SendResizeRequest({ResizeRequest::Action::kStart, revision, 3, {max_rows_per_second}})
+            .GetStatus());
   };
   start_resize(5);
   cluster_.simulation.RunFor(5s);
   client_->RunQuery("DELETE FROM notes");
   ExpectWait();
   start_resize(100'000);
+  cluster_.simulation.RunFor(10min);  // The delay after the last slice is still at the old rate.
   ExpectCompletion(3);
 }
 

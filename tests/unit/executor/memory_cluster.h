@@ -46,7 +46,9 @@ class MemoryCluster final : public TransactionService {
   TransactionId GetSkippedEndId() const override { return kInvalidTransactionId; }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId) override { co_return GroupActivity(); }
   Task<Result<uint64_t>> EstimateRowCount(GroupId, StorageId) override { Panic("unexpected call"); }
-  Task<Result<std::string>> SendGroupCommand(GroupId, GroupCommand) override { Panic("unexpected call"); }
+  Task<Result<std::string>> SendGroupCommand(GroupId, GroupCommand) override {
+    Panic("unexpected call");
+  }
   Task<Result<uint64_t>> AdvanceCounter(ObjectId counter_id, uint64_t amount) override;
   Task<Result<SequencePosition>> UpdateSequence(SequenceOperation operation) override;
 

@@ -35,7 +35,10 @@ Task<CatalogCache::CatalogResult> CatalogCache::LoadCatalog(
   result = pending_result_ = std::make_shared<std::optional<CatalogResult>>();
   if (worker_ == nullptr) worker_ = loop_.CreateWorker({"catalog", 1});
   RunBlockingCall(
-      *worker_, [image, base = newest_, id = database_id_] { return sql::Catalog::Decode(*image, base.get(), id); },
+      *worker_,
+      [image, base = newest_, id = database_id_] {
+        return sql::Catalog::Decode(*image, base.get(), id);
+      },
       [this, image](CatalogResult catalog) {
         std::exchange(pending_result_, nullptr)->emplace(AddCatalog(*image, std::move(catalog)));
         decoding_finished_.NotifyAll();

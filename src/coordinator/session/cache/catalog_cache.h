@@ -9,12 +9,14 @@
 
 namespace snapshard {
 
-// Decodes each version of a database's catalog once per loop, so that plans can compare catalogs by identity.
+// Decodes each version of a database's catalog once per loop, so that plans can compare catalogs by
+// identity.
 class CatalogCache {
  public:
   using CatalogResult = Result<std::shared_ptr<const sql::Catalog>>;
 
-  CatalogCache(EventLoop& loop, ObjectId database_id) : loop_(loop), database_id_(database_id), decoding_finished_(loop) {}
+  CatalogCache(EventLoop& loop, ObjectId database_id)
+      : loop_(loop), database_id_(database_id), decoding_finished_(loop) {}
 
   ObjectId GetDatabaseId() const { return database_id_; }
   // Never suspends. Returns null if `image` has a large change that is not decoded yet.

@@ -62,7 +62,8 @@ void StatementStatistics::RecordCall(ObjectId database_id, ObjectId role_id,
            total_text_size_ + text.size() > kMaxTotalTextSize) {
       EvictEntries();
     }
-    entry = entries_.emplace(key, StatementTotals{database_id, role_id, fingerprint.query_id, text}).first;
+    entry = entries_.emplace(key, StatementTotals{database_id, role_id, fingerprint.query_id, text})
+                .first;
     total_text_size_ += text.size();
   }
   const double ms = std::chrono::duration<double, std::milli>(duration).count();

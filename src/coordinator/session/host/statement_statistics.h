@@ -35,8 +35,8 @@ struct StatementTotals {
   double min_ms = 0;
   double max_ms = 0;
 
-  SNAPSHARD_FIELDS(database_id, role_id, query_id, text, call_count, row_count, total_ms, total_squared_ms,
-                   min_ms, max_ms)
+  SNAPSHARD_FIELDS(database_id, role_id, query_id, text, call_count, row_count, total_ms,
+                   total_squared_ms, min_ms, max_ms)
 };
 
 // Adds `addition` to `totals`, which then has one element for each key, in the order of the keys.
@@ -49,7 +49,8 @@ class StatementStatistics {
   static constexpr size_t kMaxEntryCount = 2000;
   static constexpr size_t kMaxTotalTextSize = size_t{1} << 20;
 
-  void RecordCall(ObjectId database_id, ObjectId role_id, const std::shared_ptr<ParsedStatement>& statement,
+  void RecordCall(ObjectId database_id, ObjectId role_id,
+                  const std::shared_ptr<ParsedStatement>& statement,
                   std::chrono::microseconds duration, uint64_t row_count);
   std::vector<StatementTotals> ListTotals() const;
   void Reset() { *this = {}; }

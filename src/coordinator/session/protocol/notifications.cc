@@ -7,7 +7,8 @@ namespace snapshard {
 void Session::ApplyChannelCommands(bool is_outcome_known) {
   using enum sql::ast::ChannelCommand::Kind;
   SessionRequest request{.kind = SessionRequest::Kind::kNotify,
-                         .process_id = state_.identity.process_id, .database_id = state_.block.GetDatabaseId()};
+                         .process_id = state_.identity.process_id,
+                         .database_id = state_.block.GetDatabaseId()};
   std::set<std::pair<std::string_view, std::string_view>> sent_notifications;
   for (const auto& [kind, channel, payload] : state_.block.GetChannelCommands().GetCommands()) {
     if (!is_outcome_known) {

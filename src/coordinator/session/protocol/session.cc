@@ -375,8 +375,8 @@ void Session::SendCompletion(const Completion& completion) {
   state_.EndStatement();
   if (completion.statement != nullptr) {
     state_.host.GetDirectory().GetStatementStatistics().RecordCall(
-        state_.block.GetDatabaseId(), state_.roles.GetLoginRoleId(), completion.statement, state_.GetLastStatementDuration(),
-        completion.row_count.value_or(0));
+        state_.block.GetDatabaseId(), state_.roles.GetLoginRoleId(), completion.statement,
+        state_.GetLastStatementDuration(), completion.row_count.value_or(0));
   }
 }
 

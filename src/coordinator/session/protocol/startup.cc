@@ -110,7 +110,9 @@ class Startup {
     }
     pgwire::WriteAuthentication(connection_.GetOutput(), AuthenticationCode::kOk);
     SessionIdentity& identity = session_.identity;
-    CO_ASSIGN_OR_RETURN(const auto* database, sql::ResolveDatabase(*account.catalog, identity.database, options_.database_name));
+    CO_ASSIGN_OR_RETURN(
+        const auto* database,
+        sql::ResolveDatabase(*account.catalog, identity.database, options_.database_name));
     session_.block.SelectDatabase(database->id);
     CO_RETURN_IF_ERROR(InitializeVariables(account));
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
@@ -303,7 +305,9 @@ class Startup {
       RETURN_IF_ERROR(
           values->SetText("log_min_duration_statement", fmt::to_string(threshold.count())));
     }
-    for (const sql::StoredSetting& setting : sql::ListSettings(*account.catalog, session_.block.GetDatabaseId(), account.role_id == 0 ? sql::kAdministratorId : account.role_id)) {
+    for (const sql::StoredSetting& setting :
+         sql::ListSettings(*account.catalog, session_.block.GetDatabaseId(),
+                           account.role_id == 0 ? sql::kAdministratorId : account.role_id)) {
       // It was valid when it was stored, but a time zone, for example, may be missing on this host.
       if (const Status status = values->SetText(setting.name, setting.text); !status.IsOk())
         session_.SendNotice(pgwire::Severity::kWarning, status.GetError());

@@ -31,7 +31,8 @@ Status CheckCanReplicate(SessionState& session, const sql::Catalog& catalog) {
 
 Task<CatalogCache::CatalogResult> AuthorizeReplication(SessionState& session) {
   if (session.block.GetDatabaseId() != sql::kDatabaseId) {
-    co_return MakeError(sql_state::kFeatureNotSupported, R"(replication slots are supported only in database "{}")",
+    co_return MakeError(sql_state::kFeatureNotSupported,
+                        R"(replication slots are supported only in database "{}")",
                         session.host.GetOptions().database_name);
   }
   CO_ASSIGN_OR_RETURN(const auto transaction, co_await BeginSeparateTransaction(session));

@@ -12,30 +12,38 @@ Task<Status> WaitForSessions(SessionState& session, const sql::ast::DropDatabase
   EventLoop& loop = session.host.GetLoop();
   for (const TimePoint deadline = loop.GetTime() + kSessionEndTimeout; loop.GetTime() < deadline;) {
     CO_ASSIGN_OR_RETURN(SessionReply reply, co_await session.QuerySessions(kList));
-    std::erase_if(reply.sessions, [&](const auto& other) { return other.database != statement.name; });
+    std::erase_if(reply.sessions,
+                  [&](const auto& other) { return other.database != statement.name; });
     if (reply.sessions.empty()) co_return Status();
     for (const SessionActivity& other : reply.sessions) {
       if (statement.terminates_sessions)
-        CO_RETURN_IF_ERROR((co_await session.QuerySessions(kTerminate, other.process_id)).GetStatus());
+        CO_RETURN_IF_ERROR(
+            (co_await session.QuerySessions(kTerminate, other.process_id)).GetStatus());
     }
     CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(Sleep(loop, kPollInterval)));
   }
-  co_return MakeError(sql_state::kObjectInUse, R"(database "{}" is being accessed by other users)", statement.name);
+  co_return MakeError(sql_state::kObjectInUse, R"(database "{}" is being accessed by other users)",
+                      statement.name);
 }
 
 }  // namespace
 
-Task<Status> PrepareDatabaseChange(SessionState& session, const sql::ast::Ddl& statement, StatementPosition position) {
+Task<Status> PrepareDatabaseChange(SessionState& session, const sql::ast::Ddl& statement,
+                                   StatementPosition position) {
   const auto* drop = std::get_if<sql::ast::DropDatabase>(&statement.node);
-  if (drop == nullptr && !std::holds_alternative<sql::ast::CreateDatabase>(statement.node)) co_return Status();
-  if (session.block.IsInBlock() || position.has_other_statements || session.routine_frame != nullptr) {
-    co_return MakeError(sql_state::kActiveSqlTransaction, "{} cannot run inside a transaction block", statement.command_tag);
+  if (drop == nullptr && !std::holds_alternative<sql::ast::CreateDatabase>(statement.node))
+    co_return Status();
+  if (session.block.IsInBlock() || position.has_other_statements ||
+      session.routine_frame != nullptr) {
+    co_return MakeError(sql_state::kActiveSqlTransaction,
+                        "{} cannot run inside a transaction block", statement.command_tag);
   }
   if (drop == nullptr || drop->name == session.identity.database) co_return Status();
   // The DDL itself reports any other error.
   const sql::Catalog& catalog = session.GetCatalog();
   const auto database = sql::ResolveDatabase(catalog, drop->name, /*configured_name=*/"");
-  if (!database.IsOk() || !sql::HasRole(catalog, session.GetAccessContext(), (*database)->owner)) co_return Status();
+  if (!database.IsOk() || !sql::HasRole(catalog, session.GetAccessContext(), (*database)->owner))
+    co_return Status();
   co_return co_await WaitForSessions(session, *drop);
 }
 

@@ -24,8 +24,9 @@ class ClusterErasure {
       transaction.reset();
       layout_revision_ = service_.GetCachedLayoutRevision();
       if (!layout_revision_) co_await ReportAndSleep("a resize is running");
-      CO_RETURN_IF_ERROR(co_await RunConcurrently(
-          loop_, service_.GetCachedGroupCount(), [this](size_t group) { return EraseGroup(group); }));
+      CO_RETURN_IF_ERROR(
+          co_await RunConcurrently(loop_, service_.GetCachedGroupCount(),
+                                   [this](size_t group) { return EraseGroup(group); }));
       CO_RETURN_IF_ERROR((co_await service_.Begin()).GetStatus());  // Fetches the current layout.
     } while (!IsLayoutStable());
     co_return Status();
@@ -49,8 +50,9 @@ class ClusterErasure {
   Task<> ReportAndSleep(const std::string& obstacle) {
     if (loop_.GetTime() >= next_notice_time_ && reported_obstacles_.insert(obstacle).second) {
       next_notice_time_ = loop_.GetTime() + kNoticeInterval;
-      session_.SendNotice(pgwire::Severity::kNotice,
-                          MakeError(sql_state::kSuccessfulCompletion, "VACUUM FULL is waiting: {}", obstacle));
+      session_.SendNotice(
+          pgwire::Severity::kNotice,
+          MakeError(sql_state::kSuccessfulCompletion, "VACUUM FULL is waiting: {}", obstacle));
       session_.connection.Flush();
     }
     return Sleep(loop_, kPollInterval);

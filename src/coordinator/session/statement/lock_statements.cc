@@ -66,7 +66,8 @@ Result<std::set<GlobalLockKey>> ResolveLockKeys(const sql::Catalog& catalog,
 }
 
 GlobalLockKey GetAdvisoryKey(const FunctionCall& call) {
-  const ObjectId database_id = call.GetHost<SessionState>().block.GetDatabaseId();
+  ObjectId database_id = call.GetHost<SessionState>().block.GetDatabaseId();
+  if (database_id == sql::kDatabaseId) database_id = 0;
   const auto first = static_cast<uint64_t>(call[0].AsInteger());
   if (call.arguments.size() == 1) return {GlobalLockKey::Kind::kAdvisory, first, database_id};
   return {GlobalLockKey::Kind::kAdvisoryPair,

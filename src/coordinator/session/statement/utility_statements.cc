@@ -1,16 +1,16 @@
 #include "coordinator/session/statement/utility_statements.h"
 
+#include "common/scoped_value.h"
 #include "coordinator/session/copy/copy_statement.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
+#include "coordinator/session/statement/database_statements.h"
+#include "coordinator/session/statement/full_vacuum.h"
 #include "coordinator/session/statement/lock_statements.h"
 #include "runtime/loop_computation.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/deferred_constraints.h"
 #include "sql/expression/evaluator.h"
-#include "coordinator/session/statement/full_vacuum.h"
-#include "coordinator/session/statement/database_statements.h"
-#include "common/scoped_value.h"
 
 namespace snapshard {
 namespace {
@@ -358,7 +358,8 @@ class UtilityRunner {
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
-    if (std::holds_alternative<ast::CreateTableAs>(statement.node) || std::holds_alternative<ast::CreateMaterializedView>(statement.node) || owner)
+    if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
+        std::holds_alternative<ast::CreateMaterializedView>(statement.node) || owner)
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
@@ -442,7 +443,8 @@ class UtilityRunner {
     if (!relation.IsOk()) return std::nullopt;
     const std::string& owner = relation->GetOwnedObject().owner;
     if (!sql::HasRole(catalog, session_.GetAccessContext(), owner)) return std::nullopt;
-    return catalog.FindRole(owner) != nullptr ? owner : std::string(session_.GetAdministratorName());
+    return catalog.FindRole(owner) != nullptr ? owner
+                                              : std::string(session_.GetAdministratorName());
   }
 
   Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }

@@ -8,7 +8,8 @@ Status SessionRoles::CheckRolesExist(const sql::Catalog& catalog,
     return MakeError(sql_state::kInvalidAuthorizationSpecification,
                      R"(terminating connection because role "{}" was dropped)", login_name_);
   }
-  if (const ObjectId id = catalog.GetDatabaseId(); id != sql::kDatabaseId && catalog.Find<sql::DatabaseDefinition>(id) == nullptr) {
+  if (const ObjectId id = catalog.GetDatabaseId();
+      id != sql::kDatabaseId && catalog.Find<sql::DatabaseDefinition>(id) == nullptr) {
     return MakeError(sql_state::kInvalidAuthorizationSpecification,
                      "terminating connection because its database was dropped");
   }

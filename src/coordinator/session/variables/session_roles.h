@@ -22,8 +22,8 @@ class SessionRoles {
   // Returns 0 for the administrator.
   ObjectId GetLoginRoleId() const { return login_role_id_; }
 
-  // Fails with 28000 if `catalog` lacks its database or the login role, and with 42704 if it lacks the role of
-  // SET ROLE, either the current one or the one that a rollback restores.
+  // Fails with 28000 if `catalog` lacks its database or the login role, and with 42704 if it lacks
+  // the role of SET ROLE, either the current one or the one that a rollback restores.
   Status CheckRolesExist(const sql::Catalog& catalog, const SessionVariables& variables) const;
 
  private:

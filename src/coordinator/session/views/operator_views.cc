@@ -3,9 +3,9 @@
 #include <map>
 
 #include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/views/storage_statistics.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
-#include "coordinator/session/views/storage_statistics.h"
 
 namespace snapshard {
 namespace {

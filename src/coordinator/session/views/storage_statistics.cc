@@ -38,7 +38,8 @@ Task<Status> CollectReplies(SessionState& session, Command command,
 enum class SizeScope : uint8_t { kRelation, kIndexes, kTotal };
 
 // Requires: `relation` is a table or an index.
-Task<Result<uint64_t>> EstimateSize(SessionState& session, sql::Relation relation, SizeScope scope) {
+Task<Result<uint64_t>> EstimateSize(SessionState& session, sql::Relation relation,
+                                    SizeScope scope) {
   std::vector<StorageId> storage_ids;
   if (relation.IsTable() && scope != SizeScope::kIndexes)
     storage_ids.push_back(relation.table->storage_id);
@@ -48,8 +49,9 @@ Task<Result<uint64_t>> EstimateSize(SessionState& session, sql::Relation relatio
                                  : scope != SizeScope::kIndexes && &index == relation.index;
     if (is_included && !index.is_clustered) storage_ids.push_back(index.storage_id);
   }
-  std::vector<uint64_t> sizes(
-      relation.table->IsReplicated() ? 1 : session.host.GetTransactionService().GetCachedGroupCount());
+  std::vector<uint64_t> sizes(relation.table->IsReplicated()
+                                  ? 1
+                                  : session.host.GetTransactionService().GetCachedGroupCount());
   uint64_t total_size = 0;
   for (const StorageId id : storage_ids) {
     CO_RETURN_IF_ERROR(co_await CollectReplies(session, EstimateStorageSize{id}, sizes));
@@ -76,7 +78,8 @@ Task<Result<Value>> EstimateDatabaseSize(const sql::FunctionCall& call) {
   const sql::Catalog& own_catalog = session.GetCatalog();
   const sql::DatabaseDefinition* database = nullptr;
   if (call.argument_types[0].Is(TypeId::kName)) {
-    CO_ASSIGN_OR_RETURN(database, sql::ResolveDatabase(own_catalog, call[0].AsString(), session.host.GetOptions().database_name));
+    CO_ASSIGN_OR_RETURN(database, sql::ResolveDatabase(own_catalog, call[0].AsString(),
+                                                       session.host.GetOptions().database_name));
   } else {
     for (const sql::DatabaseDefinition* candidate : sql::ListDatabases(own_catalog)) {
       if (candidate->id == call[0].AsInteger()) database = candidate;
@@ -98,7 +101,8 @@ std::string FormatRowKey(const sql::TableDefinition& table, std::string_view key
                          const sql::SessionSettings& settings) {
   std::vector<std::string> texts;
   const sql::IndexDefinition* index = table.FindClusteredIndex();
-  for (size_t position = 0; index != nullptr && position < index->keys.size() && !key.empty(); ++position) {
+  for (size_t position = 0; index != nullptr && position < index->keys.size() && !key.empty();
+       ++position) {
     const sql::Type type = index->keys[position].expression->type;
     const std::optional<Value> value = sql::DecodeFirstKeyValue(key, {});
     if (!value || type.id == TypeId::kEnum) break;
@@ -113,7 +117,8 @@ std::string FormatRowKey(const sql::TableDefinition& table, std::string_view key
 }
 
 Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
-  std::vector<SampleHotKeys::Reply> samples(session.host.GetTransactionService().GetCachedGroupCount());
+  std::vector<SampleHotKeys::Reply> samples(
+      session.host.GetTransactionService().GetCachedGroupCount());
   CO_RETURN_IF_ERROR(co_await CollectReplies(session, SampleHotKeys(), samples));
   const sql::Catalog& catalog = session.GetCatalog();
   const sql::AccessContext& access = session.GetAccessContext();
@@ -130,8 +135,10 @@ Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
       const sql::TableDefinition* table = tables[hot_key.key.substr(0, sizeof(StorageId))];
       if (table == nullptr) continue;
       rows.push_back({Value::FromString(FormatQualifiedName(catalog, *table)),
-                      Value::FromString(FormatRowKey(*table, hot_key.key.substr(sizeof(StorageId)), session.GetSettings())),
-                      Value::FromInteger(group), Value::FromInteger(std::llround(hot_key.writes_per_second)),
+                      Value::FromString(FormatRowKey(*table, hot_key.key.substr(sizeof(StorageId)),
+                                                     session.GetSettings())),
+                      Value::FromInteger(group),
+                      Value::FromInteger(std::llround(hot_key.writes_per_second)),
                       Value::FromInteger(std::llround(hot_key.locks_per_second))});
     }
   }
@@ -158,8 +165,11 @@ void RegisterSizeFunctions() {
 SystemView DefineHotKeyView() {
   return {12280,
           "snapshard_hot_keys",
-          {{"table_name", TypeId::kText}, {"key", TypeId::kText}, {"group_id", TypeId::kInt4},
-           {"writes_per_second", TypeId::kInt8}, {"locks_per_second", TypeId::kInt8}},
+          {{"table_name", TypeId::kText},
+           {"key", TypeId::kText},
+           {"group_id", TypeId::kInt4},
+           {"writes_per_second", TypeId::kInt8},
+           {"locks_per_second", TypeId::kInt8}},
           ReadHotKeys};
 }
 
