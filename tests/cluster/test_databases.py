@@ -107,7 +107,7 @@ def test_an_archive_restores_every_database_after_an_erasure(start_cluster, tmp_
     source.execute(SCHEMA)
     source.execute("VACUUM FULL")
     archive.wait_until_archived()
-    with archive.restore(tmp_path / "restored") as restored:
+    with archive.restore(tmp_path / "restored", "--latest") as restored:
         for query in ("SELECT email::text FROM users ORDER BY 1", "SELECT count(*) FROM emails"):
             assert (restored.connect(dbname="source").execute(query).fetchall() ==
                     source.execute(query).fetchall())
