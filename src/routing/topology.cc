@@ -39,7 +39,9 @@ NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
 }
 
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
-  if (!AreOnDifferentHosts(source, destination)) return {{RouteKind::kDirect}};
+  if (!AreOnDifferentHosts(source, destination) ||
+      (IsLoneManager(source) && IsLoneManager(destination)))
+    return {{RouteKind::kDirect}};
   std::vector<Route> routes;
   for (const RouteKind kind : kRelayKinds) {
     Route route{kind};
