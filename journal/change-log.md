@@ -1,6 +1,6 @@
 # The change log: archive, restore, feed and standby region
 
-**State: the archive and the restore are [built, with changes](continuous-backup.md) (L1, L3, L5 to L7, L10, L11). The rest is a design.** It is a model-labelled review of a first design against the source, and the design that results.
+**State: the archive and the restore are [built, with changes](continuous-backup.md) (L1, L3, L5 to L7, L10, L11), and so is [the feed](change-feed.md). The rest is a design.** It is a model-labelled review of a first design against the source, and the design that results.
 
 ## Problem
 

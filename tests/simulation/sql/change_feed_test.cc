@@ -21,6 +21,7 @@ Status RunWithConsumers(uint64_t seed, bool has_faults, EventCounts& counts) {
                                  : GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
   SqlWorkload workload(cluster, /*mixes_isolation_levels=*/seed % 2 == 0);
+  workload.AssumePublishedTables();
   FeedConsumer first_consumer(cluster, "first", counts);
   FeedConsumer second_consumer(cluster, "second", counts);
   std::optional<RandomResizes> resizes;

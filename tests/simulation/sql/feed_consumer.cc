@@ -173,11 +173,14 @@ Task<Status> FeedConsumer::DropSlot(Connection& connection) {
 
 Task<Status> FeedConsumer::CopyTables(Connection& connection) {
   CO_RETURN_IF_ERROR(co_await DropSlot(connection));
-  CO_RETURN_IF_ERROR((co_await connection.RunQuery(fmt::format(
-                          "DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION {0} FOR ALL TABLES;"
-                          "ALTER TABLE accounts REPLICA IDENTITY {1}",
-                          slot_name_, random_.IsOneIn(2) ? "FULL" : "DEFAULT")))
-                         .GetStatus());
+  // In one transaction, the DDL of others would fail the first query while the second awaits a
+  // lock.
+  for (const std::string& query :
+       {fmt::format("DROP PUBLICATION IF EXISTS {0}; CREATE PUBLICATION {0} FOR ALL TABLES",
+                    slot_name_),
+        fmt::format("ALTER TABLE accounts REPLICA IDENTITY {}",
+                    random_.IsOneIn(2) ? "FULL" : "DEFAULT")})
+    CO_RETURN_IF_ERROR((co_await connection.RunQuery(query)).GetStatus());
   FeedReplica::Snapshot snapshot;
   CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await ReadSlotSnapshot(connection, slot_name_, snapshot));
   replica_.emplace(lsn, std::move(snapshot));

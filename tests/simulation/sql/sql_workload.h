@@ -17,6 +17,7 @@ class SqlWorkload {
   ~SqlWorkload() { process_->is_alive = false; }
 
   bool HasHotRowClients() const { return has_hot_row_clients_; }
+  void AssumePublishedTables() { generator_.AssumePublishedTables(); }
 
   // These require that the faults have ended, and return the first violation.
   //

@@ -69,11 +69,13 @@ Statements TransactionGenerator::GenerateTransaction() {
   } else {
     statements = GenerateChange();
   }
+  const bool must_run_first =
+      has_published_tables_ && statements.front().text.find(" TYPE ") != std::string::npos;
   if (random_.IsOneIn(10)) AddSavepoint(statements);
   while (random_.IsOneIn(4) && statements.size() < 10) {
     Statements more = random_.IsOneIn(2) ? GenerateRead() : GenerateChange();
     if (random_.IsOneIn(4)) AddSavepoint(more);
-    if (random_.IsOneIn(2)) std::swap(statements, more);
+    if (random_.IsOneIn(2) && !must_run_first) std::swap(statements, more);
     Append(statements, std::move(more));
   }
   if (random_.IsOneIn(30)) statements.insert(statements.begin(), GenerateSleep());

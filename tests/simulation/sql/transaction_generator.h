@@ -27,6 +27,8 @@ class TransactionGenerator {
   Statements GenerateLocksOnAllRows();
   // Lets later transactions drop the schema objects that `statements` have created.
   void RecordCommit(const Statements& statements);
+  // A transaction cannot rewrite a published table after it has written its rows.
+  void AssumePublishedTables() { has_published_tables_ = true; }
 
  private:
   using Generator = Statements (TransactionGenerator::*)();
@@ -59,6 +61,7 @@ class TransactionGenerator {
   Filter ChooseFilter(Table table);
 
   Random& random_;
+  bool has_published_tables_ = false;
   const int64_t active_account_count_;
   const int64_t max_amount_;
   const int64_t alias_count_;
