@@ -35,6 +35,10 @@ promise IDs are those of the [list of promises](promises.md).
 - [The round trips of ordinary payments](payment-round-trips.md)
 - [Handing a hot row over at COMMIT](lock-handovers.md)
 - [Conditional commits are not ported](conditional-commits.md)
+- [SERIALIZABLE by validating reads at the manager](serializable.md)
+- [Urgent commits for the holders of hot rows](urgent-commits.md)
+- [Fewer snapshots at READ COMMITTED](validated-reads.md)
+- [The manager with 96 coordinators](manager-fan-out.md)
 
 ## Replication and storage
 
@@ -63,6 +67,9 @@ promise IDs are those of the [list of promises](promises.md).
 - [Zones](zones.md)
 - [Moving buckets between groups](bucket-moves.md)
 - [The change log: archive, restore, feed and standby region](change-log.md)
+- [A standby in a second region](standby-region.md)
+- [The change feed](change-feed.md)
+- [Sustained load on one machine](sustained-load.md)
 
 ## SQL
 
@@ -96,6 +103,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Ten public schemas](application-schemas.md)
 - [Finding a slow statement](statement-statistics.md)
 - [Payments and TPC-C against PostgreSQL](payments-and-tpcc.md)
+- [The writes of loops and row triggers](overlapped-writes.md)
+- [Erasure, databases and materialized views](erasure-and-databases.md)
 
 ## Runtime and operations
 
@@ -134,3 +143,5 @@ promise IDs are those of the [list of promises](promises.md).
 - [Design review of `src/sql`, the benchmarks and the scripts](design-review-sql.md)
 - [The suite under sanitizers, and a new user's first commands](final-audit.md)
 - [Review of the fault tests that changed after 67159d07](changed-fault-tests.md)
+- [One hour at peak](one-hour.md)
+- [Where a transfer's 30 ms go](tail-latency.md)
