@@ -15,7 +15,7 @@ and has no real round trips. These questions need the [reference layout](../docs
 
 b25c58cb, each fault once. Three of eight client machines missed the start of the first series, because 2,500 logins take 10 to 14 s with 32 at a time. Only these faults were repeated at the full rate:
 
-| Fault | Slowest transaction, s | Over 2 s | [After the fixes](../docs/performance-cluster.md#failures-at-peak), s |
+| Fault | Slowest transaction, s | Over 2 s | [After the fixes](#the-second-run), s |
 |---|--:|--:|---|
 | Data: kill | 2.5 | 29 | 0.5 to 0.7 |
 | Data: partition | 2.3 | 102 | 1.3 |
@@ -50,9 +50,62 @@ Wrong guesses for the second cause were mispredicted trials and transactions tha
 The [election timeout](failover-timing.md#a-timeout-that-follows-the-load) is shorter under load. A new manager primary waits only 1.2 s for the remaining sessions once most are back, instead of 3 s in all:
 the locks of a lost zone's coordinators had blocked the hot accounts for that long.
 
+## The second run
+
+Pipelined, remote clients at 60,000/s, with the hosts in three zones. The version is 7a4b8a13 with [these fixes](#fixes). No transaction failed, and the stored data was verified.
+A cell lists every run. The slowest transaction bounds the outage. The p99 has recovered once it stays within 1.5 times its earlier median for 3 s, and "no" means not within 5 s of the fault's end.
+That median varied from 50 to 190 ms with the hosts' other tenants, which also disturb the recovery times.
+
+| Machine | Fault, for 6 to 10 s | Slowest transaction, s | p99 recovered after, s |
+|---|---|---|---|
+| Data | Kill | 0.6, 0.7, 0.5 | 0.7, 2.7, 1.4 |
+| | Pause | 1.4, 1.6 | 1.7, 2.7 |
+| | Partition | 1.3, 1.3 | 7.7, 1.7 |
+| | Power loss | 1.3; 0.1 on a host without primaries | 3.7; 0 |
+| Manager primary | Kill | 0.2, 0.3 | 0.7, 1.7 |
+| | Pause | 1.2, 1.3 | 2.7, 2.7 |
+| | Partition | 1.4, 1.6 | 2.7, no |
+| | Power loss | 1.1, 1.1 | 1.7, 1.7 |
+| Coordinator with 2,500 clients | Kill | 3.0, 3.6 | 3.7, no |
+| | Pause | 7.5, 6.0 | no, 6.7 |
+| | Partition | 5.9, 6.5 | 6.7, no |
+| | Power loss | 4.2, 3.6 | 4.7, 4.7 |
+| Zone with the manager primary and two coordinators | Power loss | 3.9; 2.6 on the other coordinators | no |
+| | Partition | 10.8; 2.5 on the other coordinators | no |
+
+The clients of a silent coordinator first wait for their own timeout of 3 s, and again if they pick another lost one. Their 2,500 TLS logins then take about 3 s, on one client machine.
+
+The next faults lasted 12 s and ran once. The figures are the transfer p99 of single seconds, in ms.
+
+| Machine | Fault | Median before | Median during | Worst |
+|---|---|--:|--:|--:|
+| Data | Disk limited to 2,000 operations/s | 147 | 86 | 344 |
+| | 30 ms of delay | 109 | 58 | 162 |
+| | 5% loss | 78 | 98 | 188 |
+| | 32 busy processes | 62 | 76 | 2,818 |
+| | Return with empty disks, which takes 3 s | 79 | 77 | 174 |
+| Manager primary | Disk limited to 300 operations/s | 68 | 86 | 336 |
+| | 30 ms of delay | 56 | 154 | 287 |
+| | 5% loss | 110 | 203 | 401 |
+| | 32 busy processes | 77 | 185 | 532 |
+| Coordinator, as five others see it | 30 ms of delay | 66 | 73 | 141 |
+| | 5% loss | 72 | 58 | 99 |
+| | 32 busy processes | 55 | 58 | 86 |
+| The same with interactive clients | 30 ms of delay | 954 | 664 | 713 |
+| | 32 busy processes | 446 | 659 | 1,081 |
+| All | Backup of 34 million rows, in the first 15 of its 34 s | 80 | 73 | 102 |
+
+A starved coordinator's own clients waited up to 9 s. Beside a starved data machine, 1,216 transactions took over 2 s.
+**Hot accounts prolong a failover.** Under the load `fees`, the slowest transaction took 1.2 s after the kill of a data machine, and 3.6 s after its pause.
+It took 2.4 s around the kill of the manager primary, but that rise began 2 s earlier, when seven data primaries handed over without an injected fault.
+
 ## Open
 
-- Under the fee load, failovers still exceed 2 s. A commit gives up on its predecessor after 1 s, which probably starts a cascade just as the new primary arrives.
+- **The fee load can still stop for good.** In [the third run](../docs/performance-cluster.md#failures-at-peak) it exceeded the noisy hosts' capacity. Once its latency reached the clients' timeout of 3 s, hardly anything committed for the remaining 88 s.
+  Each disconnect probably aborts a chain member and all behind it, while 20,000 logins repeat. That is not reproduced.
+- A starved data machine's primaries still handed over only about 3 s after the fault, although one window now suffices. Why is unknown.
+- A TLS login costs the load generator 3.8 ms of CPU with these machines' OpenSSL policy, which prefers P-384. So one client machine cannot log 2,500 clients in within 2 s of their timeout.
+- The fee load's 3.6 s was blamed on the timeout for a predecessor. The logs show [planned handovers](primary-placement.md#draining-before-a-handover) instead. Their drain has not been measured under that load.
 - With zones of four hosts, each host shares all its groups with the same two others, so one can inherit all its primaries. Spreading them would cost more packets and more pairs of failures that stop a group. It was not tried.
 - A starved data machine raises the p99 for 4 s, although elections replaced three of its primaries after 1.5 s. Loss of 5% on the manager primary moved nothing in 12 or 15 s.
 - About 6 s into a silent manager failure, the p99 rose to 300 ms for 2 s in the first run. The witness's round timeout is suspected.

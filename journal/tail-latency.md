@@ -54,3 +54,12 @@ Geometric means of single seconds, in ms: the merged transfer p50, and the p99 o
 - **A starved manager primary [kept its role](primary-placement.md#cpu-steal-and-saturated-hosts).**
 
 These three were not measured separately. Nothing sends a starved coordinator's clients elsewhere: PostgreSQL's protocol cannot move a connection, and a refused login would fail clients that know one address.
+
+## The final run
+
+[The manual's figures](../docs/performance-cluster.md) are from c14b2451 with the changes of 74c14fc6 and the data primaries' drain. Those machines were the noisiest so far, and the message model had a p99 of 140 to 1,080 ms.
+
+- Every latency target is missed, also against 1.25 times the model in two of three pairs.
+- 120,000/s was sustained twice, where 67159d07 fell 9 to 12 s behind. 4a424228 did not run, so this does not isolate the changes above.
+- Load B was much worse than on 67159d07 in its one pair. It ran first, seconds after the loading, and the manager's primary moved during it. The earlier pair was worse too, so a regression is not ruled out.
+- In 32 minutes, 104 primaries left a slow host, 41 returned, and the manager's moved 13 times for steal. So handovers without an injected fault remain; only the returns per departure fell.
