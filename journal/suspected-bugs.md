@@ -4,8 +4,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- PostgreSQL refuses the dump of a view with a `record` column other than a table's whole row. It may refuse that of a released view whose set operation or condition combines two collations,
-  and the rows under a check that compares casts to two differently collated domains.
+- From reading: if a cluster is copied during a base backup and started from that copy, against the manual, that backup can mix two histories within about 2.5 s.
 
 [The review of the statement order](statement-order-review.md) lists the differences from PostgreSQL that its manual allows.
 
@@ -41,10 +40,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - If 5% packet loss starts on all members of a group at once, `PrimaryPlacement` hands over needlessly in 19 of 600 simulated seeds ([details](primary-placement.md)).
 - One read took 16 s across three consecutive faults of the manager, on an overloaded machine.
 - [Three damaged stores](scrubbing.md) are not merged. If all three manifests are damaged, the group serves until it restarts, and then cannot start.
-- The report of `transactions/one_crash_aborts_long_report` once did not end within 300 s, at a load average of 130. Its scan runs at the lowest priority, so it probably starved.
-- `global_locks/stale_read_after_lock_timeout` once got `55P03` for a plain read, at a load average of 130. From reading: before a missed holder's `40001`, `lock_timeout` applies to a round trip to the manager.
-- `links/resets_from_most_hosts_abort_transactions` lost one of ten transactions once, at a load average of 140. The refusal timeout of 0.3 s is a guess.
-- On saturated hosts with one core, 64 groups handed over 271 times in 7 minutes without a fault.
+- On saturated hosts with one core, 64 groups handed over 271 times in 7 minutes without a fault. A rule now covers that, but has only a unit test.
+- The removal of a failed online build takes no table lock, so it aborts READ COMMITTED transactions that hold a row of its table. One such writer also got 40001 beside a build that committed.
+- `node_query_memory_bytes` is often slightly negative.
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
 - A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
@@ -67,6 +65,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Slower than 67159d07
 
-- Pipelined clients at 100,000/s on one machine had a transfer p99 of 91 to 147 ms in four of six runs, about 30 s into a load. The first table files are a guess. [Another cause](waiting-policy.md) of such stalls is fixed.
-- Beside 70,000 interactive transactions/s, 43 to 47% fewer balance reports finish. The throttle of parallel tasks is a guess.
+- Pipelined clients at 100,000/s on one machine once had a stall about 30 s into a load. It did [not recur](sustained-load.md) in three runs.
+- Beside 70,000 interactive transactions/s, half as many balance reports finish. [The throttle of parallel tasks](sustained-load.md) is the cause.
 - Saturated interactive throughput is 2 to 3% lower, and the pipelined p99 at 120,000/s was higher in two of three pairs.
