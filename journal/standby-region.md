@@ -31,3 +31,12 @@ An ordinary cluster pays one lookup in its catalog per locking statement, which 
 
 ## Measurements
 
+`benchmarks/standby.py --groups 2 --coordinators 1 --accounts 100000 --duration 15 --connections 64`, with MinIO behind proxies that add the round trip. Both clusters, MinIO and the closed-loop wallet
+shared four cores of a machine with a load average of 20 to 80. The lag is the age of a row that the source updates, as a client of the standby sees it.
+
+| Round trip to the archive | Transactions per second | Median lag, s | Highest lag, s | From `pg_promote()` to the first write, s |
+|---|---|---|---|---|
+| Source 80 ms, standby 0 | 15,558, 15,795 | 0.48, 0.52 | 0.88, 0.91 | 0.70, 0.30 |
+| Both 80 ms | 11,254, 14,207 | 0.71, 0.73 | 1.24, 1.22 | 0.55, 0.29 |
+
+The output of one more series was lost to the timeout of its command. The highest rate that one follower sustains was not measured, nor was anything on separate machines.

@@ -165,3 +165,11 @@ def test_reports_a_gap_and_is_promoted_by_force(start_cluster, archive, tmp_path
         assert read_value(connection, "UPDATE items SET id = id + 1 RETURNING id") == 2
         wait_until(
             lambda: not standby.get_metrics("coordinator-0")["snapshard_standby_lag_seconds"])
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="in_hot_standby is off")
+def test_libpq_recognizes_a_standby(start_cluster, archive, tmp_path):
+    enable_archive(start_cluster(groups=1), archive.location)
+    with create_standby(archive, tmp_path) as standby:
+        reader = standby.connect(target_session_attrs="standby")
+        assert read_value(reader, "SELECT pg_is_in_recovery()")
