@@ -33,6 +33,30 @@ The effect of the first three on throughput was not measured.
 A transfer of two updates and two insertions, with 256 pgbench clients, one coordinator and 200,000 accounts, ran at 32,136, 33,058 and 34,839/s as one function,
 and at 29,608, 33,432 and 34,195/s as a pipeline. The machine was not saturated, and no change above applies to that function.
 
+## Fewer snapshots, and more groups
+
+One series at 0e6fe2ae, with an outdated optimization profile. The host withheld 0 to 6 of the 32 cores in the runs that sampled it. [The manual](../docs/performance.md#payments-and-tpc-c) has the searches.
+
+**[Fewer snapshots](validated-reads.md) showed no gain in throughput.** With 128 clients, a TPC-C transaction takes 1.9 of them. On 12 groups, in alternation, until the series ran into its time limit:
+
+| | Closed loop, transactions/s | Server us per transaction | Within 50 ms |
+|---|---|---|---|
+| With the changes | 7,057; 5,217 | 2,474; 3,152 | 5,293; 3,912 |
+| The same source without them | 6,503; 6,543 | 2,786; 2,652 | At least 5,528; 5,562 |
+
+The guess was that the four primaries' loops bound both workloads. Two closed loops of 3 s each, not in alternation:
+
+| | Transactions/s | Cores of the primaries' loops | Idle cores | Withheld cores |
+|---|---|---|---|---|
+| TPC-C, 4 groups | 6,288; 6,150 | 2.9; 2.8 | 19; 17 | Under 0.3 |
+| `payments`, 4 groups, 400 and 800 clients | 24,624; 21,888 | 3.2; 2.6 | 10; 13 | 5.9; 3.4 |
+| `payments`, 8 groups | 36,086; 33,486 | 5.4; 4.6 | 7; 9 | At most 0.3 |
+
+For TPC-C the guess was wrong, since 12 groups were no faster. Row locks are the likely bound: with 4 groups a commit took 6 ms, and a payment, which updates one of 24 warehouses, had a median of 17 ms,
+against 12 for the longer new order and 3 for the reads. For `payments`, the withheld cores hide any effect. Why its open loop fell behind on 8 groups, with a p99 of up to 1.1 s, was not traced.
+
+In profiles on a busy machine, the largest function of ours in a primary's loop was the search for a cache page, with 5 to 6%, and the overlay's tree had about as much. None had 2% of a coordinator.
+
 ## Not built
 
 | Design | What it would save |
