@@ -8,15 +8,14 @@ import contextlib
 import dataclasses
 import itertools
 import operator
-import os
 import random
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
+from signal_faults import FAULTS, inject_fault
 from support.cluster import wait_until
 
 # The key on parents.code is a global index in the schema "hashed".
@@ -44,10 +43,6 @@ REQUIRED_OUTCOMES = {
     for outcome in outcomes
 }
 EXPECTED_ERRORS = ("23503", "23505", "40001", "40P01", "55P03", "57P03")
-FAULTS = [
-    ("kill", "coordinator"), ("kill", 0), ("kill", "manager"),
-    ("pause", "coordinator"), ("pause", 1), ("pause", "manager"),
-]
 WRITER_COUNT = 8
 WRITES_PER_CODE = 8
 
@@ -192,25 +187,6 @@ class OpenTransactions:
             write.finish(connection)
             connection.close()
         return {write.outcome for _, write in self.connections_and_writes if write.row_count}
-
-
-@contextlib.contextmanager
-def inject_fault(cluster, action, target):
-    """`target` is "coordinator", "manager" or the number of a data group."""
-    if target == "coordinator":
-        node = cluster.get_node("coordinator-0")
-    else:
-        node = cluster.wait_for_primary(None if target == "manager" else target)
-    if action == "kill":
-        cluster.kill(node["name"])
-        yield node
-        cluster.run("start", node["name"])
-    else:
-        os.kill(node["pid"], signal.SIGSTOP)
-        try:
-            yield node
-        finally:
-            os.kill(node["pid"], signal.SIGCONT)
 
 
 def check_rows_match_writes(parents, children, writes):
