@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/metrics.h"
+#include "datanode/built_in_fragments.h"
 #include "datanode/group_state.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
@@ -38,7 +39,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
       : environment_(environment),
         state_(std::move(state)),
         read_workers_(environment.loop, options.scan_thread_count),
-        fragment_decoder_(std::move(fragment_decoder)),
+        fragment_decoder_(AddBuiltInFragments(std::move(fragment_decoder))),
         options_(options) {}
 
   Status Start(const ReplicationOptions& options) {
@@ -102,6 +103,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
       backoff_end_time_ = environment_.loop.GetTime() + kSlowReadBackoff;
     primary_.reset();
   }
+  bool PollHandoverDrain() override { return primary_->PollHandoverDrain(); }
   void HandleSynchronousIndex(LogIndex index) override { primary_->HandleSynchronousIndex(index); }
   // Above the primary's limit, so that a standby that keeps up with it is not excluded.
   bool IsBacklogged() const override {

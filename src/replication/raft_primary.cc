@@ -168,7 +168,7 @@ void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
                            .needs_checkpoint = needs_checkpoint,
                            .may_repair = progress.may_repair,
                            .entries = std::move(entries),
-.erasure_index = erasure_index_});
+                           .erasure_index = erasure_index_});
 }
 
 void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
@@ -263,7 +263,7 @@ void Raft::AttemptTransfer() {
       successor = &peer;
     }
   }
-  if (successor != nullptr) {
+  if (successor != nullptr && (!transfer_->awaits_drain || host_.PollHandoverDrain())) {
     // The request follows the last entry on the link, so the successor's log is complete.
     Send(*successor, CampaignRequest{transfer_->state});
     BecomeStandby();

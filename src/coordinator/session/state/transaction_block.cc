@@ -45,6 +45,7 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
                        "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     modes_.isolation_level = level;
+    if (transaction_ != nullptr) ApplyIsolationLevel();
   }
   if (modes.is_read_only) {
     if (is_fixed && modes_.is_read_only && !*modes.is_read_only) {
@@ -54,6 +55,10 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
     modes_.is_read_only = *modes.is_read_only;
   }
   return {};
+}
+
+void TransactionBlock::ApplyIsolationLevel() {
+  transaction_->SetSerializable(modes_.isolation_level == IsolationLevel::kSerializable);
 }
 
 void TransactionBlock::RecordConflict() {
@@ -75,7 +80,7 @@ Task<Result<std::unique_ptr<Transaction>>> TransactionBlock::BeginTransaction() 
 }
 
 Task<Status> TransactionBlock::LoadCatalog() {
-  CatalogCache& cache = host_.GetCatalogCache();
+  CatalogCache& cache = GetCatalogCache();
   auto catalog = cache.FindCatalog(*transaction_->GetCatalog());
   if (catalog.IsOk() && *catalog == nullptr) [[unlikely]]
     catalog = co_await interrupter_.RunInterruptibly(cache.LoadCatalog(transaction_->GetCatalog()));
@@ -124,6 +129,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   } else {
     const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
     CO_ASSIGN_OR_RETURN(transaction_, co_await interrupter_.RunInterruptibly(BeginTransaction()));
+    ApplyIsolationLevel();
   }
   if (status.IsOk()) status = co_await LoadCatalog();
   if (!status.IsOk()) {
@@ -149,12 +155,13 @@ bool TransactionBlock::BeginProvisionally() {
   ForgetUnrelatedConflict();
   if (conflict_ != nullptr) return false;
   TransactionService& service = host_.GetTransactionService();
-  auto catalog = host_.GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
+  auto catalog = GetCatalogCache().FindCatalog(*service.GetCachedCatalog());
   if (!catalog.IsOk() || *catalog == nullptr ||
       !roles_.CheckRolesExist(**catalog, variables_).IsOk() || !admission_.TryAcquire())
     return false;
   transaction_ = service.BeginProvisionally();
   if (transaction_ == nullptr) return false;
+  ApplyIsolationLevel();
   catalog_ = *std::move(catalog);
   return true;
 }
@@ -174,7 +181,7 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
   Transaction::CatalogLoader load_catalog;
   if (HasSavepoints())
-    load_catalog = std::bind_front(DecodeCatalog, &host_.GetCatalogCache(), &new_catalog);
+    load_catalog = std::bind_front(DecodeCatalog, &GetCatalogCache(), &new_catalog);
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
                     : transaction_->ConfirmSnapshot(std::move(load_catalog))));

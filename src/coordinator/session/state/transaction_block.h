@@ -172,6 +172,9 @@ class TransactionBlock {
   // unconfirmed, the transaction stays whole, and fails with 40001.
   Status EndWhole();
   Transaction& GetTransaction() { return *transaction_; }
+  void SelectDatabase(ObjectId id) { catalog_cache_ = host_.ShareCatalogCache(id); }
+  ObjectId GetDatabaseId() const { return catalog_cache_->GetDatabaseId(); }
+  CatalogCache& GetCatalogCache() { return *catalog_cache_; }
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
   // Null unless the transaction has used a deferrable constraint.
@@ -192,7 +195,7 @@ class TransactionBlock {
 
   // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
   // each statement has its own snapshot, and is treated like the transaction's first query.
-  bool IsReadCommitted() const { return modes_.isolation_level != IsolationLevel::kRepeatableRead; }
+  bool IsReadCommitted() const { return modes_.isolation_level < IsolationLevel::kRepeatableRead; }
   bool UsesStatementSnapshots() const {
     return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
   }
@@ -273,6 +276,7 @@ class TransactionBlock {
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
   void MarkWhole();
+  void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
   // Removes the later savepoints.
@@ -282,6 +286,7 @@ class TransactionBlock {
   void DestroyTransaction();
 
   SessionHost& host_;
+  std::shared_ptr<CatalogCache> catalog_cache_ = host_.ShareCatalogCache(sql::kDatabaseId);
   const ClientConnection& connection_;
   SessionVariables& variables_;
   const SessionRoles& roles_;
