@@ -12,7 +12,7 @@ Status BatchReader::Open(Progress& progress) {
     progress.manager_index = plan.manager_cut.last_index;
     progress.time_us = plan.time;
   }
-  for (GroupId group = 0; group < plan.group_cuts.size(); ++group) {
+  for (size_t group = 0; group < plan.group_cuts.size(); ++group) {
     const auto group_archive = source.GetDataArchive(group, plan.group_incarnations[group]);
     if (progress.batch_count == 0) {
       ASSIGN_OR_RETURN(const auto manifest,

@@ -129,7 +129,7 @@ Task<Status> Follower::WriteRows(const StandbyTransaction& standby) {
   while (reader_->HasWrites()) {
     CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites());
     std::vector<std::unique_ptr<ResultStream>> streams;
-    for (GroupId group = 0; group < writes.size(); ++group) {
+    for (size_t group = 0; group < writes.size(); ++group) {
       if (!writes[group].empty())
         streams.push_back(standby.SendWrites(group, std::move(writes[group])));
     }

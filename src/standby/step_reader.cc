@@ -119,6 +119,7 @@ Status StepReader::CheckStep(const SourceStep& step) const {
     return MakeError(sql_state::kDataCorrupted,
                      "the source's managers had lost committed entries at index {}", step.index);
   }
+  if (step.index <= start_index_) return {};  // The standby has its commits already.
   for (const session_protocol::Commit& commit : step.commits) {
     if (commit.transaction_id >= checkpoint_.backup_xmax || commit.write_positions.empty())
       continue;

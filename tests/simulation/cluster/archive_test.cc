@@ -17,11 +17,8 @@ namespace snapshard::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using archive::GroupArchive;
 using archive::RestorePlan;
-using archive::RestoreTarget;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 TEST(RandomArchiveTest, RestoresWholeTransactionsDuringResizes) {
   EventCounts totals;

@@ -13,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 constexpr ObjectId kTableId = 1;
 constexpr ObjectId kSequenceCounterId = 100;
@@ -21,7 +20,8 @@ constexpr ObjectId kSequenceCounterId = 100;
 // Returns the previous value of the sequence.
 int64_t DrawSequenceValues(SimulatedCluster& cluster, uint64_t count) {
   SequencePosition position;
-  const auto draw_values = [&](TransactionService& service) -> Task<Status> {
+  const auto draw_values = [](TransactionService& service,
+                              SequencePosition& result) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto transaction, co_await service.Begin());
     const SequenceOperation operation{
         .counter_id = kSequenceCounterId,
@@ -29,21 +29,22 @@ int64_t DrawSequenceValues(SimulatedCluster& cluster, uint64_t count) {
         .sequence_version = transaction->GetCatalog()->GetDefinitionVersion(kTableId),
         .parameters = {.maximum = 1000},
         .draw_count = count};
-    CO_ASSIGN_OR_RETURN(position, co_await service.UpdateSequence(operation));
+    CO_ASSIGN_OR_RETURN(result, co_await service.UpdateSequence(operation));
     co_return Status();
   };
-  CHECK_OK(cluster.Run(0, draw_values(cluster.GetCoordinator(0).GetClient().service)));
+  CHECK_OK(cluster.Run(0, draw_values(cluster.GetCoordinator(0).GetClient().service, position)));
   return position.last_value;
 }
 
 // Returns the previous value.
 uint64_t AdvanceObjectCounter(SimulatedCluster& cluster, uint64_t amount) {
   uint64_t value = 0;
-  const auto advance = [&](TransactionService& service) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(value, co_await service.AdvanceCounter(kObjectIdCounter, amount));
+  const auto advance = [](TransactionService& service, uint64_t increment,
+                          uint64_t& result) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(result, co_await service.AdvanceCounter(kObjectIdCounter, increment));
     co_return Status();
   };
-  CHECK_OK(cluster.Run(0, advance(cluster.GetCoordinator(0).GetClient().service)));
+  CHECK_OK(cluster.Run(0, advance(cluster.GetCoordinator(0).GetClient().service, amount, value)));
   return value;
 }
 
@@ -297,6 +298,27 @@ TEST(StandbyTest, StopsAtACommitThatBeganBeforeItsBaseBackup) {
   StandbyRun standby(source, upload_count, 1 << 20);
   standby.RepeatUploads(SIZE_MAX);
   EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("began before the standby's base backup"));
+}
+
+TEST(StandbyTest, FollowsAfterACommitBetweenItsBaseBackupAndItsCreation) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    WaitForBaseBackup(cluster, source);
+    RecordedTransaction& transfer = StartTransfer(cluster);
+    CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
+    cluster.simulation.RunFor(10s);
+    CHECK_OK(cluster.Run(0, transfer.Commit()));
+    cluster.simulation.RunFor(3s);
+    upload_count = source.store.uploads.size();
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    FinishSource(cluster, source);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
 }
 
 TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {

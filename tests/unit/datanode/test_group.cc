@@ -261,7 +261,7 @@ void TestGroup::HandleMessage(std::string_view bytes) {
                         },
                         [](protocol::CopyNotice) {}, [](const protocol::RowContended&) {},
                         [](const protocol::FragmentFinished&) {}, [](protocol::Demoted) {},
-                        [](const protocol::TimestampProposal&) {},
+                        [](const protocol::TimestampProposal&) {}, [](protocol::Draining) {},
                         [&](const protocol::Probe& probe) {
                           ++probe_count_;
                           SendMessage(probe);

@@ -17,19 +17,26 @@ using sql::Value;
 constexpr Duration kFailoverTimeout = std::chrono::seconds(10);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
-// Sends `command` to the first replies.size() groups, and repeats it during a failover.
+// Repeats `command` during a failover.
+template <typename Command>
+Task<Status> ReceiveReply(SessionHost& host, GroupId group, Command command, TimePoint deadline,
+                          typename Command::Reply& reply) {
+  for (;; co_await Sleep(host.GetLoop(), kRetryInterval)) {
+    auto result = co_await host.GetTransactionService().RunGroupCommand(group, command);
+    if (!result.IsOk() && host.GetLoop().GetTime() < deadline) continue;
+    CO_ASSIGN_OR_RETURN(reply, std::move(result));
+    co_return Status();
+  }
+}
+
+// Sends `command` to the first replies.size() groups.
 template <typename Command>
 Task<Status> CollectReplies(SessionState& session, Command command,
                             std::vector<typename Command::Reply>& replies) {
   EventLoop& loop = session.host.GetLoop();
   const TimePoint deadline = loop.GetTime() + kFailoverTimeout;
-  const auto ask_group = [&](size_t group) -> Task<Status> {
-    for (;; co_await Sleep(loop, kRetryInterval)) {
-      auto reply = co_await session.host.GetTransactionService().RunGroupCommand(group, command);
-      if (!reply.IsOk() && loop.GetTime() < deadline) continue;
-      CO_ASSIGN_OR_RETURN(replies[group], std::move(reply));
-      co_return Status();
-    }
+  const auto ask_group = [&](size_t group) {
+    return ReceiveReply(session.host, group, command, deadline, replies[group]);
   };
   co_return co_await session.interrupter.RunInterruptibly(
       RunConcurrently(loop, replies.size(), ask_group));
@@ -130,7 +137,7 @@ Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
       tables[prefix] = table;
   }
   std::vector<sql::Row> rows;
-  for (GroupId group = 0; group < samples.size(); ++group) {
+  for (size_t group = 0; group < samples.size(); ++group) {
     for (const HotKey& hot_key : samples[group]) {
       const sql::TableDefinition* table = tables[hot_key.key.substr(0, sizeof(StorageId))];
       if (table == nullptr) continue;
