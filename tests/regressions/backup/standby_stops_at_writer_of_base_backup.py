@@ -7,7 +7,6 @@ Expected: the standby applies the source's later commits, because the writer com
 Got: it stays at the restored state, and logs 55000. pg_promote() fails.
 Cause: StepReader::CheckStep() compares IDs with backup_xmax also in the steps that the restore has applied.
 Repeats: every run.
-Open: see docs/known-issues.md.
 """
 
 import subprocess
