@@ -107,3 +107,22 @@ the rewriter's snapshot and its rewrite, although a rewrite copies the newest ro
 
 The same reviewer tested [the fix of seed 840539](bugs/ddl/removed_index_rejects_update.md) on real processes. A unique index build was canceled while a statement waited for a row, and another writer then changed its next row.
 Of 84 combinations of index, statement, isolation level and pipelining, 904e18fb gave a false `23505` in six, and 2b1dd0e9 in none.
+
+## Sixth review
+
+A model-labelled review of the other changes from 904e18fb to 92d182d0, by reading. Of the tests that are newer than 904e18fb, it covers the changes since f06f4ab0.
+
+| Change | Verdict |
+|---|---|
+| `IsInsertedBeforeRewrite` (06e10463) | **Still weaker than 904e18fb**: it accepted a rewrite that waits for a parent's inserter and then misses the parent. The reviewer moved its bound from the rewrite's request to its response. `RewriteMissesAParentWhoseInserterItHasAwaited` failed before that. Nobody else has reviewed it |
+| `client_set.h`, from `parallel_report_test.cc` | As strict: the same clients, pauses, order of random draws, accepted errors and timeout |
+| `archived_run.h` and `CopyDisks`, from `archive_test.cc` | As strict: every assertion and duration is the same |
+| `kShapes` of `round_trip_test.cc` | Stricter: two counts are lower |
+| `FaultInjector::TransferPrimary` (74c14fc6) | No check differs. A quarter of these faults now drain first, so immediate handovers are rarer, and a seed gives another run |
+| `mutations.toml` | The rule for a read under a cached snapshot became four, one for each validation. Five entries follow their changed source lines |
+| The total of `FeedReplica` (7ec53bfb) | The check was wrong, because that workload also changes single accounts. The comparisons with snapshots and the foreign keys remain, and a second commit of one ID is now rejected |
+| `FeedConsumer::CopyTables`, `AssumePublishedTables` | No check differs. The feed's workload avoids a documented `0A000`, and the other workloads make the same draws |
+| `ErasureTest.WaitsForAResize` (88b4a7d0) | **Weaker in time**: it allows 11 simulated minutes instead of 1, because a raised rate of a resize applies only after the current delay. The check of the files is the same |
+| Shared deltas, `refused_connectors`, `StartErasure`, the standby's options, `RowChange` arguments, the suite `random feed` | No check differs |
+
+The reviewer also moved `FAULTS` and `inject_fault` unchanged from `test_constraints_under_faults.py` to `signal_faults.py`.

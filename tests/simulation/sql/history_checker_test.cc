@@ -567,6 +567,23 @@ TEST_P(SqlHistoryTest, RewriteMissesAParentThatIsNewerThanItsSnapshot) {
   ExpectVerdict({}, "real time");
 }
 
+TEST_P(SqlHistoryTest, RewriteMissesAParentWhoseInserterItHasAwaited) {
+  TransactionRecord& rewriter = Begin({ReadAccount(1, "")});
+  TransactionRecord& inserter = RequestCommit(Begin({InsertRow(kParents, kRow1)}));
+  const EventNumber rewrite_request_event = history_.AddEvent();
+  if (Select(false, true)) End(inserter);
+  TransactionRecord& deleter = RequestCommit(Begin({DeleteRow(kParents, kRow1)}));
+  deleter.statements.front().response_event = kNever;
+  AddRequest(rewriter, {{MakeRewrite(kParents)},
+                        Fail(MakeInsert(kChildren, kRow2), sql_state::kForeignKeyViolation)});
+  std::next(rewriter.statements.begin())->request_event = rewrite_request_event;
+  End(rewriter);
+  if (Select(true, false)) End(inserter);
+  AddTransaction({ReadRows(kParents, {kRow1})});
+  End(deleter);
+  ExpectVerdict({}, "real time");
+}
+
 TEST_P(SqlHistoryTest, ParentReappearsAfterARewriteAndUnknownDeletions) {
   AddTransaction({InsertRow(kParents, kRow1)});
   for (int count = 0; count < 2; ++count)

@@ -127,14 +127,15 @@ class StatementChecker {
                                 : Status();
   }
 
+  // No inserter commits between the rewrite's table lock and its response.
   bool IsInsertedBeforeRewrite(const RowVersion& parent) const {
-    const EventNumber request_event = parents_rewrite_->request_event;
+    const EventNumber rewrite_event = parents_rewrite_->response_event;
     const TransactionRecord& inserter = *parent.transaction;
     return order_.GetVisibility(record_, inserter) == true ||
-           (inserter.outcome == Outcome::kCommitted && inserter.end_event < request_event) ||
+           (inserter.outcome == Outcome::kCommitted && inserter.end_event < rewrite_event) ||
            std::ranges::any_of(parent.observers, [&](const StatementRecord* observer) {
              return observer->transaction_number != inserter.number &&
-                    observer->response_event < request_event;
+                    observer->response_event < rewrite_event;
            });
   }
 
