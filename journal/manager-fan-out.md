@@ -59,3 +59,7 @@ At a million a second, a coordinator and a group share 41 transactions a second,
 
 **Wrong guess: the second packet back is the copy notice.** A count by message type showed no notice at all. It was the response to the first of two statements.
 The message of b2401fea overstates that loss: its baseline of 52 ms had no relays between the managers, which the simulator charges like a network. Replication now bypasses them.
+
+## On separate machines
+
+Loopback cannot show whether 256 groups now reach 80% of the throughput per core of 64, twice 400,000/s, and 400,000/s through both faults. The layouts are those of the first run.
