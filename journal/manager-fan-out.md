@@ -63,3 +63,22 @@ The message of b2401fea overstates that loss: its baseline of 52 ms had no relay
 ## On separate machines
 
 Loopback cannot show whether 256 groups now reach 80% of the throughput per core of 64, twice 400,000/s, and 400,000/s through both faults. The layouts are those of the first run.
+[The manual](../docs/performance-scale.md) has the figures. They took about 460 core-hours, of which 150 were idle by accident, so the run with faults and the check of the 256 groups' stored data were left out.
+
+| Target | Result |
+|---|---|
+| 80% per core at 256 groups | Missed: 55%, against 43%. But the rate at 256 groups is unchanged, and that at 64 fell from 355,000 to 294,000/s |
+| The manager's headroom is 2 times | Not shown: 1.7 times, with its loop 70% busy |
+| 400,000/s through both faults | Not run. 333,000/s was the highest sustained open loop |
+
+**Wrong guess: the manager was the only bound.** At 606,000/s its loop fell from 92 to 96% to 72%, its traffic from 167 to 116 MB/s, and the mean commit from 110 to 61 ms. Its three relay threads used 0.6 cores together.
+The transfer p50 fell from 150 to 104 ms. The tail took that gain back:
+
+- The transfer p99 rose from between 0.4 and 0.6 s to 1.8 s, and was at least 1.5 s on every coordinator. A report took 5 s instead of 0.5 to 0.8 s. That suggests a few slow groups.
+- Two closed loops had 3,120 and 6,212 reconnects, with a response timeout of 10 s. The second fell from 650,000 to 152,000/s within five seconds. One data machine handled 4,800 deadlock probes a second, against at most 130 in the first run.
+  The manager's machine lost 1.7 cores to other tenants in that run, and its primary changed at some time without a fault.
+- The median machine lost more CPU than in the first run: 0.48 cores against 0.27 for a coordinator, and 0.45 against 0.28 for a machine with only standbys.
+
+The two builds did not run on the same machines, and the logs were not fetched. So a regression is not ruled out, also from these changes. Next: alternate 904e18fb and this build on one cluster, and keep the logs.
+
+While 115,000 clients were logging in, three times each: `CREATE TABLE` took 38 to 65 ms, `ADD COLUMN` 0.4 to 0.8 s, `CREATE INDEX` 1.2 to 1.7 s and `DROP TABLE` 0.3 to 0.5 s, all on an empty table. `snapshard_lock_waits` took 0.5 to 0.7 s.

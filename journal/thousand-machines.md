@@ -15,9 +15,22 @@ The simulator has free CPU time and bandwidth, and one machine has neither the c
 
 ## Machines and builds
 
-[The manual](../docs/performance-scale.md) has the figures. A smoke test on 11 machines, 220 machines for 11 minutes and 484 for 19 took 425 core-hours, a third of it for starting.
+A smoke test on 11 machines, 220 machines for 11 minutes and 484 for 19 took 425 core-hours, a third of it for starting.
 The 124 machines were a part of the 484. The sizes ran one after another, and not alternately. Neither build was a commit: both were the tree of that hour with the changes of the next section,
 and the second also had the fix for the collapse. Their optimization profile was outdated.
+
+| Machines | Loops per coordinator | Offered /s | Committed /s | Transfer p50, ms | p99, ms |
+|--:|--:|---|---|---|---|
+| 220 | 2 | 57,500 | 57,531 | 38 | 211 |
+| 220 | 2 | 100,000 | 99,949 | 60 | 877 |
+| 220 | 2 | Closed loop | 169,620; 172,595 | 98; 92 | 1,638; 1,982 |
+| 124 | 2 | 100,000 | 100,226 | 30 | 91 |
+| 124 | 2 | Closed loop | 338,598; 372,223 | 65; 55 | 172; 270 |
+| 484 | 2 | 400,000 | 397,699, with 0.6% unsent; 399,448 | 51; 48 | 3,211; 373 |
+| 484 | 2 | 700,000 | 653,119: not sustained | 565 | 4,096 |
+| 484 | 2 | Closed loop | 610,452; 604,095 | 147; 154 | 565; 369 |
+| 484 | 1 | 400,000 | 397,196, with 0.5% unsent | 62 | 2,163 |
+| 484 | 1 | Closed loop | 737,258; 720,521 | 122; 126 | 324; 311 |
 
 | Target | Result |
 |---|---|
@@ -49,7 +62,7 @@ Those machines had more headroom, and the first layout was not run again. Sendin
 
 **2. The manager's loop saturates at 600,000 to 740,000/s.** With 192 coordinator loops its machine moves 168 MB/s, and with 96 it moves 124 MB/s at a higher rate. The profile is flat: 19% kernel, 11% libc,
 6% AES, 8% decoding and encoding commits, 6% the map of write indexes, and at least 3% outcome queries. A standby's loop is already 45% busy, so removing all fan-out would give at most twice the rate.
-The next steps are one delta feed per coordinator process, TLS and sockets on other threads, and logging a batch's bytes as they arrived.
+[The next steps](manager-fan-out.md) were one delta feed per coordinator process, TLS and sockets on other threads, and logging a batch's bytes as they arrived.
 
 **3. One starved coordinator sets the merged p99.** In the first run at 400,000/s, one machine lost 2.5 of its 4 cores, and its mean commit took 329 ms against a median of 31 ms. Its clients are 1% of all, and never move.
 The 10 s tail of the failure run looks the same, but the clients' own histograms were not kept.

@@ -25,7 +25,7 @@ from typing import Any
 from host_samples import Node, record_samples, summarize_hosts
 
 WARMUP_S = 3
-LOGIN_TIME_S = 12
+LOGIN_TIME_S = 30
 # How much later than another host one may start the command, or finish a step.
 SKEW_TIMEOUT_S = 60
 MAX_LOG_SIZE = 128 << 10
