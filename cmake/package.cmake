@@ -11,7 +11,7 @@ install(DIRECTORY deploy/monitoring DESTINATION share/snapshard)
 set(license_directory ${documentation_directory}/licenses)
 foreach(package libabsl-dev libboost1.81-dev libc6-dev libclang-common-19-dev libcli11-dev libfmt-dev
         libcurl4-openssl-dev libgmp-dev libjemalloc-dev liblz4-dev libpg-query-dev
-        libprotobuf-c-dev libre2-dev
+        libcrypt-dev libprotobuf-c-dev libre2-dev
         libspdlog-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev libxxhash-dev libzstd-dev
         linux-libc-dev postgresql-server-dev-15)
   install(FILES /usr/share/doc/${package}/copyright DESTINATION ${license_directory}/${package})

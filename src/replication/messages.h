@@ -100,7 +100,7 @@ struct AppendRequest {
   LogIndex erasure_index = 0;  // The primary has erased up to it, and waits for its standbys.
 
   SNAPSHARD_FIELDS(probe_number, previous, commit_index, last_index, replicated_index, send_time_us,
-                   needs_checkpoint, may_repair, entries, erasure_index)
+                   needs_checkpoint, may_repair, erasure_index, entries)
 };
 
 struct AppendReply {

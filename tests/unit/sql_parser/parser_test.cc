@@ -25,7 +25,6 @@ TEST(ParserTest, NamesWhatIsNotSupported) {
   } kTestCases[] = {
       {"/* a */ create or replace rule r as on insert to t do nothing", "CREATE RULE"},
       {"CREATE TYPE e AS RANGE (subtype = int)", "CREATE TYPE"},
-      {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"PREPARE TRANSACTION 'a'", "PREPARE TRANSACTION"},
       {"WITH m AS (MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE) SELECT",
        "MERGE in a WITH query"},

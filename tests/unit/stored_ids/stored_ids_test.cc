@@ -8,6 +8,7 @@
 
 #include "coordinator/session/statement/lock_statements.h"
 #include "coordinator/session/views/session_functions.h"
+#include "coordinator/session/views/storage_statistics.h"
 #include "coordinator/session/views/system_views.h"
 #include "sql/binder/binder.h"
 #include "sql/catalog/catalog_functions.h"
@@ -23,6 +24,7 @@ class StoredIdsTest : public testing::Test {
   StoredIdsTest() {
     RegisterCatalogFunctions();
     RegisterSessionFunctions();
+    RegisterSizeFunctions();
     RegisterAdvisoryLockFunctions();
     RegisterSystemViews();
   }
