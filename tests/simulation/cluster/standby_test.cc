@@ -20,7 +20,7 @@ constexpr ObjectId kSequenceCounterId = 100;
 // Returns the previous value of the sequence.
 int64_t DrawSequenceValues(SimulatedCluster& cluster, uint64_t count) {
   SequencePosition position;
-  const auto draw_values = [](TransactionService& service,
+  const auto draw_values = [](TransactionService& service, uint64_t draw_count,
                               SequencePosition& result) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto transaction, co_await service.Begin());
     const SequenceOperation operation{
@@ -28,11 +28,12 @@ int64_t DrawSequenceValues(SimulatedCluster& cluster, uint64_t count) {
         .sequence_id = kTableId,
         .sequence_version = transaction->GetCatalog()->GetDefinitionVersion(kTableId),
         .parameters = {.maximum = 1000},
-        .draw_count = count};
+        .draw_count = draw_count};
     CO_ASSIGN_OR_RETURN(result, co_await service.UpdateSequence(operation));
     co_return Status();
   };
-  CHECK_OK(cluster.Run(0, draw_values(cluster.GetCoordinator(0).GetClient().service, position)));
+  CHECK_OK(
+      cluster.Run(0, draw_values(cluster.GetCoordinator(0).GetClient().service, count, position)));
   return position.last_value;
 }
 
