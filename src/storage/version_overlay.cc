@@ -12,8 +12,7 @@ VersionOverlay::Key::Key(std::string_view key)
 RowVersion VersionOverlay::Entry::GetVersion() const {
   Decoder decoder({key.data + key.size, key.record_size - key.size});
   RowWrite write;
-  DecodeTaggedValue(decoder, write.value, write.bucket);
-  decoder.Read(write.key_writer_offset);
+  write.DecodeFieldsAfterKey(decoder);
   return write.GetVersion(write_set->transaction_id);
 }
 

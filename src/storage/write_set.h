@@ -94,6 +94,9 @@ struct RowWrite {
   }
   void DecodeFrom(Decoder& decoder) {
     decoder.Read(key);
+    DecodeFieldsAfterKey(decoder);
+  }
+  void DecodeFieldsAfterKey(Decoder& decoder) {
     change = {};
     if (DecodeTaggedValue(decoder, value, bucket)) [[unlikely]] {
       decoder.Read(change.kind);
