@@ -28,3 +28,8 @@ One read-write conflict aborts, where SSI needs two. In exchange the commit orde
 | Rewrites, `TRUNCATE` and dropped indexes change the keys of rows | Such a commit depends on the whole catalog |
 | Bucket moves | Keys do not name a group |
 | A resent batch | The verdict is in the logged batch, and the first copy counts |
+
+## Cost on the saturated wallet
+
+At `92d182d0`, on an idle machine with 32 cores, SERIALIZABLE cost interactive clients 9, 7 and 6% of the default level's throughput in three pairs of 4 s runs,
+and pipelined clients 15, 13 and 18%. The target was under 20%. [The manual](../docs/performance.md#the-wallet-with-tls) has the commands and every run.
