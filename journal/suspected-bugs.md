@@ -43,6 +43,10 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - On saturated hosts with one core, 64 groups handed over 271 times in 7 minutes without a fault. A rule now covers that, but has only a unit test.
 - The removal of a failed online build takes no table lock, so it aborts READ COMMITTED transactions that hold a row of its table. One such writer also got 40001 beside a build that committed.
 - `node_query_memory_bytes` is often slightly negative.
+- Once, on overloaded cores, two data primaries handed over 1.55 s after a paused manager's successor was elected, which aborted open transactions. The 250 ms `kInitialReplyTimeout` is a guess.
+- `links/small_transfer_keeps_primary_on_slow_host` failed once at a load average of 240, and passed on an idle machine. The cause is unknown.
+- A raised `--max-rows-per-second` applies only after the current delay.
+- On 484 noisy machines, the closed loop's p99 was 1.5 to 7 s instead of the earlier 0.4 to 0.6 s, and one run fell to 152,000/s. Open-loop `payments` on 8 groups fell behind. Regressions are not ruled out.
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
 - A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
@@ -66,5 +70,5 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 ## Slower than 67159d07
 
 - Pipelined clients at 100,000/s on one machine once had a stall about 30 s into a load. It did [not recur](sustained-load.md) in three runs.
-- Beside 70,000 interactive transactions/s, half as many balance reports finish. [The throttle of parallel tasks](sustained-load.md) is the cause.
-- Saturated interactive throughput is 2 to 3% lower, and the pipelined p99 at 120,000/s was higher in two of three pairs.
+- Beside 70,000 interactive transactions/s, 39% fewer balance reports finish. [The throttle of parallel tasks](sustained-load.md) is the cause.
+- On the reference layout, load B had a p99 of 3,899 against 205 ms in one noisy pair. One machine shows no difference.
