@@ -11,6 +11,10 @@ Two of those settings pass the default seed, but are no fix. Fewer revocations c
 
 [The collapse of `fees`](failures-at-peak.md#open) after client timeouts may be the same cascade. It has no test.
 
+**89c528ca has no passing recorded history.** Its only one had no wrong answer, but outages of 10.0 and 11.3 s at a load average of 135. Repeat it on idle cores.
+Beside other suites, at load averages up to 220, four regression scripts failed there, undiagnosed: `small_transfer_keeps_primary_on_slow_host` (its second failure),
+`session_without_progress_never_expires`, `parallel_pg_restore_fails` and `unpreempted_steps_block_event_loop`.
+
 ## Issue 31: known wrong answers
 
 | Target | Result |
