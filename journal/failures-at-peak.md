@@ -47,6 +47,19 @@ The simulator reproduced the stall with 16 groups, 20 hot rows, 2,000 clients an
 
 Wrong guesses for the second cause were mispredicted trials and transactions that lock one group at a time. Counters showed neither.
 
+The longer pause only hid a second cascade, which returned in 3 of 10 seeds when other changes altered the schedules. Tuning the pause and the number of revocations did not help.
+A trace showed its root: a transaction with two predecessors had sent its commit when one of them aborted. The manager had deferred that commit behind the other one, and rejected it only 156 ms after
+its coordinator had got the primary's report. Its chain on a second group stayed open meanwhile, and 1,300 transactions joined it. The coordinator now forwards that report to all groups of the transaction.
+The manager could reject such a commit sooner, but that would change how its log is replayed.
+
+| With the forwarded report, longest pause | Runs | First 50 ms at the full rate end after, ms |
+|---|--:|---|
+| 300 ms | 20 | 350 to 550 |
+| 100 ms, as after any member's abort (chosen) | 120 | 300 to 500 |
+| 30 ms, about two round trips of this network | 20 | 250 to 400 |
+
+No run had a second cascade.
+
 The [election timeout](failover-timing.md#a-timeout-that-follows-the-load) is shorter under load. A new manager primary waits only 1.2 s for the remaining sessions once most are back, instead of 3 s in all:
 the locks of a lost zone's coordinators had blocked the hot accounts for that long.
 

@@ -7,9 +7,6 @@ namespace snapshard::datanode {
 namespace {
 
 constexpr Duration kMaxProposalDelay = std::chrono::milliseconds(100);
-// After the abort of a dependent. The backlog must not join a chain that the cascade has yet to
-// reach.
-constexpr Duration kMaxCascadeProposalDelay = std::chrono::milliseconds(300);
 
 // A timestamp is a tick count and the proposing group, so no two are equal. Ticks follow the wall
 // clock, because a claim waits less if the groups' proposals are close to each other.
@@ -52,8 +49,7 @@ void ClaimOrder::RecordAgreement(uint64_t tick_count) {
 
 void ClaimOrder::RecordChainAbort(const LocalTransaction& member) {
   // Its lifetime is a few round trips.
-  const Duration delay = std::min(loop_.GetTime() - member.start_time,
-                                  member.must_abort ? kMaxCascadeProposalDelay : kMaxProposalDelay);
+  const Duration delay = std::min(loop_.GetTime() - member.start_time, kMaxProposalDelay);
   proposal_resume_time_ = std::max(proposal_resume_time_, loop_.GetTime() + delay);
 }
 

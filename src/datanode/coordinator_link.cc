@@ -326,7 +326,11 @@ Status CoordinatorLink::Handle(const protocol::Decide& message) {
 }
 
 Status CoordinatorLink::Handle(const protocol::Probe& message) {
-  context_.deadlock_detector.HandleProbe(message);
+  if (!message.has_aborted_predecessor) {
+    context_.deadlock_detector.HandleProbe(message);
+  } else if (LocalTransaction* transaction = FindOwnTransaction(message.target_id)) {
+    context_.transactions.GetChains().RequireAbort(*transaction);
+  }
   return {};
 }
 

@@ -249,9 +249,16 @@ void RevokeClaims(Attempt& attempt, WaitContext& context) {
 }
 
 void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
-  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
-      !attempt.HasOutstandingLockingRequest())
+  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole()) return;
+  if (!attempt.HasOutstandingLockingRequest()) {
+    // Its commit may have been sent, and the manager can defer that behind another predecessor.
+    // Meanwhile no transaction must join its chains on the other groups.
+    for (const Participant& participant : attempt.participants) {
+      participant.client->Send(
+          data_protocol::Probe{.target_id = attempt.id, .has_aborted_predecessor = true});
+    }
     return;
+  }
   attempt.fatal_status =
       MakeError(sql_state::kSerializationFailure,
                 "could not serialize access due to the abort of an earlier holder of a row lock");
