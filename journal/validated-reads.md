@@ -22,3 +22,8 @@ With all three, two clients on one warehouse needed 1.6. [Payments and TPC-C](pa
 
 A failed validation costs one more run. So a plan with a scan that has no equal key column still takes a snapshot first: on a busy table it would always run twice.
 The first run can also lock a row that matches only under the cached snapshot, and the statement keeps that lock.
+
+## Result
+
+The three changes together [showed no gain in throughput](payments-and-tpcc.md#fewer-snapshots-and-more-groups), in two pairs of runs on a noisy machine, and a fast path must gain 5%.
+Only the first remains. 36dbfc50 added the other two, 73fd00e4 their tests, and REMOVAL removed them. They changed no message and no stored format.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "datanode/invisible_writer_detector.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {
@@ -77,9 +76,6 @@ Task<Status> RangeCursor::ReadSlice(size_t min_row_count) {
     co_return Status();  // The caller repeats the slice.
   }
 
-  // A deletion below the horizon has left no version among the newest ones.
-  if (access_.ValidatesReads() && (has_invisible_stored_row_ || access_.IsBelowHorizon()))
-    access_.RequireNewSnapshot();
   const size_t key_count = MergeRuns(slice);
   memory_charge_.SetSize(stored_slice_.records.capacity() + buffered_run_.GetMemorySize() +
                          overlay_run_.GetMemorySize() + superseded_run_.GetMemorySize() +
@@ -99,15 +95,13 @@ Task<> RangeCursor::CopyRecentVersions(SliceLimit limit) {
                              buffered_run_);
   }
   while (true) {
-    const InvisibleWriterDetector detector(request_.GetSnapshot(), access_.ValidatesReads());
     const TransactionId undecided_id = transactions.GetOverlay().ScanVisible(
-        copied_range_, detector.GetSnapshot(), request_.GetBuckets(), limit, overlay_run_);
+        copied_range_, request_.GetSnapshot(), request_.GetBuckets(), limit, overlay_run_);
     if (request_.HasUnknownWriters()) {
       co_await request_.ResolveUnknownWriters();
     } else if (undecided_id != kInvalidTransactionId) {
       co_await transactions.WaitForDecision(undecided_id);
     } else {
-      if (detector.HasInvisibleWriter()) access_.RequireNewSnapshot();
       co_return;
     }
   }
@@ -134,11 +128,9 @@ size_t RangeCursor::MergeRuns(const KeyRange& slice) {
 
 Result<TransactionId> RangeCursor::ScanStore(KeyRange& slice, SliceLimit limit, ReadMode mode) {
   const RowStore& store = request_.GetContext().state.GetRowStore();
-  const InvisibleWriterDetector detector(scan_snapshot_->snapshot, access_.ValidatesReads());
   ASSIGN_OR_RETURN(const TransactionId undecided_id,
-                   store.ScanNewest(slice, request_.GetReader(detector.GetSnapshot()), limit, mode,
-                                    stored_slice_));
-  has_invisible_stored_row_ |= detector.HasInvisibleWriter();
+                   store.ScanNewest(slice, request_.GetReader(scan_snapshot_->snapshot), limit,
+                                    mode, stored_slice_));
   superseded_run_.Clear();
   if (access_.IsBelowHorizon()) {
     limit.key_count = std::max(limit.key_count, stored_slice_.key_count + 1);

@@ -45,7 +45,6 @@ class RangeCursor final : public RowCursor {
   StoredSlice stored_slice_;  // The runs are merged into its rows.
   std::vector<KeyValue> spare_rows_;
   size_t next_row_index_ = 0;
-  bool has_invisible_stored_row_ = false;
   MemoryCharge memory_charge_;
 };
 

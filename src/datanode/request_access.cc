@@ -1,7 +1,6 @@
 #include "datanode/request_access.h"
 
 #include "common/scoped_value.h"
-#include "datanode/invisible_writer_detector.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
 
@@ -64,7 +63,7 @@ Task<Result<OptionalValue>> RequestAccess::Read(std::string_view key) {
       co_return newest.value;
     }
   }
-  co_return co_await ReadVisible(key, buffer, ValidatesReads());
+  co_return co_await ReadVisible(key, buffer);
 }
 
 // The claim shows that the plan will lock the row, so it need not read an outdated version first.
@@ -118,20 +117,17 @@ Task<> RequestAccess::ReleaseScanThread() {
   task_permit_.reset();
 }
 
-Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std::string& buffer,
-                                                       bool is_validated) {
+Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std::string& buffer) {
   InheritedSpills& inherited_spills = context_.transactions.GetInheritedSpills();
   if (inherited_spills.HasKey(key)) co_await inherited_spills.WaitUntilStored();
   const Snapshot& snapshot = request_.GetSnapshot();
   const RowStore& store = context_.state.GetRowStore();
   while (true) {
-    const InvisibleWriterDetector detector(snapshot, is_validated);
-    const auto lookup = context_.transactions.GetOverlay().FindVisible(key, detector.GetSnapshot());
+    const auto lookup = context_.transactions.GetOverlay().FindVisible(key, snapshot);
     if (request_.HasUnknownWriters()) {
       co_await request_.ResolveUnknownWriters();
       continue;
     }
-    if (detector.HasInvisibleWriter()) RequireNewSnapshot();
     if (lookup.version)
       co_return CopyValue(request_.HideForeignVersion(*lookup.version).value, buffer);
     TransactionId undecided_id = lookup.undecided_id;
@@ -145,10 +141,7 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
         co_await request_.ResolveUnknownWriters();
         continue;
       }
-      if (!newest.value || visibility == RowReader::Visibility::kInvisible) {
-        if (is_validated && (newest.value || IsBelowHorizon())) RequireNewSnapshot();
-        break;
-      }
+      if (!newest.value || visibility == RowReader::Visibility::kInvisible) break;
       if (visibility == RowReader::Visibility::kVisible) co_return newest.value;
       undecided_id = newest.writer_id;
     }
@@ -457,7 +450,6 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
   if (existing) {
     request_.GetReadTracker().RecordUnlockedRead();
-    if (ValidatesReads()) RequireNewSnapshot();  // The snapshot may not see `existing`.
     co_return false;
   }
   CO_ASSIGN_OR_RETURN(const auto newest,

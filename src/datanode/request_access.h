@@ -55,23 +55,11 @@ class RequestAccess final : public ShardAccess {
 
   // Returns what Lock() would for a key that the transaction has buffered a write to.
   std::optional<LockedRow> FindOwnRow(std::string_view key);
-  // Ignores the buffered writes, and is not tracked as a read. `is_validated` is as in
-  // ValidatesReads().
+  // Ignores the buffered writes, and is not tracked as a read.
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
-                                                            std::string& buffer,
-                                                            bool is_validated = false);
+                                                            std::string& buffer);
 
   // The rest is for cursors, on the loop's thread.
-
-  // Whether the request must call RequireNewSnapshot() if a later snapshot could change one of its
-  // reads. Any thread may call it.
-  bool ValidatesReads() const {
-    const data_protocol::Execute& message = request_.GetMessage();
-    return message.is_read_committed && message.is_snapshot_provisional && message.acquires_locks;
-  }
-  void RequireNewSnapshot() {
-    request_.RequireVersion("", request_.GetSnapshot().GetVersion() + 1);
-  }
 
   // Whether the snapshot may see versions that have been superseded in the row store. Any thread
   // may call it, after it has read the newest versions.

@@ -57,8 +57,6 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
     const bool may_be_false_error = run.has_newer_version && MayDependOnRows(outcome);
     if (run.needs_later_snapshot || may_be_false_error) RequestConfirmation();
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
-    if (run.has_newer_version ? run.needs_later_snapshot : uses_cached_snapshot_)
-      attempt_.snapshot.RecordConfirmation();
     if (!(uses_cached_snapshot_ || may_be_false_error) || !HasCatalogChanged()) co_return true;
     action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
   }

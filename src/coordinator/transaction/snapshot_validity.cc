@@ -59,8 +59,8 @@ SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
   const Run run = *std::exchange(run_, std::nullopt);
   const Reads reads = std::exchange(reads_, {});
   has_unconfirmed_version_ |= reads.needs_new_snapshot;
-  return {.has_outdated_read =
-              reads.unlocked_version && (reads.needs_new_snapshot || run.has_unvalidated_read),
+  return {.has_outdated_read = reads.unlocked_version &&
+                               (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
           .has_newer_version = reads.needs_new_snapshot,
           .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
           .lost_lock = run.lost_lock};
@@ -100,7 +100,6 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
       has_attempt_failed)
     return {};
   if (run_) {
-    run_->has_unvalidated_read |= mode.is_snapshot_provisional && !request.acquires_locks;
     run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
     if (IsDeadlockAfterReordering(mode, response))
       run_->lost_lock = {{request.group, response.conflict_key}, response.conflict_mode};

@@ -86,8 +86,6 @@ class SnapshotValidity {
   RunSummary EndRun();
   // Whether an earlier run has read a version that the loop's newest snapshot may not see.
   bool HasUnconfirmedVersion() const { return has_unconfirmed_version_; }
-  // The loop has received a snapshot that was requested after all such reads.
-  void RecordConfirmation() { has_unconfirmed_version_ = false; }
 
   ReadMode ChooseReadMode(const FragmentRequest& request) const;
   // `mode` is the request's result of ChooseReadMode(). After `has_attempt_failed`, no result
@@ -164,8 +162,6 @@ class SnapshotValidity {
   struct Run {
     std::shared_ptr<const SharedSnapshot> cached_snapshot;
     bool has_response = false;
-    // A request without locks has used `cached_snapshot`, so its primary may be deposed.
-    bool has_unvalidated_read = false;
     bool has_several_keys = false;
     std::optional<AwaitedLock> lost_lock;
   };

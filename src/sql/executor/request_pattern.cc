@@ -48,8 +48,6 @@ struct PlanInspector {
     const physical::RemoteCall* call = FindRemoteCall(node);
     has_read_request |= call != nullptr && !call->acquires_locks;
     has_other_session_use |= std::holds_alternative<physical::VirtualTableScan>(node.operation);
-    if (const auto* scan = std::get_if<physical::Scan>(&node.operation))
-      has_wide_scan |= scan->prefix.empty() && !scan->row_key;
     if (const auto* scan = std::get_if<physical::FunctionScan>(&node.operation)) {
       for (const physical::FunctionScan::Call& scan_call : scan->calls)
         has_other_session_use |= scan_call.function.definition->is_coordinator_only;
@@ -79,7 +77,6 @@ struct PlanInspector {
   }
 
   bool has_read_request = false;
-  bool has_wide_scan = false;
   bool uses_sequences = false;
   bool has_other_session_use = false;  // Also of a sequence, if that can follow the last request.
 };
@@ -161,8 +158,7 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
                                std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
   return {.allows_early_successor = true,
           .can_start_early = can_start_early,
-          .is_single_round = can_start_early && IsSingleRound(plan),
-          .reads_by_key = can_start_early && !inspector.has_wide_scan};
+          .is_single_round = can_start_early && IsSingleRound(plan)};
 }
 
 bool SendsRequestsInEachRun(const PhysicalNode& node) {

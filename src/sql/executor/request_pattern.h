@@ -18,8 +18,6 @@ struct RequestPattern {
   bool can_start_early = false;
   // Also, no request depends on the result of another.
   bool is_single_round = false;
-  // With `can_start_early`: each scan has equal key columns, so it rarely meets a concurrent write.
-  bool reads_by_key = false;
 };
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan);

@@ -92,21 +92,8 @@ TEST_F(ReadCommittedTest, CachedSnapshotHidesNeitherARowNorATable) {
   }
 }
 
-TEST_F(ReadCommittedTest, OneConfirmationCoversANewerVersion) {
-  RunSuccessfully(*client_, "SELECT 1");
-  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 1));
-  const auto second_holder = cluster_.LogIn(GetCoordinatorId(1));
-  RunSuccessfully(*second_holder, "BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE");
-  StartQuery(*client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 20) +
-                           "; INSERT INTO accounts VALUES (3, 0)");
-  StartQuery(*other_client_, "COMMIT");
-  simulation_.Block(manager_, coordinator_);
-  StartQuery(*second_holder, "ROLLBACK");
-  EXPECT_EQ(client_->TakeReplies(), "111;UPDATE 1;120;UPDATE 1;INSERT 0 1;Z;");
-}
-
-// Writes that read without a lock, and start under the coordinator's cached snapshot.
-class ValidatedReadTest : public ReadCommittedTest {
+// Writes that read without a lock, for which the coordinator's cached snapshot is too old.
+class UnlockedReadTest : public ReadCommittedTest {
  protected:
   static constexpr std::string_view kRangeUpdate =
       "UPDATE entries SET amount = amount + 1 WHERE account_id = 1 AND amount > 0 RETURNING id";
@@ -114,7 +101,7 @@ class ValidatedReadTest : public ReadCommittedTest {
       "UPDATE accounts SET balance = balance - fee FROM fees WHERE id = 1 AND code = 1 RETURNING "
       "balance";
 
-  ValidatedReadTest() {
+  UnlockedReadTest() {
     RunSuccessfully(
         *other_client_,
         "CREATE TABLE entries (account_id bigint, id int, amount int, PRIMARY KEY (account_id, "
@@ -124,7 +111,7 @@ class ValidatedReadTest : public ReadCommittedTest {
     RunSuccessfully(*client_, "SELECT FROM accounts");
   }
 
-  // Starts `query` after the commit of `change`, under a cached snapshot that lacks that commit.
+  // Starts `query` after the commit of `change`, while the cached snapshot lacks that commit.
   std::string RunAfterUnknownCommit(std::string_view change, std::string_view query) {
     simulation_.Block(manager_, coordinator_);
     RunSuccessfully(*other_client_, change);
@@ -134,33 +121,22 @@ class ValidatedReadTest : public ReadCommittedTest {
   }
 };
 
-TEST_F(ValidatedReadTest, RangeUpdateOverlapsItsConfirmationAndRunsOnce) {
-  simulation_.Block(manager_, coordinator_);
-  response_count_ = 0;
-  StartQuery(*client_, kRangeUpdate);
-  EXPECT_EQ(response_count_, 1);
-  EXPECT_EQ(client_->TakeReplies(), "");
-  simulation_.HealNetwork();
-  EXPECT_EQ(client_->AwaitReplies(), "1;UPDATE 1;Z;");
-  EXPECT_EQ(response_count_, 1);
-}
-
-TEST_F(ValidatedReadTest, RangeUpdateSeesAnInsertedRow) {
+TEST_F(UnlockedReadTest, RangeUpdateSeesAnInsertedRow) {
   EXPECT_EQ(RunAfterUnknownCommit("INSERT INTO entries VALUES (1, 3, 5)", kRangeUpdate),
             "1;3;UPDATE 2;Z;");
 }
 
-TEST_F(ValidatedReadTest, RangeUpdateSeesARowThatHasBegunToMatch) {
+TEST_F(UnlockedReadTest, RangeUpdateSeesARowThatHasBegunToMatch) {
   EXPECT_EQ(RunAfterUnknownCommit("UPDATE entries SET amount = 5 WHERE account_id = 1 AND id = 2",
                                   kRangeUpdate),
             "1;2;UPDATE 2;Z;");
 }
 
-TEST_F(ValidatedReadTest, UpdateSeesAChangeOfTheRowThatItOnlyReads) {
+TEST_F(UnlockedReadTest, UpdateSeesAChangeOfTheRowThatItOnlyReads) {
   EXPECT_EQ(RunAfterUnknownCommit("UPDATE fees SET fee = 7", kFeeUpdate), "93;UPDATE 1;Z;");
 }
 
-TEST_F(ValidatedReadTest, UpdatesSeeSpilledRows) {
+TEST_F(UnlockedReadTest, UpdatesSeeSpilledRows) {
   // The buffered rows precede the range of each update.
   constexpr std::string_view kLoad =
       "INSERT INTO entries SELECT 1, {} + n, 1 FROM generate_series(1, 6000) n";

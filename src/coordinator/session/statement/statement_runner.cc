@@ -71,7 +71,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   co_return false;
 }
 
-// A query whose reads the groups lock or validate does not wait for a snapshot of its own.
+// A query that locks all that it reads does not wait for a snapshot of its own.
 Task<Status> ChooseReadCommittedSnapshot(SessionState& session, Portal& portal,
                                          bool has_row_limit) {
   TransactionBlock& block = session.block;
