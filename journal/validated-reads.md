@@ -26,4 +26,4 @@ The first run can also lock a row that matches only under the cached snapshot, a
 ## Result
 
 The three changes together [showed no gain in throughput](payments-and-tpcc.md#fewer-snapshots-and-more-groups), in two pairs of runs on a noisy machine, and a fast path must gain 5%.
-Only the first remains. 36dbfc50 added the other two, 73fd00e4 their tests, and REMOVAL removed them. They changed no message and no stored format.
+Only the first remains. 36dbfc50 added the other two, 73fd00e4 their tests, and 761f3331 removed them. They changed no message and no stored format.
