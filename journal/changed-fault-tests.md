@@ -126,3 +126,16 @@ A model-labelled review of the other changes from 904e18fb to 92d182d0, by readi
 | Shared deltas, `refused_connectors`, `StartErasure`, the standby's options, `RowChange` arguments, the suite `random feed` | No check differs |
 
 The reviewer also moved `FAULTS` and `inject_fault` unchanged from `test_constraints_under_faults.py` to `signal_faults.py`.
+
+## Review of the rule for a parent after a rewrite
+
+A model-labelled review of 87494587, 06e10463 and f43b0d1e, by reading. The reviewer wrote none of them.
+
+| Question | Verdict |
+|---|---|
+| Is f43b0d1e right? | Yes. It only adds rejections, and those histories are invalid: an inserter cannot commit while the rewriter holds the table lock, so the copy contains each insertion that precedes the rewrite's response |
+| Is the checker as strict as that of 67159d07, except for valid histories? | **Not in one case.** `IsInsertedBeforeRewrite` uses only the rewriter's snapshot, the inserter's acknowledgement and reads of the parent itself. If only a third transaction's read of another row shows that the inserter committed before the rewrite, a false `23503` is accepted |
+| When does that matter? | Only if the insertion is newer than the rewriter's snapshot and still unacknowledged at the rewrite's response, and a deleter of the parent has already sent its commit. Without that deleter, 67159d07 accepted the same error |
+| Did READ COMMITTED (882dae07) weaken `row_checker.cc`? | No. It passes the statement instead of its transaction, and under snapshot isolation both have the same snapshot |
+
+The gap is open. To close it, a later observer must order the insertion after the rewrite's response, not only after the snapshot. `TransactionOrder` cannot yet raise the lower bound of a commit to an event.
