@@ -7,6 +7,7 @@
 #include "backup/archive.h"
 #include "backup/backup.h"
 #include "backup/client.h"
+#include "backup/existing_roles.h"
 #include "backup/jobs.h"
 #include "backup/rejected_definitions.h"
 #include "backup/transaction_ids.h"
@@ -76,12 +77,33 @@ Status ProcessChunks(std::string_view activity, size_t job_count, const std::vec
 }
 
 // Also fails on a server of an earlier release, which lacks that column and COPY's option BACKUP.
-Status CheckClusterIsEmpty(Client& client) {
-  ASSIGN_OR_RETURN(const uint64_t step_count,
-                   client.Query("SELECT backup_target FROM pg_catalog.snapshard_backup_steps"));
-  if (step_count == 0) return {};
+Result<std::vector<std::string>> ReadTargetStatements(Client& client) {
+  ASSIGN_OR_RETURN(
+      auto rows,
+      client.ReadRows("SELECT sql, backup_target FROM pg_catalog.snapshard_backup_steps", 1));
+  std::vector<std::string> statements;
+  statements.reserve(rows.size());
+  for (auto& row : rows) statements.push_back(std::move(row[0]));
+  return statements;
+}
+
+Status CheckDatabaseIsEmpty(const std::vector<std::string>& target_statements) {
+  if (std::ranges::all_of(target_statements, IsClusterWideStatement)) return {};
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                   "the cluster is not empty: it has schemas, relations, roles or grants");
+                   "the database is not empty: it has schemas, relations, settings or grants");
+}
+
+// Only a cluster with several databases may have roles.
+Result<ExistingRoles> CheckTargetIsEmpty(Client& client) {
+  ASSIGN_OR_RETURN(const uint64_t database_count,
+                   client.Query("SELECT 1 FROM pg_catalog.pg_database"));
+  ASSIGN_OR_RETURN(const auto statements, ReadTargetStatements(client));
+  if (database_count == 1 && !statements.empty()) {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "the cluster is not empty: it has schemas, relations, roles or grants");
+  }
+  RETURN_IF_ERROR(CheckDatabaseIsEmpty(statements));
+  return ExistingRoles(statements);
 }
 
 // Leaves in `chunks` those that may have failed because of a definition that it has dropped since.
@@ -159,23 +181,36 @@ std::string AddIdentitySequenceTypes(const std::string& statement) {
   return result;
 }
 
-Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
-                  RejectedDefinitions& rejected) {
-  const Manifest& manifest = reader.GetManifest();
-  size_t statement_count = 0;
-  for (const std::string& saved_statement : manifest.statements_before_data) {
+// Of two concurrent restores, only the one that creates the first object continues: for as long as
+// every statement has been rejected, `check_is_empty` must succeed.
+Status CreateObjects(std::span<const std::string> statements, const Manifest& manifest,
+                     RejectedDefinitions& rejected, const std::function<Status()>& check_is_empty) {
+  size_t statement_count = rejected.GetOmittedStatementCount();
+  for (const std::string& saved_statement : statements) {
     const std::string statement = AddIdentitySequenceTypes(saved_statement);
     RETURN_IF_ERROR(rejected.RunStatements({AddViewOption(statement, manifest.has_legacy_nullif)}));
-    // Of two concurrent restores, only the one that creates the first object continues.
-    if (rejected.GetOmittedStatementCount() == ++statement_count)
-      RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
+    if (rejected.GetOmittedStatementCount() == ++statement_count) RETURN_IF_ERROR(check_is_empty());
   }
+  return {};
+}
+
+Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
+                  const ExistingRoles& existing_roles, RejectedDefinitions& rejected) {
+  const Manifest& manifest = reader.GetManifest();
+  const auto statements = existing_roles.FilterStatements(manifest.statements_before_data);
+  const auto roles_end = std::ranges::find_if_not(statements, IsClusterWideStatement);
+  RETURN_IF_ERROR(CreateObjects({statements.begin(), roles_end}, manifest, rejected,
+                                [&] { return CheckTargetIsEmpty(clients.front()).GetStatus(); }));
+  RETURN_IF_ERROR(CreateObjects({roles_end, statements.end()}, manifest, rejected, [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto target_statements, ReadTargetStatements(clients.front()));
+    return CheckDatabaseIsEmpty(target_statements);
+  }));
   for (std::vector<Chunk> chunks = manifest.chunks; !chunks.empty();) {
     RETURN_IF_ERROR(LoadChunks(clients, reader, chunks, rejected));
   }
   RETURN_IF_ERROR(rejected.RunStatements(rejected.GetDroppedStatements()));
   fmt::print(stderr, "restore: foreign keys, sequences and roles\n");
-  return rejected.RunStatements(manifest.statements_after_data);
+  return rejected.RunStatements(existing_roles.FilterStatements(manifest.statements_after_data));
 }
 
 }  // namespace
@@ -183,15 +218,15 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
 Status Restore(const Options& options) {
   ASSIGN_OR_RETURN(const ArchiveReader reader, ArchiveReader::Open(options.directory));
   ASSIGN_OR_RETURN(std::vector<Client> clients, ConnectJobs(options, kTimeout));
-  RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
+  RETURN_IF_ERROR(CheckTargetIsEmpty(clients.front()).GetStatus());
   RETURN_IF_ERROR(ProcessChunks(
       "verify", clients.size(), reader.GetManifest().chunks,
       [&](size_t, const Chunk& chunk) { return reader.ReadChunk(chunk).GetStatus(); }));
   RETURN_IF_ERROR(SkipSourceTransactionIds(clients.front(), reader.GetManifest().snapshot));
   // An awaited transaction may have created objects.
-  RETURN_IF_ERROR(CheckClusterIsEmpty(clients.front()));
+  ASSIGN_OR_RETURN(const ExistingRoles existing_roles, CheckTargetIsEmpty(clients.front()));
   RejectedDefinitions rejected(clients.front());
-  RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, rejected),
+  RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, existing_roles, rejected),
                              "the restore is incomplete; repeat it on a new cluster"));
   RETURN_IF_ERROR(rejected.GetStatus());
   fmt::print("Restored the backup as of {}\n", reader.GetManifest().start_time);

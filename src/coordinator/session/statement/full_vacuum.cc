@@ -108,6 +108,12 @@ Task<Status> RunFullVacuum(SessionState& session, const ast::Maintenance& statem
   CO_ASSIGN_OR_RETURN(const std::set<ObjectId> table_ids, SelectTables(session, statement));
   if (table_ids.empty() && !sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext()))
     co_return Status();
+  if (statement.tables.empty() && sql::ListDatabases(session.GetCatalog()).size() > 1) {
+    session.SendNotice(pgwire::Severity::kNotice,
+                       MakeError(sql_state::kSuccessfulCompletion,
+                                 R"(VACUUM FULL erases dropped columns only in database "{}")",
+                                 session.identity.database));
+  }
   for (const ObjectId id : table_ids) {
     if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
     const auto* table = session.GetCatalog().Find<sql::TableDefinition>(id);
