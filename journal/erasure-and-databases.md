@@ -10,6 +10,18 @@
 | Materialized views | A table with a stored query | Indexes, privileges and backups treat it as a table |
 | Temporary tables | Not built | In the shared catalog, each would conflict with concurrent DDL and invalidate all plans |
 
+## Tools and several databases
+
+| Tool | Finding | Change |
+|---|---|---|
+| `cluster verify` | It checked only the configured database, and exited with 0 | One session for each database. A shared snapshot would fail beside DDL, and no constraint spans databases |
+| `restore` | The first database's roles made the cluster "not empty" | Existing roles are kept. Overwriting them would reset the passwords and settings of live databases |
+| Change feed | `pg_replication_slots` named the reader's database | It names the configured one |
+| `VACUUM FULL` | It erases dropped columns only in its database | A notice says so |
+| `backup`, resize, archive, standby | None omits a database silently | Tests only |
+
+`CatalogBucketResolver` and the rebuild of stale indexes read only the configured database. They serve data of releases that had no other one. A release that raises `kFunctionVersion` must extend the rebuild.
+
 ## Timings
 
 Milliseconds, measured once, with 2 groups on 4 cores of a machine whose load average was above 40. They show only the order of magnitude.

@@ -20,6 +20,7 @@ constexpr Duration kQueryTimeout = std::chrono::hours(24);
 struct Session {
   std::unique_ptr<pgclient::Connection> connection;
   sql::VerificationPlan plan;
+  std::vector<std::string> other_database_names;
 };
 
 Task<Result<std::vector<std::string>>> ReadRow(pgclient::Connection& connection, std::string query,
@@ -44,8 +45,16 @@ Task<Result<Session>> OpenSession(SystemEventLoop& loop, pgclient::ConnectionUrl
       co_await ReadRow(
           *session.connection,
           "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET statement_timeout = 0; "
+          "SET search_path = pg_catalog; "  // The database's owner can store another one.
           "SET idle_in_transaction_session_timeout = 0; SELECT snapshard_plan_verification()",
           1));
+  const auto add_name = [&](pgclient::Row row) {
+    for (const auto& name : row) session.other_database_names.emplace_back(name.value_or(""));
+  };
+  const Result<uint64_t> listing = co_await session.connection->Query(
+      "SELECT datname FROM pg_database WHERE datname <> current_database() ORDER BY 1",
+      {.handle_row = add_name});
+  CO_RETURN_IF_ERROR(listing.GetStatus());
   session.connection->SetTimeout(kQueryTimeout);
   CO_ASSIGN_OR_RETURN(const sql::Value bytes, sql::ParseText(sql::TypeId::kBytea, values[0], {}));
   CO_ASSIGN_OR_RETURN(session.plan, Decode<sql::VerificationPlan>(bytes.AsString()));
@@ -53,17 +62,19 @@ Task<Result<Session>> OpenSession(SystemEventLoop& loop, pgclient::ConnectionUrl
 }
 
 Result<Session> OpenSessionOnAnyCoordinator(SystemEventLoop& loop, const cluster::Config& config,
-                                            Duration timeout) {
+                                            const std::string& database_name, Duration timeout) {
   ASSIGN_OR_RETURN(const auto url_texts, BuildUrlsWithPassword(config));
   std::vector<pgclient::ConnectionUrl> urls;
   for (const std::string& text : url_texts) {
     ASSIGN_OR_RETURN(urls.emplace_back(), pgclient::ConnectionUrl::Parse(text));
+    urls.back().database = database_name;
   }
   Result<Session> session = Session();
   RETURN_IF_ERROR(cluster::PollUntilOk(timeout, [&] {
     for (const pgclient::ConnectionUrl& url : urls) {
       session = RunUntilDone(loop, OpenSession(loop, url));
-      if (session.IsOk()) break;
+      if (session.IsOk() || session.GetStatus().HasCode(sql_state::kInvalidCatalogName))
+        return Status();
     }
     return session.GetStatus();
   }));
@@ -116,12 +127,18 @@ Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group
                                       "rows reference no row\n  missing: key");
 }
 
-}  // namespace
+struct DatabaseResult {
+  uint64_t problem_count = 0;
+  std::vector<std::string> other_database_names;
+};
 
-Status VerifyCluster(const cluster::Config& config, Duration timeout) {
+Result<DatabaseResult> VerifyDatabase(const cluster::Config& config, const std::string& name,
+                                      Duration timeout) {
   ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
   const auto loop = SystemEventLoop::Create();
-  ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, timeout));
+  ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, name, timeout));
+  if (!session.other_database_names.empty())
+    fmt::print("Database \"{}\":\n", absl::Utf8SafeCHexEscape(name));
   MemberScanner scanner(*loop, config, cluster_key, session.plan.snapshot, timeout);
   VerificationState state{.loop = *loop, .scanner = scanner};
   RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, config.GetGroupCount())));
@@ -129,8 +146,26 @@ Status VerifyCluster(const cluster::Config& config, Duration timeout) {
       "Checked {} tables with {} rows and {} index entries on {} replicas, and {} foreign keys\n",
       session.plan.tables.size(), state.row_count, state.entry_count, state.members.size(),
       session.plan.foreign_keys.size());
-  if (state.problem_count == 0) return {};
-  return MakeError(sql_state::kDataCorrupted, "{} checks failed", state.problem_count);
+  return DatabaseResult{state.problem_count, std::move(session.other_database_names)};
+}
+
+}  // namespace
+
+Status VerifyCluster(const cluster::Config& config, Duration timeout) {
+  ASSIGN_OR_RETURN(const DatabaseResult configured,
+                   VerifyDatabase(config, config.database_name, timeout));
+  uint64_t problem_count = configured.problem_count;
+  for (const std::string& name : configured.other_database_names) {
+    const Result<DatabaseResult> result = VerifyDatabase(config, name, timeout);
+    if (result.GetStatus().HasCode(sql_state::kInvalidCatalogName)) {
+      fmt::print("Database \"{}\" was dropped before its check\n", absl::Utf8SafeCHexEscape(name));
+      continue;
+    }
+    RETURN_IF_ERROR(result.GetStatus());
+    problem_count += result->problem_count;
+  }
+  if (problem_count == 0) return {};
+  return MakeError(sql_state::kDataCorrupted, "{} checks failed", problem_count);
 }
 
 }  // namespace snapshard::verify

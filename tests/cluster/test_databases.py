@@ -1,5 +1,6 @@
 """Databases share nothing but roles."""
 
+import re
 import subprocess
 
 import psycopg
@@ -7,6 +8,8 @@ import pytest
 
 from support.cluster import run_snapshard
 from test_archive import Archive, enable_archive
+from test_change_feed import CREATE_SLOT, open_feed
+from test_standby import create_standby, wait_until_applied
 
 SCHEMA = """
     CREATE EXTENSION citext;
@@ -25,6 +28,10 @@ def get_outcome(connection, statement):
         return cursor.fetchall() if cursor.description else cursor.statusmessage
     except psycopg.Error as error:
         return error.sqlstate
+
+
+def get_database_url(cluster, name):
+    return f"/{name}".join(cluster.get_urls()[0].rsplit("/snapshard", 1))
 
 
 def run_scenario(url):
@@ -80,7 +87,7 @@ def test_a_database_survives_a_restart_a_resize_and_a_copy(start_cluster, tmp_pa
     cluster.run("up")
     cluster.run("resize", "--groups", 1)
     target_url = cluster.get_urls()[0]
-    source_url = "/source".join(target_url.rsplit("/snapshard", 1))
+    source_url = get_database_url(cluster, "source")
     if tool == "backup":
         result = run_snapshard("backup", "--url", source_url, tmp_path / "backup")
         assert 'database "snapshard" is not included' in result.stderr
@@ -111,3 +118,82 @@ def test_an_archive_restores_every_database_after_an_erasure(start_cluster, tmp_
         for query in ("SELECT email::text FROM users ORDER BY 1", "SELECT count(*) FROM emails"):
             assert (restored.connect(dbname="source").execute(query).fetchall() ==
                     source.execute(query).fetchall())
+
+
+def test_two_databases_with_shared_roles_are_restored_into_one_cluster(start_cluster, tmp_path):
+    source, target = (start_cluster(groups=1, coordinators=1) for _ in range(2))
+    names = ["snapshard", "second"]
+    for cluster in (source, target):
+        cluster.connect().execute("CREATE DATABASE second")
+    source.connect().execute("""
+        CREATE ROLE "a "" TO b"; CREATE USER teller CREATEDB PASSWORD 'old';
+        GRANT "a "" TO b" TO teller; ALTER ROLE teller SET lock_timeout = '1h';
+        ALTER ROLE ALL SET statement_timeout = '2h';
+        ALTER ROLE teller IN DATABASE second SET lock_timeout = '3h'""")
+    for name in names:
+        source.connect(dbname=name).execute(SCHEMA + '; GRANT SELECT ON users TO "a "" TO b"')
+        run_snapshard("backup", "--url", get_database_url(source, name), tmp_path / name)
+        result = run_snapshard("restore", "--url", get_database_url(target, name), tmp_path / name)
+        assert "different definition" not in result.stderr
+    query = "SELECT sql FROM snapshard_backup_steps WHERE sql NOT LIKE 'SELECT setval%' ORDER BY 1"
+    for name in names:
+        for text in (query, "SELECT id, email::text FROM users ORDER BY id"):
+            assert (target.connect(dbname=name).execute(text).fetchall() ==
+                    source.connect(dbname=name).execute(text).fetchall())
+    target.run("verify")
+
+    target.connect().execute("ALTER ROLE teller NOLOGIN; ALTER ROLE ALL SET statement_timeout = 0")
+    target.connect().execute("CREATE DATABASE third")
+    expected_statements = target.connect().execute(query).fetchall()
+    arguments = ["restore", "--url", get_database_url(target, "third"), tmp_path / "second"]
+    assert "instead of: ALTER ROLE teller LOGIN" in run_snapshard(*arguments).stderr
+    assert target.connect().execute(query).fetchall() == expected_statements
+    assert "database is not empty" in run_snapshard(*arguments, check=False).stderr
+
+
+def test_a_resize_moves_the_rows_and_entries_of_every_database(start_cluster):
+    cluster = start_cluster(coordinators=1)
+    cluster.connect().execute("CREATE DATABASE second")
+    for name in ("snapshard", "second"):
+        cluster.connect(dbname=name).execute("""
+            CREATE TYPE color AS ENUM ('red');
+            CREATE TABLE codes (code citext PRIMARY KEY, color color) DISTRIBUTE BY REPLICATION;
+            CREATE TABLE items (id int PRIMARY KEY, code citext UNIQUE REFERENCES codes);
+            INSERT INTO codes SELECT g::text, 'red' FROM generate_series(1, 500) g;
+            INSERT INTO items SELECT g, g::text FROM generate_series(1, 500) g""")
+    for group_count in (3, 1):
+        cluster.run("resize", "--groups", group_count)
+        output = cluster.run("verify").stdout
+        assert len(re.findall(r"Checked 2 tables with \d+ rows and 500 index", output)) == 2, output
+        assert get_outcome(cluster.connect(dbname="second"),
+                           "SELECT count(*) FROM items JOIN codes USING (code)") == [(500,)]
+
+
+def test_a_standby_follows_a_created_database(start_cluster, tmp_path):
+    cluster = start_cluster(groups=1, coordinators=1)
+    archive = Archive(tmp_path / "archive")
+    archive.location.mkdir()
+    enable_archive(cluster, archive.location)
+    with create_standby(archive, tmp_path) as standby:
+        cluster.connect().execute("CREATE DATABASE second")
+        cluster.connect(dbname="second").execute(SCHEMA)
+        wait_until_applied(standby)
+        assert get_outcome(standby.connect(dbname="second"), "SELECT count(*) FROM users") == [(2,)]
+
+
+def test_the_feed_and_vacuum_full_name_their_database(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    connection = cluster.connect()
+    connection.execute("CREATE DATABASE second")
+    second = cluster.connect(dbname="second")
+    schema = "CREATE TABLE t (id int PRIMARY KEY)"
+    second.execute(f"{schema}; CREATE PUBLICATION feed FOR ALL TABLES")
+    notices = []
+    second.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    second.execute("VACUUM FULL")
+    assert 'VACUUM FULL erases dropped columns only in database "second"' in notices
+    assert get_outcome(second, CREATE_SLOT) == "0A000"
+    with open_feed(cluster.get_urls()[0], connection, schema) as feed:
+        assert get_outcome(second, "SELECT database FROM pg_replication_slots") == [("snapshard",)]
+        second.execute("INSERT INTO t VALUES (1)")
+        assert feed.read_changes(connection) == []

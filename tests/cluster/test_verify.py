@@ -117,6 +117,25 @@ def test_fails_only_the_damaged_checks(damage_report):
     assert f"{len(DAMAGES) + 1} checks failed" in damage_report.stderr, damage_report.stdout
 
 
+def test_finds_damage_in_a_created_database(start_cluster):
+    cluster = start_cluster(groups=1, coordinators=1)
+    cluster.connect().execute('CREATE DATABASE "other/db"')
+    cluster.connect().execute("CREATE DATABASE unused")
+    cluster.connect(dbname="other/db").execute(
+        "CREATE TABLE parents (name text PRIMARY KEY); INSERT INTO parents VALUES ('lost-parent');"
+        "CREATE TABLE children (id int PRIMARY KEY, parent text REFERENCES parents);"
+        "INSERT INTO children VALUES (1, 'lost-parent')")
+    move_rows_to_table_files(cluster)
+    cluster.kill(*(node["name"] for node in cluster.get_nodes()))
+    for directory in (cluster.directory / "data").glob("data-*"):
+        subprocess.check_call([BINARY.with_name("edit_store"), directory / "store", "lost-parent"])
+    cluster.run("up")
+    result = cluster.run("verify", check=False)
+    assert result.returncode == 1 and "1 checks failed" in result.stderr
+    assert re.search(r'(?s)Database "other/db":\nforeign key children_parent_fkey .*'
+                     r'Database "unused":\nChecked 0 tables', result.stdout), result.stdout
+
+
 def test_accepts_a_cluster_under_load(cluster, connection):
     connection.execute('''
         CREATE TABLE "Accounts; --" (id numeric PRIMARY KEY, "Code" bigint UNIQUE, unused text);

@@ -19,13 +19,14 @@ Task<Result<std::vector<sql::Row>>> ReadSlots(SessionState& session) {
   std::vector<sql::Row> rows;
   for (const auto& [slot, process_id] : reply.slots) {
     const Value lsn = Value::FromString(FormatLsn(slot.confirmed.lsn));
-    rows.push_back(
-        {Value::FromString(slot.name), Value::FromString("pgoutput"), Value::FromString("logical"),
-         Value::FromInteger(sql::kDatabaseId), Value::FromString(session.host.GetOptions().database_name),
-         Value::FromBool(slot.is_temporary), Value::FromBool(process_id.has_value()),
-         process_id ? Value::FromInteger(*process_id) : Value(), Value(), Value(),
-         slot.is_lost ? Value() : lsn, lsn, Value::FromString(slot.is_lost ? "lost" : "reserved"),
-         Value(), Value::FromBool(false)});
+    rows.push_back({Value::FromString(slot.name), Value::FromString("pgoutput"),
+                    Value::FromString("logical"), Value::FromInteger(sql::kDatabaseId),
+                    Value::FromString(session.host.GetOptions().database_name),
+                    Value::FromBool(slot.is_temporary), Value::FromBool(process_id.has_value()),
+                    process_id ? Value::FromInteger(*process_id) : Value(), Value(), Value(),
+                    slot.is_lost ? Value() : lsn, lsn,
+                    Value::FromString(slot.is_lost ? "lost" : "reserved"), Value(),
+                    Value::FromBool(false)});
   }
   co_return rows;
 }
