@@ -152,7 +152,7 @@ def test_two_databases_with_shared_roles_are_restored_into_one_cluster(start_clu
 
 
 def test_a_resize_moves_the_rows_and_entries_of_every_database(start_cluster):
-    cluster = start_cluster(coordinators=1)
+    cluster = start_cluster(groups=3, coordinators=1)
     cluster.connect().execute("CREATE DATABASE second")
     for name in ("snapshard", "second"):
         cluster.connect(dbname=name).execute("""
@@ -161,7 +161,7 @@ def test_a_resize_moves_the_rows_and_entries_of_every_database(start_cluster):
             CREATE TABLE items (id int PRIMARY KEY, code citext UNIQUE REFERENCES codes);
             INSERT INTO codes SELECT g::text, 'red' FROM generate_series(1, 500) g;
             INSERT INTO items SELECT g, g::text FROM generate_series(1, 500) g""")
-    for group_count in (3, 1):
+    for group_count in (2, 1):
         cluster.run("resize", "--groups", group_count)
         output = cluster.run("verify").stdout
         assert len(re.findall(r"Checked 2 tables with \d+ rows and 500 index", output)) == 2, output
