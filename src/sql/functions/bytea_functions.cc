@@ -96,6 +96,13 @@ Result<std::string> SetByte(string_view bytes, int64_t index, int64_t value) {
   return result;
 }
 
+template <bool kTrimsStart, bool kTrimsEnd>
+string_view TrimBytes(string_view bytes, string_view trimmed_bytes) {
+  if (kTrimsStart)
+    bytes.remove_prefix(std::min(bytes.find_first_not_of(trimmed_bytes), bytes.size()));
+  return kTrimsEnd ? bytes.substr(0, bytes.find_last_not_of(trimmed_bytes) + 1) : bytes;
+}
+
 std::string EncodeInteger(int64_t number, const FunctionCall& call) {
   return EncodeBigEndian(number, call.argument_types[0].GetSize());
 }
@@ -116,6 +123,9 @@ void AddByteaFunctions(FunctionSet& set) {
   set.Add<DecodeBytes>("decode", {kText, kText}, kBytea);
   set.Add<ConvertEncoding>("convert_to", {kText, kName}, kBytea);
   set.Add<ConvertEncoding>("convert_from", {kBytea, kName}, kText);
+  set.Add<TrimBytes<true, true>>("btrim", {kBytea, kBytea}, kBytea);
+  set.Add<TrimBytes<true, false>>("ltrim", {kBytea, kBytea}, kBytea);
+  set.Add<TrimBytes<false, true>>("rtrim", {kBytea, kBytea}, kBytea);
   set.Add<GetByte>("get_byte", {kBytea, kInt4}, kInt4);
   set.Add<SetByte>("set_byte", {kBytea, kInt4, kInt4}, kBytea);
 }

@@ -155,6 +155,8 @@ void AddNumericFunctions(FunctionSet& set) {
   set.Add<ComputeNaturalLogarithm>("ln", unary, kNumeric);
   set.Add<ComputeExponential>("exp", unary, kNumeric);
   set.Add<ComputeSquareRoot>("sqrt", unary, kNumeric);
+  set.Add<ComputeNumericGcd>("gcd", binary, kNumeric);
+  set.Add<ComputeNumericLcm>("lcm", binary, kNumeric);
   set.Add("div", binary, kNumeric, [](const Numeric& dividend, const Numeric& divisor) {
     return dividend.DivideToScale(divisor, 0, Rounding::kTowardZero);
   });

@@ -56,17 +56,13 @@ struct Overload {
 
 constexpr Overload kOverloads[] = {{"age", 1, kXid},
                                    {"array_to_json", 2},
-                                   {"btrim", 2, kBytea},
-                                   {"gcd", 2, kNumeric},
                                    {"has_function_privilege", 3, kOid},
                                    {"has_schema_privilege", 3, kOid},
                                    {"has_sequence_privilege", 3, kOid},
                                    {"has_table_privilege", 3, kOid},
                                    {"isfinite", 1, kInterval},
-                                   {"lcm", 2, kNumeric},
                                    {"length", 2, kBytea},
                                    {"like_escape", 2, kBytea},
-                                   {"ltrim", 2, kBytea},
                                    {"pg_get_viewdef", 2},
                                    {"pg_has_role", 2},
                                    {"pg_promote", 1},
@@ -74,8 +70,7 @@ constexpr Overload kOverloads[] = {{"age", 1, kXid},
                                    {"regexp_count", 3},
                                    {"regexp_replace", 4},
                                    {"regexp_substr", 3},
-                                   {"row_to_json", 2},
-                                   {"rtrim", 2, kBytea}};
+                                   {"row_to_json", 2}};
 
 constexpr std::string_view kCatalogRelationNames =
     "pg_aggregate pg_authid pg_available_extension_versions pg_available_extensions "

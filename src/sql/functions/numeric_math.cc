@@ -266,4 +266,19 @@ Result<Numeric> ComputePower(const Numeric& base, const Numeric& exponent) {
   return is_negative ? power.Negate() : power;
 }
 
+Result<Numeric> ComputeNumericGcd(const Numeric& left, const Numeric& right) {
+  if (!left.IsFinite() || !right.IsFinite()) return Numeric::MakeNaN();
+  const int scale = std::max(left.GetScale(), right.GetScale());
+  return Numeric::FromBig({gcd(ScaleCoefficient(left, scale), ScaleCoefficient(right, scale))},
+                          scale);
+}
+
+Result<Numeric> ComputeNumericLcm(const Numeric& left, const Numeric& right) {
+  ASSIGN_OR_RETURN(Numeric divisor, ComputeNumericGcd(left, right));
+  if (divisor.GetSign() == 0) return divisor;
+  ASSIGN_OR_RETURN(const Numeric factor, left.DivideToScale(divisor, 0, Rounding::kTowardZero));
+  ASSIGN_OR_RETURN(const Numeric multiple, factor.Multiply(right));
+  return multiple.GetAbsolute().Round(divisor.GetScale());
+}
+
 }  // namespace snapshard::sql

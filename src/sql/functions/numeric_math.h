@@ -19,5 +19,8 @@ Result<Numeric> ComputePower(const Numeric& base, const Numeric& exponent);
 Status CheckSquareRootDomain(int sign);
 Status CheckLogarithmDomain(int sign);
 Status CheckPowerDomain(int base_sign, int exponent_sign, bool is_exponent_integral);
+// These have the larger scale of their arguments, and are NaN unless both are finite.
+Result<Numeric> ComputeNumericGcd(const Numeric& left, const Numeric& right);
+Result<Numeric> ComputeNumericLcm(const Numeric& left, const Numeric& right);
 
 }  // namespace snapshard::sql

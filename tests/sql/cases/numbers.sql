@@ -47,6 +47,11 @@ SELECT div(${numerics}, ${numerics});
 SELECT scale(n), min_scale(n), trim_scale(n) FROM (SELECT (${numerics})::numeric) AS t(n);
 SELECT round(2.5), round(-2.5), round(2.5::float8), 2.5::int, 2.5::float8::int, (-3.5)::float4::int;
 SELECT gcd(${integers}, 12), lcm(4, 6), lcm(0, 0);
+-- let dividends: 0 ; 0.00 ; -12 ; 7.50 ; 0.125 ; 6e50 ; 'NaN' ; '-Infinity' ; NULL
+-- let divisors: 0 ; 18 ; -0.3 ; 4.5e45 ; 'Infinity'
+SELECT gcd(a, b), lcm(a, b) FROM (SELECT (${dividends})::numeric, (${divisors})::numeric) AS t(a, b);
+SELECT gcd(4, 6.0), pg_typeof(gcd(4, '6')), pg_typeof(lcm(4::int2, 6::int8));
+SELECT lcm(9e131071, 7e131071);
 -- let bitwise: & ; | ; # ; << ; >>
 SELECT ${integers} ${bitwise} 3, ~5;
 -- let trigonometry: sin ; cos ; tan ; asin ; acos ; atan ; sinh ; cosh ; tanh ; cbrt ; degrees ; radians

@@ -83,3 +83,6 @@ SELECT 'ab'::bytea ILIKE 'a%';
 -- let ambiguous_pattern: '^(EUR|EURO)(.*)$' ; '(?i)(eur|euro)(\w*)' ; '(E|EURO\d+)\Y(é|\w+)' ; '(\w?(?:UR)?)(.*)' ; '()|(x)' ; '([(|]|\(|{|E|EU)+(R?)'
 SELECT regexp_match('EURO12é x', ${ambiguous_pattern}), regexp_replace('EURO12 EURO3', ${ambiguous_pattern}, '<\2>', 'g');
 SELECT length((regexp_match('a,' || repeat('ab', 50000), '^(.*)(,|;)(a|b|ab)*$'))[3]);
+-- let trimmed_bytes: '' ; '\x00' ; '\xff00' ; '\xc3ff00'
+SELECT btrim(b, ${trimmed_bytes}), ltrim(b, '\x00ff'), rtrim(b, '\x00ff') FROM (VALUES ('\x00ffc300ff00'::bytea), ('\x00'), ('')) AS t(b) ORDER BY b;
+SELECT trim(BOTH '\x00'::bytea FROM '\x006100'::bytea), btrim('xax', 'x'), pg_typeof(ltrim(NULL, NULL));
