@@ -59,7 +59,8 @@ def measure_workload(
     report = run_pgbench(url, directory, options.clients, options.duration)
     cpu_s = server.measure_total_cpu_seconds() - start_cpu_s
     yield "scripts/s", f"{find_number('tps = ([0-9.]+) .without', report):.0f}"
-    yield "server CPU per script, ms", f"{1e3 * cpu_s / find_number('processed: ([0-9]+)', report):.2f}"
+    script_count = find_number("processed: ([0-9]+)", report)
+    yield "server CPU per script, ms", f"{1e3 * cpu_s / script_count:.2f}"
     yield "failed scripts", f"{find_number('failed transactions: ([0-9]+)', report):.0f}"
 
     serial_report = run_pgbench(url, directory, 1, options.serial_duration)
@@ -67,7 +68,9 @@ def measure_workload(
     for index, (latency_ms, sql) in enumerate(statements, 1):
         yield f"one client, ms: {index}. `{sql}`", latency_ms
 
-    payment_count = sum(find_number(" - ([0-9]+) transactions", text) for text in (report, serial_report))
+    payment_count = sum(
+        find_number(" - ([0-9]+) transactions", text) for text in (report, serial_report)
+    )
     variable = f"payment_count={payment_count:.0f}"
     if violations := run_command(*psql, "-v", variable, "-f", directory / "check.sql"):
         raise BenchmarkError(f"{workload} has stored wrong data:\n{violations}\n{report}")
