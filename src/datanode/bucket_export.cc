@@ -12,7 +12,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kScanRetryInterval = std::chrono::seconds(1);
 
 Counter exported_row_counter("data_exported_rows_total",
-                             "Stored rows and index entries that were copied to another group.");
+                             "Rows and index entries that a scan has copied to another group.");
 
 }  // namespace
 
@@ -64,7 +64,8 @@ Task<> BucketExport::Run() {
     }
     const ImportCursor previous = *cursor_;
     const auto batch = std::make_shared<ExportBatch>(
-        context_.state, previous, buckets_, context_.transactions.GetOptions().export_batch_size);
+        context_.state, previous, buckets_, context_.transactions.GetOptions().export_batch_size,
+        context_.GetMaxSliceRowCount());
     exported_index_ = batch->GetCursor().commit_index;
     // A backlog of commits precedes further slices.
     if (batch->GetCursor().HasUnscannedKeys() && context_.IsWithinRateLimit() &&
@@ -79,7 +80,6 @@ Task<> BucketExport::Run() {
 }
 
 Task<bool> BucketExport::AddSlice(std::shared_ptr<ExportBatch> batch) {
-  const uint64_t previous_row_count = batch->GetCursor().row_count;
   batch->CopyRecentVersions(context_.transactions.GetOverlay());
   const Result<bool> is_scanned = co_await context_.RunOnWorker(
       [batch, &store = context_.state.GetRowStore(), resolver = context_.resolver] {
@@ -99,9 +99,8 @@ Task<bool> BucketExport::AddSlice(std::shared_ptr<ExportBatch> batch) {
   scan_status_ = {};
   // Once the cursor has passed a row, no scan returns to tag it.
   if (!batch->GetTags().empty()) co_await context_.LogEdits({.tags = batch->GetTags()});
-  const uint64_t row_count = batch->GetCursor().row_count - previous_row_count;
-  context_.RecordRows(row_count);
-  exported_row_counter.Increment(row_count);
+  context_.RecordRows(batch->GetSliceRowCount());
+  exported_row_counter.Increment(batch->GetSliceRowCount());
   co_return true;
 }
 

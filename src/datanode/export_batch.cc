@@ -15,8 +15,11 @@ KeyRange GetStorageRangeOfKey(std::string_view key) {
 }  // namespace
 
 ExportBatch::ExportBatch(const GroupState& state, ImportCursor previous, const BucketSet& buckets,
-                         size_t max_size)
-    : cursor_(std::move(previous)), buckets_(buckets), max_size_(max_size) {
+                         size_t max_size, uint64_t max_row_count)
+    : cursor_(std::move(previous)),
+      buckets_(buckets),
+      max_size_(max_size),
+      max_row_count_(max_row_count) {
   ++cursor_.sequence;
   if (cursor_.state == ImportCursor::State::kEmpty) {
     cursor_.state = ImportCursor::State::kCopying;
@@ -28,12 +31,14 @@ ExportBatch::ExportBatch(const GroupState& state, ImportCursor previous, const B
 
 void ExportBatch::CopyRecentVersions(const VersionOverlay& overlay) {
   slice_ = cursor_.scan_range;
+  uint64_t row_count = 0;
   overlay.ScanCommitted(slice_, [&](std::string_view key, const RowVersion& version) {
     if (buckets_[version.bucket]) {
       Encoder(recent_rows_).Write(RowEdit::FromVersion(key, version));
       last_recent_key_ = key;
+      ++row_count;
     }
-    return recent_rows_.size() < max_size_;
+    return recent_rows_.size() < max_size_ && row_count < max_row_count_;
   });
 }
 
@@ -42,6 +47,7 @@ void ExportBatch::AddScannedRow(std::string_view key, const RowVersion& version)
   if (!buckets_[version.bucket] || key == last_recent_key_) return;
   Encoder(rows_).Write(RowEdit::FromVersion(key, version));
   ++cursor_.row_count;
+  ++slice_row_count_;
 }
 
 Result<bool> ExportBatch::ScanStore(const RowStore& store, const BucketResolver* resolver) {
@@ -56,7 +62,7 @@ Result<bool> ExportBatch::ScanStore(const RowStore& store, const BucketResolver*
     if (version.bucket == kUnknownBucket)
       Encoder(untagged_rows).Write(RowEdit::FromVersion(key, version));
     AddScannedRow(key, version);
-    return rows_.size() + untagged_rows.size() < max_size_;
+    return rows_.size() + untagged_rows.size() < max_size_ && slice_row_count_ < max_row_count_;
   }));
   if (!untagged_rows.empty() && resolver == nullptr) return false;
 
@@ -73,7 +79,9 @@ Result<bool> ExportBatch::ScanStore(const RowStore& store, const BucketResolver*
     AddScannedRow(write.key, write.GetVersion(writer_id));
   }
   VisitRecords<RowEdit>(recent_rows_, [&](const RowEdit& edit) {
-    if (Contains(slice_, edit.write.key)) Encoder(rows_).Write(edit);
+    if (!Contains(slice_, edit.write.key)) return;
+    Encoder(rows_).Write(edit);
+    ++slice_row_count_;
   });
   cursor_.scan_range.begin = skipped_storage_end.value_or(slice_.end);
   return true;

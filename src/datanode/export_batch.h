@@ -16,7 +16,7 @@ class ExportBatch {
  public:
   // Requires: `state` has applied previous.source_index, and the cursor is kEmpty or kCopying.
   ExportBatch(const GroupState& state, ImportCursor previous, const BucketSet& buckets,
-              size_t max_size);
+              size_t max_size, uint64_t max_row_count);
 
   // A batch has a slice if both of these are called, in this order. Only the second may run on a
   // worker. It returns false, and the batch is unusable, if it needs a `resolver` that is null.
@@ -29,6 +29,8 @@ class ExportBatch {
 
   const ImportCursor& GetCursor() const { return cursor_; }
   const std::string& GetRows() const { return rows_; }
+  // The stored rows and the recent versions of the slice.
+  uint64_t GetSliceRowCount() const { return slice_row_count_; }
   // As in StoreEditRecord, for the untagged rows of the slice.
   const std::string& GetTags() const { return tags_; }
 
@@ -41,7 +43,9 @@ class ExportBatch {
   ImportCursor cursor_;
   const BucketSet buckets_;
   const size_t max_size_;  // Of each of its three parts, which can exceed it by one row or segment.
+  const uint64_t max_row_count_;  // Of the stored rows, and of the recent versions.
   KeyRange slice_;
+  uint64_t slice_row_count_ = 0;
   std::string recent_rows_;
   std::string last_recent_key_;
   std::string rows_;

@@ -250,6 +250,7 @@ Task<> GroupResizer::PurgeBuckets(BucketSet buckets) {
     while (!context_.IsWithinRateLimit()) co_await context_.changed.Wait();
     const auto scan_slice =
         [&store = state_.GetRowStore(), buckets, range,
+         max_row_count = context_.GetMaxSliceRowCount(),
          max_size = context_.transactions.GetOptions().export_batch_size]() -> Result<Slice> {
       Slice slice{range};
       RETURN_IF_ERROR(
@@ -257,7 +258,7 @@ Task<> GroupResizer::PurgeBuckets(BucketSet buckets) {
             if (!buckets[version.bucket]) return true;
             Encoder(slice.deletions).Write(RowEdit{.write = {key}});
             ++slice.row_count;
-            return slice.deletions.size() < max_size;
+            return slice.deletions.size() < max_size && slice.row_count < max_row_count;
           }));
       return slice;
     };

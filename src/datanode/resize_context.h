@@ -41,8 +41,9 @@ class ResizeContext {
   // Returns once `record` is in the store.
   Task<> LogEdits(StoreEditRecord record);
 
-  // These enforce ResizeOptions::max_rows_per_second.
-  bool IsWithinRateLimit() const { return environment.loop.GetTime() >= next_slice_time_; }
+  // These enforce ResizeOptions::max_rows_per_second. A change of that ends the current delay.
+  bool IsWithinRateLimit() const;
+  uint64_t GetMaxSliceRowCount() const;
   void RecordRows(uint64_t row_count);
 
   NodeEnvironment& environment;
@@ -56,8 +57,11 @@ class ResizeContext {
   bool needs_catalog = false;
 
  private:
+  uint64_t GetMaxRowsPerSecond() const;
+
   Worker& worker_;
   TimePoint next_slice_time_ = TimePoint::min();
+  uint64_t applied_rows_per_second_ = 0;  // From which `next_slice_time_` was computed.
 };
 
 }  // namespace snapshard::datanode

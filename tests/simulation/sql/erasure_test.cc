@@ -139,7 +139,6 @@ TEST_F(ErasureTest, WaitsForAResize) {
   client_->RunQuery("DELETE FROM notes");
   ExpectWait();
   start_resize(100'000);
-  cluster_.simulation.RunFor(10min);  // The delay after the last slice is still at the old rate.
   ExpectCompletion(3);
 }
 

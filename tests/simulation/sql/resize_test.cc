@@ -192,5 +192,25 @@ TEST_F(ResizeTest, LockOfTheOldMapNeverCommits) {
   EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("300/300;"));
 }
 
+TEST(ResizeRateTest, CopyAndPurgeFollowTheCurrentLimit) {
+  SqlCluster cluster({.simulation = {.group_count = 1}, .coordinator_count = 1});
+  cluster.deployment.AddGroup(NodeRole::kData, 1);
+  cluster.LogIn()->RunQuery("CREATE TABLE t AS SELECT generate_series(1, 6000)");
+  cluster.simulation.RunFor(20s);  // Until the rows are stored.
+  const auto run_at_rate = [&](uint64_t max_rows_per_second, Duration duration) {
+    const SnapshotVersion revision = cluster.SendResizeRequest({})->layout.revision;
+    CHECK_OK(
+        cluster
+            .SendResizeRequest({ResizeRequest::Action::kStart, revision, 2, {max_rows_per_second}})
+            .GetStatus());
+    cluster.simulation.RunFor(duration);
+    return cluster.SendResizeRequest({})->reports.at(0);
+  };
+  EXPECT_NEAR(run_at_rate(2, 10s).copied_row_count, 20, 6);
+  EXPECT_NEAR(run_at_rate(200, 5s).copied_row_count, 1020, 100);
+  const uint64_t purged_row_count = run_at_rate(100, 35s).purged_row_count;
+  EXPECT_NEAR(run_at_rate(10, 10s).purged_row_count - purged_row_count, 100, 40);
+}
+
 }  // namespace
 }  // namespace snapshard::simulation
