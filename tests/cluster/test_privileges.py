@@ -28,6 +28,16 @@ def check_access_list(table, items):
 
 # The role (None for the administrator), its statement, and the SQLSTATE if it fails.
 STEPS = [
+    ("teller", "SELECT 1 / count(*) FROM pg_roles u, pg_roles r "
+               "WHERE u.rolname = 'finance' AND r.rolname = 'readers' "
+               "AND pg_has_role('finance', r.oid, 'member') AND pg_has_role(u.oid, r.oid, 'usage') "
+               "AND pg_has_role('finance', 'readers', 'member') "
+               "AND pg_has_role(u.oid, 'readers', 'member') AND pg_has_role('teller', 'usage') "
+               "AND NOT pg_has_role('readers', 'usage') AND NOT pg_has_role(r.oid, u.oid, 'usage') "
+               "AND pg_has_role(10, u.oid, 'member') AND NOT pg_has_role(u.oid, 10, 'member')", None),
+    ("teller", "SELECT pg_has_role('nobody', 'readers', 'member')", "42704"),
+    ("teller", "SELECT pg_has_role('public', 'member')", "42704"),
+    ("teller", "SELECT pg_has_role('finance', 'readers', 'select')", "22023"),
     ("finance", "SELECT count(*) FROM accounts", DENIED),
     ("finance", "WITH c AS (TABLE accounts) SELECT (SELECT 1 FROM c)", DENIED),
     (None, "GRANT SELECT ON ALL TABLES IN SCHEMA public, private TO readers", None),

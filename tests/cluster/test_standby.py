@@ -167,9 +167,35 @@ def test_reports_a_gap_and_is_promoted_by_force(start_cluster, archive, tmp_path
             lambda: not standby.get_metrics("coordinator-0")["snapshard_standby_lag_seconds"])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="in_hot_standby is off")
 def test_libpq_recognizes_a_standby(start_cluster, archive, tmp_path):
     enable_archive(start_cluster(groups=1), archive.location)
     with create_standby(archive, tmp_path) as standby:
         reader = standby.connect(target_session_attrs="standby")
         assert read_value(reader, "SELECT pg_is_in_recovery()")
+        assert read_value(reader, "SHOW in_hot_standby") == "on"
+        with pytest.raises(psycopg.OperationalError, match="read-only"):
+            standby.connect(target_session_attrs="read-write")
+        reader.execute("SELECT pg_promote()")
+        assert not read_value(reader, "SELECT pg_is_in_recovery()")
+        assert reader.info.parameter_status("in_hot_standby") == "off"
+        standby.connect(target_session_attrs="read-write").execute("CREATE TABLE items (id int)")
+
+
+def test_a_new_standby_follows_a_resized_source(start_cluster, archive, tmp_path):
+    source = start_cluster(groups=2)
+    enable_archive(source, archive.location)
+    writer = source.connect()
+    archive = Archive(archive.location, "--cluster-id", read_value(writer, "SHOW cluster_id"))
+    writer.execute("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id, 1 AS amount")
+    query = "SELECT sum(amount) FROM items"
+    with create_standby(archive, tmp_path / "old") as standby:
+        source.run("remove-group")
+        writer.execute("UPDATE items SET amount = 2")
+        wait_until(lambda: any("resized to 1 groups" in standby.read_log(node["name"])
+                               for node in standby.get_nodes(role="coordinator")))
+        assert read_value(standby.connect(), query) == 1000
+    archive.run("backup")
+    with create_standby(archive, tmp_path / "new") as standby:
+        writer.execute("UPDATE items SET amount = amount + 1")
+        wait_until_applied(standby)
+        assert read_value(standby.connect(), query) == 3000

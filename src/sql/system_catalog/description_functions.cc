@@ -162,21 +162,35 @@ Result<PrivilegeMask> ParsePrivileges(std::string_view text) {
   return privileges;
 }
 
+// `role` is a name, which must exist, or an OID.
+Result<std::string> ResolveRoleName(const Value& role, const FunctionCall& call) {
+  if (role.GetKind() != ValueKind::kString) return GetRoleName(role.AsInteger(), call);
+  const std::string_view name = role.AsString();
+  if (name != GetHost(call).GetAdministratorName() &&
+      GetHost(call).GetCatalog().FindRole(name) == nullptr)
+    return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", name);
+  return std::string(name);
+}
+
+// Returns the context of the first of three arguments, or else that of the current user.
+Result<AccessContext> ResolveTestedUser(const FunctionCall& call) {
+  AccessContext access = GetHost(call).GetAccessContext();
+  if (call.arguments.size() < 3) return access;
+  if (call[0].GetKind() == ValueKind::kString && call[0].AsString() == kPublicRole) {
+    access.role = kPublicRole;
+  } else {
+    ASSIGN_OR_RETURN(access.role, ResolveRoleName(call[0], call));
+  }
+  access.is_administrator = access.role == GetHost(call).GetAdministratorName();
+  return access;
+}
+
 // The arguments are an optional role name, the name or OID of an object of the reg* type `kType`,
 // and a list of privileges.
 template <TypeId kType>
 Result<Value> TestPrivilege(const FunctionCall& call) {
-  SystemCatalogHost& host = GetHost(call);
-  const Catalog& catalog = host.GetCatalog();
-  AccessContext access = host.GetAccessContext();
-  if (call.arguments.size() == 3) {
-    access.role = call[0].AsString();
-    access.is_administrator = access.role == host.GetAdministratorName();
-    if (!access.is_administrator && access.role != kPublicRole &&
-        catalog.FindRole(access.role) == nullptr) {
-      return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", access.role);
-    }
-  }
+  const Catalog& catalog = GetHost(call).GetCatalog();
+  ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call));
   Value id = call.arguments.end()[-2];
   if (id.GetKind() == ValueKind::kString) {
     const Type source = kText;
@@ -196,17 +210,17 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
                            : Value::FromBool(HasPrivilege(catalog, access, *object, privileges));
 }
 
-// Every role inherits, so `mode` makes no difference.
-Result<bool> TestRole(int64_t role_id, std::string_view mode, const FunctionCall& call) {
+// The arguments are [user,] role and mode. Every role inherits, so the mode makes no difference.
+Result<Value> TestRole(const FunctionCall& call) {
+  ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call));
+  ASSIGN_OR_RETURN(const std::string role, ResolveRoleName(call.arguments.end()[-2], call));
+  const std::string_view mode = call.arguments.back().AsString();
   const std::string name = ConvertToLowercase(TrimWhitespace(mode));
   if (name != "usage" && name != "member") {
     return MakeError(sql_state::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
                      mode);
   }
-  SystemCatalogHost& host = GetHost(call);
-  const auto* role = host.GetCatalog().Find<RoleDefinition>(role_id);
-  return role == nullptr ? IsSuperuser(host.GetCatalog(), host.GetAccessContext())
-                         : HasRole(host.GetCatalog(), host.GetAccessContext(), role->name);
+  return Value::FromBool(HasRole(GetHost(call).GetCatalog(), access, role));
 }
 
 Value ReturnNull() { return {}; }
@@ -301,7 +315,11 @@ void AddCatalogReaders(FunctionSet& set) {
   set.Add<GetRoleName>("pg_get_userbyid", {kOid}, kName);
   set.Add<GetDefaultAccessList>("acldefault", {kChar, kOid}, Type::ArrayOf(kAclItem));
   set.Add<IsCollationVisible>("pg_collation_is_visible", {kOid}, kBool);
-  set.Add<TestRole>("pg_has_role", {kOid, kText}, kBool);
+  for (const TypeId role : {kName, kOid}) {
+    set.AddDefinition("pg_has_role", {role, kText}, kBool, TestRole);
+    for (const TypeId user : {kName, kOid})
+      set.AddDefinition("pg_has_role", {user, role, kText}, kBool, TestRole);
+  }
   set.Add<IsRelationVisible>("pg_table_is_visible", {kOid}, kBool);
   set.Add<GetComment>("obj_description", {kOid, kName}, kText);
   set.Add<GetColumnComment>("col_description", {kOid, kInt4}, kText);

@@ -21,7 +21,8 @@ public class JdbcFeedClient {
     printValue(connection, "SELECT *, rolreplication, array_position(ARRAY(SELECT b.rolname FROM "
         + "pg_auth_members m JOIN pg_roles b ON m.roleid = b.oid WHERE m.member = r.oid), 'rds')"
         + "::bool FROM pg_roles r WHERE rolname = current_user "
-        + "AND pg_has_role(oid, 'member')", "rolcanlogin");
+        + "AND pg_has_role('" + connection.getMetaData().getUserName() + "', oid, 'member')",
+        "rolcanlogin");
     printValue(connection, "SELECT DISTINCT ON (typname) typname, typinput = 'array_in'::regproc "
         + "FROM pg_type LEFT JOIN (SELECT r, (current_schemas(false))[r] FROM generate_series(1, "
         + "array_upper(current_schemas(false), 1)) s(r)) p ON true WHERE oid = 23", "typname");

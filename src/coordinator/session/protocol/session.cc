@@ -5,6 +5,7 @@
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/routine/routine_call.h"
+#include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
 
@@ -329,7 +330,7 @@ void Session::SendReadyForQuery() {
   using pgwire::TransactionIndicator;
   state_.EndStatement();
   state_.EndRequest();
-  state_.variables.ReportChanges(GetOutput());
+  ReportVariableChanges(state_, GetOutput());
   const BlockState state = state_.block.GetState();
   if (!queued_notifications_.empty() && state == BlockState::kIdle)
     GetOutput() += std::exchange(queued_notifications_, {});

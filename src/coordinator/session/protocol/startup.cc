@@ -118,7 +118,7 @@ class Startup {
     identity.cancel_secret = static_cast<uint32_t>(GenerateSecureInteger());
     identity.is_authenticated = true;
     session_.roles.RecordLoginRole(identity.user, account.role_id);
-    session_.variables.ReportChanges(connection_.GetOutput());
+    ReportVariableChanges(session_, connection_.GetOutput());
     pgwire::WriteBackendKeyData(connection_.GetOutput(),
                                 {identity.process_id, identity.cancel_secret});
     co_return Status();

@@ -11,6 +11,11 @@ namespace {
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
 
+bool IsOnStandby(const SessionState& session) {
+  const auto& catalog = session.host.GetTransactionService().GetCachedCatalog();
+  return catalog != nullptr && IsStandby(*catalog);
+}
+
 sql::AccessContext MakeAccessContext(SessionState& session, std::string_view role) {
   return {.role = std::string(role), .is_administrator = role == session.GetAdministratorName()};
 }
@@ -58,10 +63,9 @@ Result<std::string_view> GetVariable(const SessionState& session, std::string_vi
   const std::string lower_case_name = ToLowerCase(name);
   const TransactionBlock::Modes& modes = session.block.GetModes();
   if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
-  if (lower_case_name == kReadOnlyName) {
-    const auto& catalog = session.host.GetTransactionService().GetCachedCatalog();
-    return modes.is_read_only || (catalog != nullptr && IsStandby(*catalog)) ? "on" : "off";
-  }
+  if (lower_case_name == kReadOnlyName)
+    return modes.is_read_only || IsOnStandby(session) ? "on" : "off";
+  if (lower_case_name == kStandbyVariableName) return IsOnStandby(session) ? "on" : "off";
   return session.variables.GetText(name);
 }
 
@@ -77,6 +81,10 @@ std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
   std::ranges::sort(variables, {},
                     [](const auto& variable) { return ToLowerCase(variable.first); });
   return variables;
+}
+
+void ReportVariableChanges(SessionState& session, std::string& output) {
+  session.variables.ReportChanges(output, IsOnStandby(session));
 }
 
 bool IsPrivilegedVariable(std::string_view name) {

@@ -20,6 +20,9 @@ Result<std::string_view> GetVariable(const SessionState& session, std::string_vi
 std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
     const SessionState& session);
 
+// Writes a ParameterStatus for each reported variable that has changed since the last call.
+void ReportVariableChanges(SessionState& session, std::string& output);
+
 // Whether SetVariable() checks privileges for it. Such a variable cannot be set at start-up.
 bool IsPrivilegedVariable(std::string_view name);
 // std::nullopt as `text` restores the initial value.

@@ -242,7 +242,7 @@ constexpr Definition kDefinitions[] = {
     {"client_encoding", "UTF8", ParseClientEncoding, kReported},
     {"DateStyle", "ISO, MDY", ParseDateStyle, kReported},
     {"default_transaction_read_only", "off", ParseDefaultReadOnly, kReported},
-    {"in_hot_standby", "off", nullptr, kReported},
+    {kStandbyVariableName, "off"},
     {"integer_datetimes", "on", nullptr, kReported},
     {"IntervalStyle", "postgres", ParseIntervalStyle, kReported},
     {"is_superuser", "off", nullptr, kReported},

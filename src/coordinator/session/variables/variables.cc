@@ -170,7 +170,9 @@ void SessionVariables::EndTransaction(bool is_committed) {
   state_ = {committed_, committed_};
 }
 
-void SessionVariables::ReportChanges(std::string& output) {
+void SessionVariables::ReportChanges(std::string& output, bool is_standby) {
+  if (std::exchange(reported_is_standby_, is_standby) != is_standby)
+    pgwire::WriteParameterStatus(output, kStandbyVariableName, is_standby ? "on" : "off");
   if (reported_ == state_.current) [[likely]]
     return;
   for (const VariableDefinition& definition : GetVariableDefinitions()) {

@@ -34,6 +34,9 @@ std::string_view GetIsolationLevelName(IsolationLevel level);
 Result<bool> ParseBooleanOption(std::string_view name, std::string_view text);
 std::string ToLowerCase(std::string_view text);
 
+// Its value is a state of the cluster, so VariableValues has only its default.
+inline constexpr std::string_view kStandbyVariableName = "in_hot_standby";
+
 // The values of all variables. Timeouts of 0 are disabled.
 struct VariableValues {
   // Returns the defaults, which all sessions share until they set a variable.
@@ -105,12 +108,14 @@ class SessionVariables {
   void EndTransaction(bool is_committed);
 
   // Writes a ParameterStatus for each reported variable that has changed since the last call.
-  void ReportChanges(std::string& output);
+  // `is_standby` is the value of kStandbyVariableName.
+  void ReportChanges(std::string& output, bool is_standby);
 
  private:
   std::shared_ptr<const VariableValues> initial_;
   std::shared_ptr<const VariableValues> committed_;
   std::shared_ptr<const VariableValues> reported_;
+  std::optional<bool> reported_is_standby_;
   State state_;
   std::set<std::string> custom_names_;  // In lower case.
 };
