@@ -163,7 +163,7 @@ One run: 12 million accounts, 4 groups to 8 and back, all nodes and the wallet's
 Each source copied about 230,000 rows/s to an empty group and 200,000 between existing rows, and purged 235,000. Of 105,034 commits, 131 were retried, ordinary conflicts included, and none failed. The wallet's checks and `verify` passed.
 That machine did not sustain the 3,000 transactions/s, so the run says nothing about latency.
 
-A second run had 4 million accounts and 500 transactions/s. No transaction was retried or failed. It misses the target of 1.5 times the p99; a lower rate limit was not tried.
+A second run had 4 million accounts and 500 transactions/s. No transaction was retried or failed. It misses the target of 1.5 times the p99.
 
 | Interval | p99 | Maximum |
 |---|---|---|
@@ -174,12 +174,33 @@ A second run had 4 million accounts and 500 transactions/s. No transaction was r
 
 Not measured: the CPU cost of the tags, 100 million rows, half of the peak load, and the throughput after a resize.
 
+### Why the p99 rises
+
+6 million accounts, 2 groups to 4, 3,000 transactions/s, everything on 4 cores, data in `/dev/shm`, one run each. The figures are medians of each second's transfer p99, in ms.
+
+| Rows/s | Slice | Before | Copy | Second of the switch | Purge |
+|---|---|---|---|---|---|
+| 250,000 | 256 KiB | 2.1 | 8.2 | 54 | 3.3 |
+| 250,000 | 1,000 rows | 1.6 | 6.3 | 67 | 5.2 |
+| 250,000 | 250 rows | 1.4 | 9.2 | 61 | 7.2 |
+| 100,000 | 256 KiB | 1.8 | 6.2 | 57 | 4.1 |
+| 100,000 | 400 rows | 1.6 | 5.8 | 69 | 5.7 |
+
+The guess was that large slices delay the event loops and the log. Smaller ones showed no clear gain, so the size at the default rate is unchanged, and the target is still missed.
+In a profile of a copy, the nodes used 3 of the 4 cores: 28% of that for write-back, 14% for compaction and 4% for the scans. So the event loops probably wait for a core; scheduling delays were not measured.
+A low priority for write-back was not tried, because commits need that thread too. The switch's figure is the drain of 50 ms.
+
+### The rate limit
+
+A slice was bounded only in bytes, and its delay was computed once. At 200 rows/s a group thus sent thousands of rows at once, and a raised limit applied only after their delay.
+A slice now has at most a tenth of a second's rows, versions from the overlay count too, and a changed limit ends the delay.
+
 ### Open
 
 - The archive restores no point between a switch and the next base backup. A new group's log has all its rows, so a restore could replay it from an empty store.
 - A target's own buckets also wait for its sources' seals (C18). That matters only when a source fails between its last report and its seal, during a removal.
 - Bulk loads that commit faster than their key ranges are scanned keep a copy from ending.
 - An online index build that spans the switch gets 40001 like any writer (C22).
-- Nothing checks a target's free space. The purge does not wait for the target's third copy.
+- Free space is checked only at the start, and for each member separately. The purge does not wait for the target's third copy.
 - Each target has its own scan, so a source with many targets reads its store many times.
 - No test has run on several machines, and `tests/faults` has no resize.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/config_file.h"
+#include "cluster/disk_space.h"
 #include "cluster/files.h"
 #include "cluster/launcher.h"
 #include "cluster/resizing.h"
@@ -111,6 +112,10 @@ Result<ResizeStatus> StartResize(const ClusterOptions& options, ResizeClient& cl
     if (IsLocalCluster(config)) RETURN_IF_ERROR(StartNodes(config, members));
     RETURN_IF_ERROR(
         cluster::WaitForMembers(config, members, std::chrono::seconds(options.timeout_s)));
+  }
+  if (!layout.resize) {
+    RETURN_IF_ERROR(
+        cluster::CheckSpaceForResize(cluster::QueryDiskUsage(config), layout.map, group_count));
   }
   return client.ChangeLayout(
       {ResizeRequest::Action::kStart, layout.revision, group_count, resize_options});

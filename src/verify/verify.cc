@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "cluster/launcher.h"
+#include "cluster/resizing.h"
 #include "cluster/secrets.h"
 #include "cluster/superuser_urls.h"
 #include "pgclient/connector.h"
@@ -124,7 +125,10 @@ Status VerifyCluster(const cluster::Config& config, Duration timeout) {
   ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, timeout));
   MemberScanner scanner(*loop, config, cluster_key, session.plan.snapshot, timeout);
   VerificationState state{.loop = *loop, .scanner = scanner};
-  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, config.GetGroupCount())));
+  // `config` can list further groups, which have no buckets.
+  ASSIGN_OR_RETURN(const ResizeStatus status,
+                   cluster::ResizeClient(config, timeout).SendRequest({}));
+  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, status.layout.map.group_count)));
   fmt::print(
       "Checked {} tables with {} rows and {} index entries on {} replicas, and {} foreign keys\n",
       session.plan.tables.size(), state.row_count, state.entry_count, state.members.size(),

@@ -1,7 +1,10 @@
 """Adds and removes data groups of a running cluster."""
 
 import contextlib
+import http.server
+import re
 import subprocess
+import threading
 from pathlib import Path
 
 import psycopg
@@ -117,6 +120,41 @@ def test_resumes_after_every_party_has_crashed(cluster):
         cluster.run("resize", "--groups", 3, "--max-rows-per-second", 1000000)
         load.wait_for_commits()
     assert connection.execute("SELECT count(*) FROM filler").fetchone() == (200000,)
+    check_groups(cluster, 3)
+
+
+@contextlib.contextmanager
+def serve_metrics(node, text):
+    """Serves `text` at the metrics address of a stopped node."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Length", len(text))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    Handler.protocol_version = "HTTP/1.1"
+    host, port = node["metrics_address"].split(":")
+    with http.server.HTTPServer((host, int(port)), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def test_a_group_without_disk_space_gets_no_buckets(cluster):
+    cluster.wait_until_recovered()
+    node = cluster.get_nodes(role="data")[1]
+    metrics = cluster.fetch(node["name"], "/metrics")
+    cluster.kill(node["name"])
+    with serve_metrics(node, re.sub(r"(?m)^(\w+_table_file_bytes) .*", r"\1 1e+18", metrics)):
+        assert "of free disk space" in cluster.run("add-group", check=False).stderr
+    cluster.run("up")
+    cluster.wait_until_recovered()
+    assert "on 6 replicas" in cluster.run("verify").stdout
+    cluster.run("resize", "--groups", 3)
     check_groups(cluster, 3)
 
 
