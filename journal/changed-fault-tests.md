@@ -122,7 +122,7 @@ A model-labelled review of the other changes from 904e18fb to 92d182d0, by readi
 | `mutations.toml` | The rule for a read under a cached snapshot became four, one for each validation. Five entries follow their changed source lines |
 | The total of `FeedReplica` (7ec53bfb) | The check was wrong, because that workload also changes single accounts. The comparisons with snapshots and the foreign keys remain, and a second commit of one ID is now rejected |
 | `FeedConsumer::CopyTables`, `AssumePublishedTables` | No check differs. The feed's workload avoids a documented `0A000`, and the other workloads make the same draws |
-| `ErasureTest.WaitsForAResize` (88b4a7d0) | **Weaker in time**: it allows 11 simulated minutes instead of 1, because a raised rate of a resize applies only after the current delay. The check of the files is the same |
+| `ErasureTest.WaitsForAResize` (88b4a7d0) | **Weaker in time**: it allows 11 simulated minutes instead of 1, because a raised rate of a resize applies only after the current delay. That is fixed, and the test has its original form again |
 | Shared deltas, `refused_connectors`, `StartErasure`, the standby's options, `RowChange` arguments, the suite `random feed` | No check differs |
 
 The reviewer also moved `FAULTS` and `inject_fault` unchanged from `test_constraints_under_faults.py` to `signal_faults.py`.

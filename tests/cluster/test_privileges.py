@@ -34,7 +34,8 @@ STEPS = [
                "AND pg_has_role('finance', 'readers', 'member') "
                "AND pg_has_role(u.oid, 'readers', 'member') AND pg_has_role('teller', 'usage') "
                "AND NOT pg_has_role('readers', 'usage') AND NOT pg_has_role(r.oid, u.oid, 'usage') "
-               "AND pg_has_role(10, u.oid, 'member') AND NOT pg_has_role(u.oid, 10, 'member')", None),
+               "AND pg_has_role(10, u.oid, 'member') "
+               "AND NOT pg_has_role(u.oid, 10, 'member')", None),
     ("teller", "SELECT pg_has_role('nobody', 'readers', 'member')", "42704"),
     ("teller", "SELECT pg_has_role('public', 'member')", "42704"),
     ("teller", "SELECT pg_has_role('finance', 'readers', 'select')", "22023"),
