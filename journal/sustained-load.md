@@ -30,7 +30,22 @@ none of those runs sustained the rate, so they show nothing. The prototypes were
 | A prototype that runs a transaction's waiting jobs as one batch on one thread | 172 | 46 |
 | No throttle | 275 | 27 |
 
-Because of the saturation, these runs do not show what a report adds to the transfer p99, so the throttle stays. A serial plan for small scans beside load is untried.
+Because of the saturation, these runs do not show what a report adds to the transfer p99, so the throttle stays.
+
+### Two tasks per scan (added in 2992d67a, removed in 2992d67a)
+
+A busy primary runs a report's ten tasks in sequence, and each waits for turns of the loaded loop. This change divided a scan into only two there.
+Three alternating runs of 8 s per rate against f03c3fc4, with [the manual's command](../docs/performance.md#on-another-machine):
+
+| | Reports before | With two tasks | Transfer p99 before, ms | With two tasks |
+|---|---|---|---|---|
+| Interactive, 60,000/s | 219, 223, 233 | 300, 309, 309 | 29, 29, 28 | 30, 28, 36 |
+| Interactive, 70,000/s | 187, 190, 196 | 250, 254, 264 | 33, 31, 30 | 35, 33, 33 |
+| Interactive, 80,000/s | 157, 158, 159 | 218, 219, 229 | 75, 68, 68 | 52, 50, 62 |
+| Pipelined, 100,000/s | 118, 120, 145 | 175, 188, 170 | 50, 62, 32 | 99, 46, 94 |
+
+By the medians it completes 34 to 46% more reports, and the machine's CPU time per run was the same (983 against 986 s). The p99 fell at 80,000/s, but rose at 70,000/s
+and in two of the three pipelined pairs. Three runs cannot separate the latter from noise, and the transfer p99 matters more, so the change is removed until a longer series decides.
 
 ## Data larger than the cache
 

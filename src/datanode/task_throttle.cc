@@ -15,8 +15,7 @@ TaskThrottle::Permit::~Permit() {
 }
 
 Task<> TaskThrottle::Permit::WaitForGrant() {
-  while (throttle_->IsBusy() &&
-         *throttle_->tickets_.lower_bound({ticket_.first, 0}) != ticket_) {
+  while (throttle_->IsBusy() && *throttle_->tickets_.lower_bound({ticket_.first, 0}) != ticket_) {
     co_await throttle_->permit_released_.Wait();
   }
 }
