@@ -99,7 +99,6 @@ std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
 Task<Result<std::vector<std::string>>> RequestAccess::SampleKeys(KeyRange range,
                                                                  size_t range_count) {
   if (!request_.IsOnWorker()) co_await request_.ResumeOnWorker(context_.scan_worker);
-  if (task_permit_) range_count = task_permit_->LimitRangeCount(range_count);
   auto keys = context_.state.GetRowStore().SampleKeys(range, range_count);
   co_await request_.ResumeOnLoop();
   CO_RETURN_IF_ERROR(CheckStoreStatus(keys.GetStatus()));

@@ -28,14 +28,10 @@ class TaskThrottle {
     ~Permit();
 
     Task<> WaitForGrant();
-    // Returns the number of tasks into which to divide a scan, at most `range_count`. Any thread
-    // may call it.
-    size_t LimitRangeCount(size_t range_count) const;
 
    private:
     std::shared_ptr<TaskThrottle> throttle_;  // A request on a worker can outlive its primary.
     std::pair<TransactionId, uint64_t> ticket_;
-    bool was_primary_busy_ = throttle_->IsBusy();
   };
 
   explicit TaskThrottle(EventLoop& loop) : loop_(loop) {}
@@ -48,8 +44,6 @@ class TaskThrottle {
   }
 
  private:
-  bool IsBusy() const { return loop_.GetTime() < busy_end_time_; }
-
   EventLoop& loop_;
   uint32_t locking_request_count_ = 0;
   TimePoint window_end_time_ = TimePoint::min();

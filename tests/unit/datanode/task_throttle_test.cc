@@ -69,17 +69,5 @@ TEST_F(TaskThrottleTest, BusyPrimaryRunsOneTaskOfEachTransaction) {
   EXPECT_TRUE(StartTask(1).IsDone());
 }
 
-TEST_F(TaskThrottleTest, BusyPrimaryDividesAScanIntoTwoTasks) {
-  const auto limit_range_count = [&](size_t range_count) {
-    return TaskThrottle::Permit(throttle_, 1).LimitRangeCount(range_count);
-  };
-  EXPECT_EQ(limit_range_count(16), 16);
-  SendLockingRequests(std::chrono::milliseconds(1));
-  EXPECT_EQ(limit_range_count(16), 2);
-  EXPECT_EQ(limit_range_count(1), 1);
-  RunFor(2 * TaskThrottle::kWindowDuration);
-  EXPECT_EQ(limit_range_count(16), 16);
-}
-
 }  // namespace
 }  // namespace snapshard::datanode
