@@ -32,7 +32,7 @@ none of those runs sustained the rate, so they show nothing. The prototypes were
 
 Because of the saturation, these runs do not show what a report adds to the transfer p99, so the throttle stays.
 
-### Two tasks per scan (added in 2992d67a, removed in 2992d67a)
+### Two tasks per scan (added in 2992d67a, removed in c89caf04)
 
 A busy primary runs a report's ten tasks in sequence, and each waits for turns of the loaded loop. This change divided a scan into only two there.
 Three alternating runs of 8 s per rate against f03c3fc4, with [the manual's command](../docs/performance.md#on-another-machine):
