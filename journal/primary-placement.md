@@ -101,7 +101,19 @@ Three clusters had handovers without an injected fault. Their logs and host samp
 Steal alone moves no data primary. A replay of 33 minutes found about seven bursts over 33% on each host, most of them under 20 s, which would have been 400 handovers.
 The last rule has not run on such machines again.
 
-## Draining before a handover
+## Bursts of steal on all hosts
+
+With those rules, 104 primaries still left a slow host in 32 minutes. Where every host has bursts, a handover gains only the rest of one burst, and the successor meets the next.
+
+| Option | Assessment |
+|---|---|
+| Require more slow windows | Delays every real handover. Not built |
+| Ignore all windows with steal | The primary would never leave the only noisy host, or a permanently starved one. Not built |
+| **Ignore round trips up to 50 ms in a burst's first 60 s, if both standbys had steal within 30 minutes** | Changes nothing on hosts without steal, nor the rules for disks, long stalls and the manager's steal |
+
+`PrimaryStaysForAnHourOfStealBurstsOnAllHosts` feeds the state machine bursts of 5 s to under a minute. Each caused a handover before, and none does now. That is a model of windows, and the rule has not run on machines with steal.
+Longer bursts still move a primary, as do those before it has seen steal on both standbys. The cost: a slow link that begins during a burst is left up to 60 s later.
+
 
 The 3.6 s under the fee load was not the paused machine's failover, which took 1.5 s. Three returns followed it within 3 s, and each aborted a transaction that had passed its locks on, and so all behind it.
 A planned handover now first asks the coordinators to queue new transactions. In `HotRowFailoverTest`, with 4,000 transfers/s on 20 hot rows:

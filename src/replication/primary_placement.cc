@@ -30,6 +30,11 @@ constexpr int kDominantProcessPercent = 25;
 // CPU steal from which a host's round trips rise measurably, and from which they double.
 constexpr int kMinStolenPercent = 25;
 constexpr int kStarvedStolenPercent = 33;
+// If both standbys' hosts had CPU steal within kStealHistoryDuration, a successor would meet it
+// too. A burst is then ignored up to this duration and mean round trip.
+constexpr Duration kStealHistoryDuration = 30min;
+constexpr Duration kMaxIgnoredStealDuration = 60s;
+constexpr Duration kMaxIgnoredStealRoundTrip = 50ms;
 // One window with such a round trip on both links suffices if only the primary's host is saturated.
 constexpr Duration kStarvedRoundTrip = 250ms;
 constexpr int kSaturatedPercent = 85;
@@ -99,7 +104,7 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
                                  uint64_t random_number) {
   RecordPrimary(now, member_index_);
   state_ = state;
-  term_start_time_ = preferred_member_healthy_time_ = now;
+  term_start_time_ = steal_burst_start_time_ = preferred_member_healthy_time_ = now;
   window_ = {.start_time = now, .start_cpu_time = cpu_time};
   needs_frequent_probes_ = false;
   slow_flushes_ = slow_network_ = slow_preferred_member_ = starved_preferred_member_ = {};
@@ -225,6 +230,21 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   return must_stay ? std::nullopt : handover;
 }
 
+bool PrimaryPlacement::UpdateStealBursts(Duration now, const HostLoad& load) {
+  const bool has_steal = load.stolen_percent >= kMinStolenPercent;
+  if (!has_steal) steal_burst_start_time_ = now;
+  bool is_ignored = has_steal && now - steal_burst_start_time_ <= kMaxIgnoredStealDuration;
+  for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
+    const StandbySamples& samples = window_.standbys[standby];
+    if (samples.host_load && samples.host_load->stolen_percent >= kMinStolenPercent)
+      standby_steal_expiry_times_[standby] = now + kStealHistoryDuration;
+    const Samples& round_trips = samples.round_trips;
+    is_ignored &= now < standby_steal_expiry_times_[standby] &&
+                  round_trips.total <= round_trips.count * kMaxIgnoredStealRoundTrip;
+  }
+  return is_ignored;
+}
+
 bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
   return load.busy_percent >= kSaturatedPercent &&
          std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
@@ -248,9 +268,10 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
       }));
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_degraded_standby = UpdateDegradedStandbys();
-  const bool has_slow_links =
-      is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy && !has_degraded_standby) &&
-      slow_links_[0].any() && slow_links_[1].any();
+  const bool is_steal_burst = UpdateStealBursts(now, observation.host_load);
+  const bool has_other_cause = is_network_busy || has_degraded_standby || is_steal_burst;
+  const bool has_slow_links = is_degraded(slow_network_, UpdateSlowLinks() && !has_other_cause) &&
+                              slow_links_[0].any() && slow_links_[1].any();
   const bool is_starved =
       !is_busy && !is_network_busy && IsStalledByOtherWork(observation.host_load);
   if (!has_slow_disk && !has_slow_links && !is_starved) {

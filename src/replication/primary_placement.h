@@ -102,6 +102,8 @@ class PrimaryPlacement {
   bool UpdateSlowLinks();
   // Returns whether there is one.
   bool UpdateDegradedStandbys();
+  // Returns whether this window is in a short burst of CPU steal, as both standbys' hosts have too.
+  bool UpdateStealBursts(Duration now, const HostLoad& load);
   bool IsStalledByOtherWork(const HostLoad& load) const;
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckCpuSteal(const Observation& observation);
@@ -114,9 +116,11 @@ class PrimaryPlacement {
   std::optional<Duration> return_time_;  // When the preferred member last took over.
   int failed_return_count_ = 0;          // Consecutive returns after which it soon lost the role.
   uint64_t large_message_size_ = 0;
+  std::array<Duration, 2> standby_steal_expiry_times_{};
 
   HandoverState state_;
   Duration term_start_time_{};
+  Duration steal_burst_start_time_{};
   Window window_;
   bool needs_frequent_probes_ = false;
   std::deque<Samples> standby_round_trips_;  // Of the last windows that have any.

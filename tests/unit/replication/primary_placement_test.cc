@@ -362,6 +362,45 @@ TEST(HostLoadTest, RoleDoesNotReturnBetweenBurstsOfSteal) {
   EXPECT_TRUE(driver.RunWindows(200, {}, {}));
 }
 
+TEST(HostLoadTest, ShortStealBurstIsIgnoredOnlyIfBothStandbysHadOne) {
+  const struct {
+    std::string_view name;
+    std::array<uint8_t, 2> earlier_standby_percents;
+    int idle_window_count;
+    uint8_t own_percent;
+    Duration round_trip;
+    Duration expected_delay;
+  } kTestCases[] = {{"steal on all hosts", {45, 45}, 300, 45, 30ms, 64s},
+                    {"a standby without steal", {45, 0}, 300, 45, 30ms, 4s},
+                    {"expired bursts of the standbys", {45, 45}, 1800, 45, 30ms, 4s},
+                    {"a slow link without steal", {45, 45}, 300, 10, 30ms, 4s},
+                    {"long round trips", {45, 45}, 300, 45, 60ms, 4s}};
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    PlacementDriver driver(0, kPlacementOptions);
+    ASSERT_FALSE(driver.RunWindows(5, {}, test_case.earlier_standby_percents));
+    ASSERT_FALSE(driver.RunWindows(test_case.idle_window_count, {}, {}));
+    const Duration start_time = driver.now;
+    EXPECT_TRUE(driver.RunWindows(100, {test_case.own_percent}, {}, test_case.round_trip));
+    EXPECT_EQ((driver.now - start_time) / 1s, test_case.expected_delay / 1s);
+  }
+}
+
+TEST(HostLoadTest, PrimaryStaysForAnHourOfStealBurstsOnAllHosts) {
+  PlacementDriver driver(0, kPlacementOptions);
+  int handover_count = 0;
+  for (int burst_window_count = 5; driver.now < 1h; burst_window_count += 4) {
+    ASSERT_FALSE(driver.RunWindows(burst_window_count, {10}, {50, 10}));
+    ASSERT_FALSE(driver.RunWindows(burst_window_count, {10}, {10, 50}));
+    if (driver.RunWindows(burst_window_count, {50}, {10, 10}, 20ms)) {
+      ++handover_count;
+      driver.placement.StartTerm(driver.now, {}, {}, 0);
+    }
+    ASSERT_FALSE(driver.RunWindows(200, {10}, {10, 10}));
+  }
+  EXPECT_EQ(handover_count, 0);
+}
+
 TEST(PrimaryPlacementTest, BusyPrimaryIsNotDegraded) {
   const struct {
     Duration cpu_time;
