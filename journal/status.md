@@ -5,24 +5,31 @@ The targets of each open issue, what was measured, and what is left. [Known issu
 
 ## First
 
-**`HotRowFailoverTest.FullRateReturnsWithinHalfASecond/0` fails in every run, and so does `.ci/run`.** A second abort cascade starts 350 ms after the crash, and the rate returns after about 0.85 s.
-With seeds 1 to 10, 3 of 20 cases fail. Longer pauses of proposals after a dependent's abort (1.5 to 10 times its lifetime, up to 400 ms) left 2 or 3 failing.
-Two of those settings pass the default seed, but are no fix. Fewer revocations change nothing. The test is unchanged.
+**`RandomFeedTest.DeliversEachCommitWholeAndInOrder` fails for new seeds**, of 1200000 to 1202999 at 14c57ff8. None has an expected-failure test.
 
-[The collapse of `fees`](failures-at-peak.md#open) after client timeouts may be the same cascade. It has no test.
+| Seeds | Failure |
+|---|---|
+| 1201566 | `55000`: the slot lacks the consumer's position. A gap is not ruled out |
+| 1200634, 1201407 | A consumer never finishes |
+| 1200513, 1201186, 1201433, 1202120 | The checker does not expect the `0A000` for a rewrite of a published table |
 
-**89c528ca has no passing recorded history.** Its only one had no wrong answer, but outages of 10.0 and 11.3 s at a load average of 135. Repeat it on idle cores.
-Beside other suites, at load averages up to 220, four regression scripts failed there, undiagnosed: `small_transfer_keeps_primary_on_slow_host` (its second failure),
-`session_without_progress_never_expires`, `parallel_pg_restore_fails` and `unpreempted_steps_block_event_loop`.
+Also open:
+
+- [The collapse of `fees`](failures-at-peak.md#open) after client timeouts has no test. The second cascade after a failover is [fixed](failures-at-peak.md).
+- `RandomErasureTest` fails for seeds 1200117 and 1201230, because the test ignores a `40001` of `VACUUM FULL`. It should repeat the statement.
+- Beside 26 busy loops on 4 cores, `parallel_pg_restore_fails` failed in 3 of 4 runs, and `unpreempted_steps_block_event_loop` in 1 of 3: a `CREATE VIEW` blocked the loop for 1.56 s.
+  `small_transfer_keeps_primary_on_slow_host` and `session_without_progress_never_expires` have failed at load averages above 130, undiagnosed.
+- The comment on `has_aborted_predecessor` in `data_protocol.h` still says that it is not forwarded. The optimization profile predates the removal of validated reads.
 
 ## Issue 31: known wrong answers
 
 | Target | Result |
 |---|---|
-| No known lost data, wrong answer or leak | Met. [Seed 840539](bugs/ddl/removed_index_rejects_update.md) is fixed, and the [early answer](lock-handovers.md) that weakened P4 is removed |
-| An independent test of each change | Met, except for the fix of [a false `23503`](bugs/storage/published_row_has_wrong_key_writer.md) on published tables |
-| 20,000 new seeds of each simulation | **Partly.** At bd2bfe27, the cluster, SQL and READ COMMITTED simulations pass seeds 1100000 to 1119999. Cluster resizes and the archive had about 10,000, SQL resizes and parallel reports about 1,000, and the newest simulations 24 to 600. The core has changed since |
-| Data and backups of all three releases open | Met. `upgrade_of_large_catalog_aborts_manager` has not run with f82de28 |
+| No known lost data, wrong answer or leak | None is confirmed, but see the feed's seeds above. [Seed 840539](bugs/ddl/removed_index_rejects_update.md) is fixed, and the [early answer](lock-handovers.md) that weakened P4 is removed |
+| An independent test of each change | Met, though only briefly for [a false `23503`](bugs/storage/published_row_has_wrong_key_writer.md) on published tables |
+| 20,000 new seeds of each simulation | **Partly.** At 239ab278, the cluster and SQL simulations pass seeds 1300000 to 1319999, and READ COMMITTED passes all of them. At 14c57ff8, both resize simulations, the archive, the standby, parallel reports and SERIALIZABLE pass 3,000 each. The feed and erasure do not |
+| Legacy code only in the migration | **Missed:** `ON CONFLICT` also uses it to infer released indexes |
+| Data and backups of all three releases open | Met. `upgrade_of_large_catalog_aborts_manager` exits with 2, because f82de28 itself aborts in its setup; a copy that tolerates that passes |
 | Tests and bug reports grouped by component | Met |
 
 Unique keys are checked at the end of a statement, [on purpose](statement-order.md). `cluster url` prints the password unless it gets `--passfile`. [Three damaged stores](scrubbing.md) are not merged.
@@ -40,14 +47,14 @@ Only row 9 is met. [Rows 1 to 6](../docs/performance-cluster.md) ran once or twi
 | 4. Load B | 75 ms | 3.9 s, against 205 ms for 67159d07 |
 | 5. Zipf; fee accounts | 60,000/s within 75 ms | 238 and 729 ms; 248 and 3,998 ms |
 | 6. One account | 10,000/s | Sustained in one of two runs |
-| 7. One machine, against PostgreSQL | 3 times | 2.6 times: 80,000/s, and 100,000/s pipelined, for 4 s. At 904e18fb, 55 s of the latter had 57 and 61 ms |
+| 7. One machine, against PostgreSQL | 3 times | 2.6 times: 80,000/s, and 100,000/s pipelined, for 4 s. For 8 s on another machine, 70,000/s had 30 to 33 ms (2.5 times), 80,000/s had 68 to 75 ms, and 100,000/s pipelined 32 to 62 ms. At 904e18fb, 55 s of the latter had 57 and 61 ms |
 | 8. `payments` and TPC-C | 2 times | [At most 0.6 to 0.9 times](payments-and-tpcc.md) on a noisy machine; TPC-C 0.65 and 1.8 times in two closed loops |
 | 9. One client's latency | 1.2 times | 1.07 times, by busy-polling on 10 cores |
 | 10. Finance reports | None slower, median 2 times | [Median 3.0 times; one is 9% slower](row-redistribution.md). That a report adds at most 20% to the transfer p99 is not shown |
 | 11. Interactive Zipf | 1 time | [0.64 times](urgent-commits.md): 5,146/s with 64 clients, and 4,562/s with 1,000 |
 
-Next: the cascades above; [39% fewer reports](sustained-load.md) than 67159d07; starved coordinators; the two independent payment workloads.
-[Validated reads](validated-reads.md) showed no gain, so they must go unless a quiet measurement shows 5%. Held responses have only a simulated gain, in packets.
+Next: [39% fewer reports](sustained-load.md) than 67159d07; starved coordinators. [Two independent workloads](independent-workloads.md) have 0.62 and 0.51 times PostgreSQL's rate on four cores; their worst gap, `nextval()`, is not fixed.
+[Validated reads](validated-reads.md) showed no gain, and are removed. Held responses have only a simulated gain, in packets.
 
 ## Issue 33: failures and scale
 
@@ -66,15 +73,15 @@ Next: the cascades above; [39% fewer reports](sustained-load.md) than 67159d07; 
 
 ## Issue 34: growth
 
-No panel was seen in Grafana.
+No panel was seen in Grafana, because no package was available.
 
 | Part | Result |
 |---|---|
-| 1. Change log; 4. change feed | [Built](change-feed.md), and independently tested. Lag at most 77 ms at 128,000/s; no measurable cost without a publication. Debezium needs `pg_has_role` with three arguments, and was never run. The simulation never advances a slot's hold |
+| 1. Change log; 4. change feed | [Built](change-feed.md), and independently tested. Lag at most 77 ms at 128,000/s; no measurable cost without a publication. Debezium itself was never run. The simulation never advances a slot's hold |
 | 2. Add and remove groups | [Built](bucket-moves.md), and independently tested. 200,000 rows/s per source with 12 million rows. The p99 rose 3.5 times, against a must of 1.5 |
 | 3. Point-in-time restore | [Built](continuous-backup.md), and independently tested, far below the peak. Lag 0.5 s |
 | 5. Rolling upgrades, key rotation | [Built](cluster-version.md), and independently tested |
-| 6. Standby region | [Built](standby-region.md), and independently tested. Lag 0.9 s at 80 ms and 15,600/s; promotion in 0.7 s. It stops at a resize, libpq takes it for writable, and it decodes the log apart from the feed |
+| 6. Standby region | [Built](standby-region.md), and independently tested. Lag 0.9 s at 80 ms and 15,600/s; promotion in 0.7 s. It stops at a resize, and it decodes the log apart from the feed |
 
 ## Issue 35: applications
 
@@ -82,16 +89,16 @@ No panel was seen in Grafana.
 |---|---|
 | 1. READ COMMITTED; 3. partitions; 4. slow queries | Built |
 | 2. Functions and triggers | Built. A transfer as a function had 81 to 84% of a pipeline's rate; the target is 90%. [Row triggers](overlapped-writes.md) are up to 3.4 times slower than PostgreSQL's |
-| 5. What schemas need | [Built](erasure-and-databases.md), except temporary tables, GIN entries and `pgp_*`. `cluster verify` checks the tables of only the configured database, and does not say so |
+| 5. What schemas need | [Built](erasure-and-databases.md), except temporary tables, GIN entries and `pgp_*`. |
 | 6. SERIALIZABLE | [Built](serializable.md), and independently tested for cycles. It costs the wallet 6 to 9% with interactive clients, and 13 to 18% with pipelined ones |
 | Eight of ten schemas load; three run | Eight load, but three of them only because a GIN index is accepted without entries. pgledger, pg-boss and River gave PostgreSQL's results |
 
 ## Unfinished work
 
-b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain; cherry-pick it. Branch `hour-throttle` batches the permits of parallel tasks.
+b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain; cherry-pick it. Two commits lack a run of the whole suite, and are not applied: 747a9ab1 repeats `ADD PRIMARY KEY` beside DDL, the probable cause of `parallel_pg_restore_fails`, and 6cf2ba42 keeps a primary through bursts of CPU steal.
 
 ## Gaps in testing
 
-- No sanitizer has run since 67159d07, and neither has the whole mutation run or fault catalog. Many new mutation entries were never run.
+- At 14c57ff8, ASan and UBSan found nothing in 227 pytest cases, 25 seeds and a wallet load with faults. TSan has not run since 67159d07, and neither has the whole mutation run or fault catalog. Many new mutation entries were never run.
 - No recorded history had shared deltas, which need over 32 coordinator hosts. Overlapped writes have no fault test.
-- [Several fault tests were changed](changed-fault-tests.md). The new `ErasureTest.WaitsForAResize` got 10 more simulated minutes after it failed.
+- [Several fault tests were changed](changed-fault-tests.md). The SQL checker is weaker than that of 67159d07 in one case.

@@ -30,7 +30,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - With `query_memory_mb = 64` and `spill_limit_mb = 1`, a backup could not check a unique index over values of 6 MB, and exited with 1. A restore of 5,000 empty tables took over 240 s.
 - Under faults, `cluster verify` twice exited with "no longer retained". A lost coordinator explains that, but a data failover was not ruled out.
 - `verify` reports that an address belongs to another node if `replace-member` reuses its ports during the check.
-- Numeric `gcd` and `lcm`, and `btrim(bytea)`, give 42883. Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
+- Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
 - Under faults, two transactions waited 20 s for an advisory lock whose holder ran `CREATE INDEX` and got 40001.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 - A released view that casts a column's text such as `4/3-2024` to `date` gives 22007, as any query does. Only literals are converted.
@@ -45,7 +45,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `node_query_memory_bytes` is often slightly negative.
 - Once, on overloaded cores, two data primaries handed over 1.55 s after a paused manager's successor was elected, which aborted open transactions. The 250 ms `kInitialReplyTimeout` is a guess.
 - `links/small_transfer_keeps_primary_on_slow_host` failed once at a load average of 240, and passed on an idle machine. The cause is unknown.
-- A raised `--max-rows-per-second` applies only after the current delay.
+- `SessionServer::RemoveSessions()` aborts a disconnected whole transaction that has passed its locks on, and so all its dependents. That may cause the collapse of `fees`.
+- The rebuild of stale indexes covers only the configured database, which matters once a release raises `kFunctionVersion`. `snapshard_lock_waits.table_name` is NULL for another database's table.
 - On 484 noisy machines, the closed loop's p99 was 1.5 to 7 s instead of the earlier 0.4 to 0.6 s, and one run fell to 152,000/s. Open-loop `payments` on 8 groups fell behind. Regressions are not ruled out.
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
