@@ -1,0 +1,7 @@
+# `archive check` prints "The archive is intact" for a base backup that cannot be restored, and omits other damaged objects
+
+Found at 3f5e11b6 by the model-run tests of the area `archive` (wrong, ordinary fault). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/archive/check_misses_damaged_objects.py`.

@@ -1,0 +1,7 @@
+# A large transaction has no keepalives while its consumer is busy, so a consumer that needs over wal_sender_timeout for it is disconnected each time, and never gets past it
+
+Found at 3f5e11b6 by the model-run tests of the area `feed` (hang, plain use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/change_feed/large_transaction_times_out_busy_subscriber.py`.

@@ -1,0 +1,7 @@
+# After a publication is replaced by renaming, a running stream still sends the tables of the renamed one
+
+Found at 3f5e11b6 by the model-run tests of the area `feed` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/change_feed/renamed_publication_stays_in_stream.py`.

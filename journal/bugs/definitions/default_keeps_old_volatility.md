@@ -1,0 +1,7 @@
+# After a default's function has been made VOLATILE, UPDATE ... SET column = DEFAULT still calls it once, and stores one value in all rows
+
+Found at 3f5e11b6 by the model-run tests of the area `routines` (loss, rare use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/definitions/default_keeps_old_volatility.py`.

@@ -1,0 +1,7 @@
+# ATTACH PARTITION marks a NOT VALID check as valid without reading the rows. The table then violates it, and its backup, which exits with 0, cannot be restored
+
+Found at 3f5e11b6 by the model-run tests of the area `upgrade` (loss, rare use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/partitions/attach_takes_unvalidated_check_as_valid.py`.

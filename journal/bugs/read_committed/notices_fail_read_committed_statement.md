@@ -1,0 +1,7 @@
+# At READ COMMITTED, an UPDATE of 1,000 rows gives 40001 after waiting for one of them, if its trigger raises a notice for each row
+
+Found at 3f5e11b6 by the model-run tests of the area `clients` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/read_committed/notices_fail_read_committed_statement.py`.

@@ -1,0 +1,7 @@
+# PostgreSQL's predefined roles and built-in trigger functions "do not exist" (42704, 42883), and such a role cannot be created either
+
+Found at 3f5e11b6 by the model-run tests of the area `clients` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/builtin_role_or_trigger_does_not_exist.py`.

@@ -1,0 +1,7 @@
+# GET DIAGNOSTICS gives ROW_COUNT 0 after a CREATE TABLE AS that has copied rows, so an archiving job takes a filled table for an empty one
+
+Found at 3f5e11b6 by the model-run tests of the area `routines` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/row_count_after_create_table_as.py`.

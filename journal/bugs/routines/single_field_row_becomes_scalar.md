@@ -1,0 +1,7 @@
+# The whole row of a function in FROM is a bare value if its row type has one field, so jsonb_agg(t) gives [1] instead of [{"id": 1}]
+
+Found at 3f5e11b6 by the model-run tests of the area `routines` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/single_field_row_becomes_scalar.py`.

@@ -1,0 +1,7 @@
+# While 512 cancel requests wait for a paused coordinator, cancels of sessions on the healthy coordinators are dropped
+
+Found at 3f5e11b6 by the model-run tests of the area `stress` (promise, rare fault). The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/sessions/cancels_for_paused_coordinator_block_other_cancels.py`.
