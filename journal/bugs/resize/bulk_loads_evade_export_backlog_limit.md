@@ -1,0 +1,9 @@
+# While a new group is down during its copy, bulk loads make the sources' logs and dropped tables grow without limit
+
+Found at 3f5e11b6 by a model-run tester of the core (promise, rare fault). With the new group down, 300 MiB of bulk loads stayed in each source member's log, and their truncated tables in its store.
+
+The limit on the export's backlog counts only buffered writes, not spilled rows.
+
+Fix: none yet.
+
+Test: `tests/regressions/resize/bulk_loads_evade_export_backlog_limit.py`.
