@@ -2,6 +2,7 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `reports` (wrong, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `ScanSplitter` passes down whether a node above relies on the order, and assumes that it does for every node that is not known to ignore it. There it keeps the `AdaptiveJoin`, which
+falls back to look-ups instead of spilling, and splits only its left side. That also covers a partial `LIMIT`, `DISTINCT ON` and `array_agg` of a sorted subquery. Cost: such tasks start with a batch of look-ups.
 
 Test: `tests/regressions/queries/parallel_lookup_join_loses_order.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `reports` (wrong, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `IsGroupedBy()` skips a repeated key. A hash aggregate now fails with XX000 for a call with `DISTINCT` or an order, instead of ignoring it.
 
 Test: `tests/regressions/queries/repeated_group_key_ignores_distinct.py`.

@@ -188,6 +188,12 @@ class HashAggregateOperator final : public AggregateOperator {
   }
 
   Task<Status> Produce(RowBatch& batch, size_t row_count_hint) override {
+    if (std::ranges::any_of(operation_.calls, [](const Call& call) {
+          return call.is_distinct || !call.order.empty();
+        })) {
+      co_return MakeError(sql_state::kInternalError,
+                          "an aggregate with DISTINCT or ORDER BY requires sorted input");
+    }
     if (overflow_operator_) {
       CO_RETURN_IF_ERROR(co_await overflow_operator_->Produce(batch, row_count_hint));
       is_finished_ = overflow_operator_->IsFinished();

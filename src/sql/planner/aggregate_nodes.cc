@@ -12,7 +12,9 @@ bool IsGroupedBy(const Subplan& plan, const std::vector<ColumnId>& keys) {
   ColumnSet missing_keys(keys.begin(), keys.end());
   for (const ColumnId column : plan.constant_columns) missing_keys.erase(column);
   for (const OrderedColumn& key : plan.order) {
-    if (missing_keys.erase(key.column) == 0 && !plan.constant_columns.contains(key.column)) break;
+    if (std::ranges::count(keys, key.column) == 0 && !plan.constant_columns.contains(key.column))
+      break;
+    missing_keys.erase(key.column);
   }
   return missing_keys.empty();
 }

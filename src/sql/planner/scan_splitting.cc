@@ -27,19 +27,31 @@ bool ReadsOnlyWholeTables(const PhysicalNode& node) {
          std::ranges::all_of(node.children, ReadsOnlyWholeTables);
 }
 
+// Whether the result of `node`, which has one child, can depend on the order of that child's rows.
+// `needs_order` tells whether the consumer of `node` relies on the order of its result.
+bool NeedsInputOrder(const PhysicalNode& node, bool needs_order) {
+  if (const auto* aggregate = std::get_if<physical::Aggregate>(&node.operation)) {
+    return (aggregate->is_input_sorted && !aggregate->keys.empty()) ||
+           !std::ranges::all_of(aggregate->calls, IgnoresRowOrder);
+  }
+  return needs_order || !(std::holds_alternative<physical::Filter>(node.operation) ||
+                          std::holds_alternative<physical::Project>(node.operation));
+}
+
 class ScanSplitter {
  public:
   ScanSplitter(const std::vector<ExpressionPtr>& task_range, const RowCounts& row_counts)
       : task_range_(task_range), row_counts_(row_counts) {}
 
-  // After a failure, `node` must be discarded.
-  std::optional<Split> SplitNode(PhysicalNode& node) const {
+  // After a failure, `node` must be discarded. With `needs_order`, each task yields its rows in the
+  // order that `node` had.
+  std::optional<Split> SplitNode(PhysicalNode& node, bool needs_order) const {
     if (auto* scan = std::get_if<physical::Scan>(&node.operation)) return SplitScan(*scan);
-    if (std::holds_alternative<physical::AdaptiveJoin>(node.operation) && !ChooseScanningJoin(node))
-      return std::nullopt;
+    if (std::holds_alternative<physical::AdaptiveJoin>(node.operation))
+      return SplitAdaptiveJoin(node, needs_order);
     if (std::holds_alternative<physical::Join>(node.operation)) return SplitJoin(node);
     if (node.children.size() != 1) return std::nullopt;
-    std::optional<Split> split = SplitNode(node.children[0]);
+    std::optional<Split> split = SplitNode(node.children[0], NeedsInputOrder(node, needs_order));
     if (!split) return std::nullopt;
     if (!CommutesWithUnion(node)) {
       const auto is_split_key = [&](Position key) { return split->key_positions.contains(key); };
@@ -86,24 +98,28 @@ class ScanSplitter {
 
   // Look-ups run on the event loop, so they gain nothing from tasks. They stay if a condition may
   // leave few left rows, and the right side is the larger one.
-  bool ChooseScanningJoin(PhysicalNode& node) const {
+  std::optional<Split> SplitAdaptiveJoin(PhysicalNode& node, bool needs_order) const {
     constexpr double kMaxRowCountPerLookup = 1000;
     PhysicalNode& left = node.children[0];
     const double max_row_count =
         CountScannedRows(left, row_counts_) * (IsUnfilteredScan(left) ? kMaxRowCountPerLookup : 1);
-    if (CountScannedRows(node.children[2].children[1], row_counts_) > max_row_count) return false;
+    if (CountScannedRows(node.children[2].children[1], row_counts_) > max_row_count)
+      return std::nullopt;
+    // A hash join reorders its left rows if it spills. The adaptive join uses look-ups instead.
+    if (needs_order && !std::get<physical::Join>(node.children[2].operation).is_input_sorted)
+      return SplitNode(left, needs_order);
     PhysicalNode join = std::move(node.children[2]);
     join.children[0] = std::move(left);
     node = std::move(join);
-    return true;
+    return SplitJoin(node);
   }
 
   std::optional<Split> SplitJoin(PhysicalNode& node) const {
     const auto& join = std::get<physical::Join>(node.operation);
-    std::optional<Split> split = SplitNode(node.children[0]);
+    std::optional<Split> split = SplitNode(node.children[0], join.is_input_sorted);
     if (!split || join.kind == JoinKind::kFull) return std::nullopt;
     PhysicalNode right = node.children[1];
-    const std::optional<Split> right_split = SplitNode(right);
+    const std::optional<Split> right_split = SplitNode(right, join.is_input_sorted);
     const uint32_t left_column_count = node.children[0].columns.size();
     bool joins_split_keys = false;
     for (size_t index = 0; right_split && index < join.left_keys.size(); ++index) {
@@ -140,6 +156,13 @@ bool ReadsWholeTable(const physical::Scan& scan) {
          scan.prefix.empty() && scan.lower.values.empty() && scan.upper.values.empty();
 }
 
+bool IgnoresRowOrder(const physical::Aggregate::Call& call) {
+  constexpr std::string_view kNames[] = {"avg",   "bool_and", "bool_or", "count",
+                                         "every", "max",      "min",     "sum"};
+  return std::ranges::count(kNames, call.function.definition->name) > 0 &&
+         (call.is_distinct || call.order.empty());
+}
+
 bool CommutesWithUnion(const PhysicalNode& node) {
   return std::visit(Overloaded{
                         [](const physical::Filter&) { return true; },
@@ -173,11 +196,11 @@ std::optional<Position> FindOutputPosition(const PhysicalNode& node, Position in
   return position < node.columns.size() ? std::optional(Position(position)) : std::nullopt;
 }
 
-std::optional<physical::SampleKeys> SplitScans(PhysicalNode& root,
+std::optional<physical::SampleKeys> SplitScans(PhysicalNode& root, bool needs_order,
                                                const std::vector<ExpressionPtr>& task_range,
                                                const RowCounts& row_counts) {
   PhysicalNode copy = root;
-  std::optional<Split> split = ScanSplitter(task_range, row_counts).SplitNode(copy);
+  std::optional<Split> split = ScanSplitter(task_range, row_counts).SplitNode(copy, needs_order);
   if (!split) return std::nullopt;
   root = std::move(copy);
   if (!split->needs_first_column) split->sample.first_column = {};

@@ -13,6 +13,9 @@ namespace snapshard::sql {
 // Whether `scan` reads the table's own rows, without a key condition.
 bool ReadsWholeTable(const physical::Scan& scan);
 
+// Whether the result of `call` is the same for every order of its rows.
+bool IgnoresRowOrder(const physical::Aggregate::Call& call);
+
 // Whether `node`, which has one child, may run separately on any parts of its input, if the order
 // of the whole result is irrelevant.
 bool CommutesWithUnion(const PhysicalNode& node);
@@ -22,7 +25,8 @@ std::optional<Position> FindOutputPosition(const PhysicalNode& node, Position in
 
 // If the result of the fragment `root` is the union of its results for disjoint ranges of keys,
 // gives its scans `task_range`, and returns the node that finds the bounds, without a range count.
-std::optional<physical::SampleKeys> SplitScans(PhysicalNode& root,
+// `needs_order` tells whether the consumer of `root` relies on the order of its rows.
+std::optional<physical::SampleKeys> SplitScans(PhysicalNode& root, bool needs_order,
                                                const std::vector<ExpressionPtr>& task_range,
                                                const RowCounts& row_counts);
 

@@ -70,13 +70,6 @@ bool MapOrder(const PhysicalNode& node, std::vector<OrderedPosition>& keys) {
   return keys.size() == key_count;
 }
 
-bool IgnoresRowOrder(const Call& call) {
-  constexpr std::string_view kNames[] = {"avg",   "bool_and", "bool_or", "count",
-                                         "every", "max",      "min",     "sum"};
-  return std::ranges::count(kNames, call.function.definition->name) > 0 &&
-         (call.is_distinct || call.order.empty());
-}
-
 template <typename... Operations>
 bool HasAnyNode(const PhysicalNode& node) {
   return (std::holds_alternative<Operations>(node.operation) || ...) ||
@@ -185,7 +178,8 @@ class StagePlanner {
     for (const PhysicalNode* node = &root; !node->children.empty(); node = node->children.data())
       stage.reads_all_input |= ReadsAllInputFirst(*node);
     if (route_kind == RouteKind::kAllGroups)
-      stage.sample = SplitScans(stage.node, context_.task_range, context_.row_counts);
+      stage.sample = SplitScans(stage.node, /*needs_order=*/is_merged, context_.task_range,
+                                context_.row_counts);
     stage.row_count = stage.max_table_row_count = CountScannedRows(stage.node, context_.row_counts);
     stage.is_worthwhile =
         stage.sample && HasAnyNode<physical::Aggregate, physical::Filter, physical::Limit>(root);

@@ -1,6 +1,5 @@
 """A parallel report that joins a replicated table of 40,000 rows splits its groups, has wrong running balances, or loses most rows of a further join.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: Q1, Q13, Q21
@@ -28,6 +27,8 @@ CASES = [
     ("overdrafts in the running balance",
      f"SELECT count(*) FROM (SELECT sum({AMOUNT}) OVER (PARTITION BY account_id ORDER BY e.id) AS balance FROM {JOIN}) s WHERE balance < 0",
      [(0,)]),
+    ("first entries", f"SELECT count(*) FROM (SELECT DISTINCT ON (account_id) e.id, {AMOUNT} FROM {JOIN} ORDER BY account_id, e.id) s (id, amount) "
+     "WHERE id % 20 = 0 AND amount = 5", [(ACCOUNT_COUNT,)]),
     ("turnover", f"SELECT count(a.id), sum(abs({AMOUNT}) * a.weight) FROM {JOIN} LEFT JOIN accounts a ON a.id = e.account_id",
      [(ENTRY_COUNT, 5 * ENTRY_COUNT)]),
 ]
