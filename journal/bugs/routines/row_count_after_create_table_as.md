@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `routines` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: the portal of DDL has its query's row count, and a statement that returns no rows and changes none counts 0.
 
 Test: `tests/regressions/routines/row_count_after_create_table_as.py`.

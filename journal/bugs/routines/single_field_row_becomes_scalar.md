@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `routines` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: a function in `FROM` is scalar only if its result was not expanded into fields. Stored views record the column that they meant, and keep it.
 
 Test: `tests/regressions/routines/single_field_row_becomes_scalar.py`.

@@ -351,7 +351,8 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
                      "ROWS FROM with a function that does not return a set is not supported");
   }
   // The only column of a function takes the alias, unless it is a named OUT parameter.
-  if (range.columns.size() == 1 && range.columns[0].name == range.name && !alias.name.empty()) {
+  const bool returns_scalar = range.columns.size() == 1 && fields.columns.empty();
+  if (returns_scalar && range.columns[0].name == range.name && !alias.name.empty()) {
     range.columns[0].name = alias.name;
   }
   if (function.has_ordinality) {
@@ -363,7 +364,7 @@ Status StatementBinder::BindTableFunction(Scope& scope, const ast::TableFunction
     range.columns.push_back({"ordinality", column});
     scan.ordinality = column->index;
   }
-  range.is_scalar = range.columns.size() == 1;
+  range.is_scalar = returns_scalar && !function.has_ordinality;
   scope.ranges.push_back(std::move(range));
   plan = MakeSingleRow();
   if (project.columns.empty()) {

@@ -16,6 +16,10 @@ class RoutineHost {
  public:
   virtual Task<Result<Value>> CallRoutine(const FunctionCall& call) = 0;
   virtual int64_t GetTriggerDepth() const = 0;
+  // Runs `task`, which evaluates code of `owner`, with that role as the current one. If
+  // `is_restricted`, the task cannot change the session: its settings end with it. Requires: no
+  // other statement of the session starts meanwhile, except through `task`.
+  virtual Task<Status> RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) = 0;
 
  protected:
   ~RoutineHost() = default;

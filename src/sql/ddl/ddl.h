@@ -47,6 +47,7 @@ struct DdlContext {
 
 struct DdlResult {
   std::string command_tag;
+  uint64_t row_count = 0;      // Of the query of CREATE TABLE AS or CREATE MATERIALIZED VIEW.
   std::vector<Error> notices;  // For NoticeResponse, with severity NOTICE.
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/planning_work.h"
 #include "common/query_memory.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/expression/evaluator.h"
 #include "sql/planner/planner.h"
@@ -51,6 +52,17 @@ size_t ChooseMemoryBudget() {
   int64_t budget_bytes = int64_t{64} << 20;
   while (ExceedsQueryMemoryShare(6 * budget_bytes)) budget_bytes /= 2;
   return budget_bytes;
+}
+
+Task<Status> ReadResult(Execution& execution, const RowWork& work, const DdlContext& context) {
+  RowBatch batch;
+  while (!execution.IsFinished()) {
+    CO_RETURN_IF_ERROR(co_await execution.ReadBatch(batch));
+    if (!batch.IsEmpty() && work.make_error) {
+      co_return work.make_error(batch.GetRow(0), context.evaluation.settings);
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> CallTriggers(std::vector<ExpressionPtr> calls, const DdlContext& context) {
@@ -175,13 +187,12 @@ Task<Result<uint64_t>> RunRowWork(RowWork work, Transaction& transaction,
                                          .memory_budget_bytes = ChooseMemoryBudget(),
                                          .is_row_work = !work.is_user_query,
                                          .is_part_of_ddl = true});
-  RowBatch batch;
-  while (!execution->IsFinished()) {
-    CO_RETURN_IF_ERROR(co_await execution->ReadBatch(batch));
-    if (!batch.IsEmpty() && work.make_error) {
-      co_return work.make_error(batch.GetRow(0), context.evaluation.settings);
-    }
+  Task<Status> task = ReadResult(*execution, work, context);
+  if (!work.owner.empty()) {
+    task = dynamic_cast<RoutineHost&>(*context.evaluation.host)
+               .RunAsOwner(work.owner, /*is_restricted=*/true, std::move(task));
   }
+  CO_RETURN_IF_ERROR(co_await task);
   co_return execution->GetAffectedRowCount();
 }
 
@@ -198,6 +209,7 @@ Task<Status> ApplyStatement(const ast::Ddl& statement, const DdlContext& context
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
         std::holds_alternative<ast::CreateMaterializedView>(statement.node)) {
       result.command_tag = fmt::format("SELECT {}", row_count);
+      result.row_count = row_count;
     }
   }
   co_return co_await FireTriggers(editor.GetTriggerCalls(/*is_before=*/false), context);

@@ -34,18 +34,20 @@ Status DdlEditor::Apply(const ast::RefreshMaterializedView& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
   TableDefinition table = *relation.table;
-  // The session has assumed the owner's role before a wait, during which the owner can change.
-  if (table.owner != options_.access.role && catalog_->FindRole(table.owner) != nullptr)
-    return MakeConcurrentSchemaChangeError();
   table.is_populated = !statement.is_without_data;
   ReplaceStorage(table);
+  if (!statement.is_without_data) return FillMaterializedView(table);
   StoreTable(table);
-  return statement.is_without_data ? Status() : FillMaterializedView(table);
+  return {};
 }
 
 Status DdlEditor::FillMaterializedView(const TableDefinition& table) {
+  // Through a view, the query can read the previous rows, so it is bound to the previous storage.
   ASSIGN_OR_RETURN(BindResult query, BindViewRows(table.MakeView(), GetBindContext()));
-  AddRowWork(PlanFill(CopyCatalog(), table.id, std::move(query.statement)));
+  StoreTable(table);
+  RowWork work = PlanFill(CopyCatalog(), table.id, std::move(query.statement));
+  work.owner = table.owner;
+  AddRowWork(std::move(work));
   return {};
 }
 

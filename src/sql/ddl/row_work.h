@@ -19,6 +19,7 @@ struct RowWork {
   // The tables whose concurrent writers would invalidate the work, unless they enforce it.
   std::vector<ObjectId> scanned_table_ids;
   bool is_user_query = false;  // It reads as any query of the transaction does.
+  std::string owner;  // If it is set, the work runs as this role, and cannot change the session.
 };
 
 // Builds the index `member_id` of the table, or searches for a row that violates the check or the

@@ -47,6 +47,7 @@ struct DeferredStep {
   bool uses_latest_snapshot = false;
   // If the transaction defers this check, the queue moves to its PendingChecks instead.
   std::optional<DeferrableCheck> deferrable_check;
+  std::string owner;  // Of a referential action: the role as which it and its BEFORE triggers run.
 };
 
 struct BufferPlan {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "common/scoped_value.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/request_pattern.h"
@@ -275,15 +276,25 @@ class StatementExecution final : public Execution, private CallingStatement {
         CO_RETURN_IF_ERROR(pending_checks_->AddRows(*check, rows, state_.memory_budget_bytes));
         continue;
       }
-      if (triggers_ != nullptr)
-        CO_RETURN_IF_ERROR(co_await triggers_->FireBeforeTriggers(step->queue_buffer));
+      if (triggers_ != nullptr) {
+        CO_RETURN_IF_ERROR(
+            co_await RunAsOwner(*step, triggers_->FireBeforeTriggers(step->queue_buffer)));
+      }
       CO_RETURN_IF_ERROR(co_await StartStepCommand(*step));
       state_.GetBuffer(step->input_buffer).rows = std::move(rows);
       const ScopedValue is_last_statement(coordinator_.is_last_statement,
                                           coordinator_.is_last_statement && runs.size() == 1);
-      CO_RETURN_IF_ERROR(co_await RunToEnd(step->node, [](RowView) { return Status(); }));
+      Task<Status> run = RunToEnd(step->node, [](RowView) { return Status(); });
+      if (NeedsOwnerRole(*step)) run = RunAsOwner(*step, std::move(run));
+      CO_RETURN_IF_ERROR(co_await run);
       CO_RETURN_IF_ERROR(co_await RunInsertionSteps(/*is_root_finished=*/true));
     }
+  }
+
+  Task<Status> RunAsOwner(const DeferredStep& step, Task<Status> task) const {
+    auto* host = dynamic_cast<RoutineHost*>(state_.context.host);
+    if (host == nullptr || step.owner.empty()) return task;
+    return host->RunAsOwner(step.owner, /*is_restricted=*/false, std::move(task));
   }
 
   Task<Status> StartStepCommand(const DeferredStep& step) {

@@ -148,6 +148,8 @@ bool HasOnDemandVariant(const ExecutablePlan& plan) {
 
 RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   if (!plan.acquires_locks || plan.fallback != nullptr || HasNonWaitingLock(plan)) return {};
+  // A successor would start with that role.
+  if (std::ranges::any_of(plan.deferred_steps, NeedsOwnerRole)) return {};
   PlanInspector inspector;
   const auto inspect_tree = [&](const PhysicalNode& root) {
     inspector.InspectNode(root, /*precedes_request=*/false);
@@ -159,6 +161,13 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   return {.allows_early_successor = true,
           .can_start_early = can_start_early,
           .is_single_round = can_start_early && IsSingleRound(plan)};
+}
+
+bool NeedsOwnerRole(const DeferredStep& step) {
+  if (step.owner.empty()) return false;
+  PlanInspector inspector;
+  inspector.InspectNode(step.node, /*precedes_request=*/false);
+  return inspector.uses_sequences || inspector.has_other_session_use;
 }
 
 bool SendsRequestsInEachRun(const PhysicalNode& node) {

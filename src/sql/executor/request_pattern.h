@@ -6,6 +6,7 @@
 
 namespace snapshard::sql {
 
+struct DeferredStep;
 struct PhysicalNode;
 
 // How a plan uses the data nodes, which decides whether it can overlap other statements of its
@@ -31,6 +32,9 @@ bool HasNonWaitingLock(const ExecutablePlan& plan);
 
 // Whether another plan can run under a row limit, which cannot overlap other statements.
 bool HasOnDemandVariant(const ExecutablePlan& plan);
+
+// Whether the session's role must be the step's owner while its node runs.
+bool NeedsOwnerRole(const DeferredStep& step);
 
 // Whether each run of the tree, as the right child of an Apply, takes a round trip.
 bool SendsRequestsInEachRun(const PhysicalNode& node);

@@ -228,6 +228,7 @@ void ForeignKeyPlanner::BuildSteps() {
     if (step.kind != StepKind::kAction) continue;
     const ScopedValue current_action(current_action_, &step);
     step.result.node = BuildAction(step);
+    step.result.owner = step.child->owner;
   }
   for (size_t index = 0; index < steps_.size(); ++index) {
     Step& step = steps_[index];

@@ -1,6 +1,5 @@
 """A function's exception handler catches the violation of a constraint whose online build then fails, so an acknowledged payment is not stored.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: D3, D8; locks.md: "An unfinished constraint never changes what a writer stores".
@@ -21,9 +20,9 @@ SCHEMA = """DROP TABLE IF EXISTS payments, orders;
     CREATE OR REPLACE FUNCTION record_payment(new_id int) RETURNS void LANGUAGE plpgsql AS $$
     BEGIN
       INSERT INTO payments VALUES (new_id, 7, -5, 2);
-    EXCEPTION WHEN integrity_constraint_violation THEN NULL;  -- A repeated request has the same primary key.
+    EXCEPTION WHEN integrity_constraint_violation OR data_exception THEN NULL;  -- A repeated request has the same primary key.
     END $$"""
-CONSTRAINTS = ["UNIQUE (reference)", "CHECK (amount > 0)", "FOREIGN KEY (order_id) REFERENCES orders"]
+CONSTRAINTS = ["UNIQUE (reference)", "CHECK (amount > 0)", "CHECK (10 / (amount + 5) >= 0)", "FOREIGN KEY (order_id) REFERENCES orders"]
 
 
 def reproduce(is_control):

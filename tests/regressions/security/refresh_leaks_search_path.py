@@ -1,6 +1,5 @@
 """Settings that a materialized view's function changes outlast REFRESH, so the view's owner can run code as the superuser who refreshes it.
 
-Open: see the known issues in README.md.
 Severity: security
 Trigger: rare use
 Promise: S7, Q1 (a supported statement gives PostgreSQL's result)
@@ -12,7 +11,7 @@ Repeats: 3 of 3 runs; control 0 of 2.
 """
 
 import support
-from ddl_support import execute_each, open_sessions
+from ddl_support import execute_each, open_sessions, try_execute
 
 
 def reproduce(is_control):
@@ -35,6 +34,10 @@ def reproduce(is_control):
         administrator.execute("SELECT close_day()")
         if support.fetch_value(administrator, "SELECT rolsuper FROM pg_roles WHERE rolname = 'tenant'"):
             violations.append("the superuser's SELECT close_day() has made the view's owner a superuser")
+        if not is_control:
+            administrator.execute("CREATE OR REPLACE FUNCTION reports.compute_total() RETURNS int LANGUAGE plpgsql AS $$BEGIN LISTEN events; RETURN 1; END$$")
+            if (state := try_execute(administrator, "REFRESH MATERIALIZED VIEW reports.totals")) != "42501":
+                violations.append(f"a REFRESH whose function runs LISTEN gave {state}; expected 42501")
     return violations
 
 

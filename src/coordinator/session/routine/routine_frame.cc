@@ -4,6 +4,7 @@
 
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
+#include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/parser/tokens.h"
 #include "sql/routine/interpreter.h"
@@ -119,7 +120,15 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRe
   } else {
     result = co_await RunStatement(routine_.GetStatement(request.index, request.inputs), requests);
   }
-  if (!result.IsOk()) portals_.clear();
+  if (result.IsOk()) co_return result;
+  for (const Portal& portal : std::exchange(portals_, {})) {
+    if (portal.prepared == nullptr || portal.prepared->plan == nullptr ||
+        portal.prepared->plan->plan == nullptr)
+      continue;
+    for (const TableAccess& access :
+         sql::GetTableAccesses(*portal.prepared->plan->plan).GetAccesses())
+      outermost_->failed_accesses_.Add(access);
+  }
   co_return result;
 }
 
@@ -332,8 +341,11 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
       break;
     }
   }
-  if (portal.tag_count == Portal::TagCount::kAffectedRows)
+  if (portal.tag_count == Portal::TagCount::kAffectedRows) {
     result.row_count = portal.rows->GetAffectedRowCount();
+  } else if (!result.returns_rows) {
+    result.row_count = portal.ddl_row_count;
+  }
   if (portal.prepared->statement->GetNode().GetIf<ast::Query>() != nullptr) {
     result.command = portal.prepared->plan->command;
     result.output_argument_indexes = portal.prepared->plan->output_argument_indexes;
@@ -355,9 +367,8 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
   if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !sql::IsStatementError(code))
     co_return status;
   CO_RETURN_IF_ERROR(session_.interrupter.GetReason());
-  // The existing object may be one whose build will fail.
-  if ((code == sql_state::kDuplicateObject || code == sql_state::kDuplicateTable) &&
-      !GetCatalog().ListTablesWithBuilds().empty())
+  if (sql::MayStemFromUnfinishedBuild(GetCatalog(), status.GetError(),
+                                      std::exchange(outermost_->failed_accesses_, {})))
     co_return MakeConcurrentSchemaChangeError();
   // The validation of the enclosing run covers the error.
   if (!is_within_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));

@@ -71,6 +71,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   RoutineFrame* outermost_ = this;
   size_t depth_ = 1;
   std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
+  TableAccessSet failed_accesses_;  // Likewise: those of the statements that the error has ended.
 
   // These describe the statements that wait for this call, directly or through other calls.
   TableAccessSet enclosing_accesses_;

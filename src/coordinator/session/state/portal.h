@@ -56,6 +56,7 @@ struct Portal {
   uint64_t remaining_row_limit = kNoLimit;  // The count of a FETCH.
   std::string command_tag;
   TagCount tag_count = TagCount::kNone;
+  uint64_t ddl_row_count = 0;  // See sql::DdlResult::row_count.
 
   bool is_with_hold = false;
   bool is_held = false;  // WITH HOLD, and its transaction has committed.

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "common/scoped_value.h"
 #include "sql/parser/sql_scanner.h"
 #include "sql/types/text.h"
 
@@ -80,6 +81,19 @@ Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAcce
                         "statement needs the latest catalog, and cannot start early");
   }
   co_return co_await interrupter.RunInterruptibly(cache.LoadCatalog(image));
+}
+
+Task<Status> SessionState::RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) {
+  // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
+  if (GetCatalog().FindRole(owner) == nullptr) owner = GetAdministratorName();
+  const ScopedValue<const std::string*> role(definer_role, &owner);
+  const ScopedValue restriction(is_in_restricted_operation,
+                                is_in_restricted_operation || is_restricted);
+  const SessionVariables::State outer_state = variables.GetState();
+  // The temporary is destroyed before `role`, so that nested roles end first.
+  const Status status = co_await std::exchange(task, {});
+  if (is_restricted) variables.RestoreState(outer_state);
+  co_return status;
 }
 
 const sql::AccessContext& SessionState::GetAccessContext() {

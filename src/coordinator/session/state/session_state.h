@@ -58,6 +58,7 @@ class SessionState final : public sql::FunctionHost,
   Task<Result<sql::Value>> CallRoutine(const sql::FunctionCall& call) override {
     return run_routine_(*this, call);
   }
+  Task<Status> RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) override;
   // Returns a source whose system catalogs ignore the transaction's later DDL.
   std::shared_ptr<sql::VirtualTableSource> PinSystemCatalogs();
   // As FindNewerCatalog(), for a check of the privileges that `accesses` need. It first asks the
@@ -145,6 +146,7 @@ class SessionState final : public sql::FunctionHost,
   const sql::Value* ddl_commands = nullptr;  // Within an event trigger; see MakeEventTriggerCall().
   RoutineFrame* routine_frame = nullptr;     // Of the innermost running call.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
+  bool is_in_restricted_operation = false;    // See RunAsOwner().
   // In a whole transaction, the statement whose last request lets the next one start early.
   std::weak_ptr<PortalRows> sending_statement;
 

@@ -335,10 +335,6 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     block_.RecordDdl();
     CO_RETURN_IF_ERROR(co_await PrepareDatabaseChange(session_, statement, position_));
-    // A refresh calls the functions of the view's owner, which must not get the caller's role.
-    const std::optional<std::string> owner = FindRefreshOwner(statement);
-    std::optional<ScopedValue<const std::string*>> role;
-    if (owner) role.emplace(session_.definer_role, &*owner);
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
     const sql::EvaluationContext evaluation = session_.GetEvaluationContext(portal_.parameters);
@@ -359,7 +355,8 @@ class UtilityRunner {
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
-        std::holds_alternative<ast::CreateMaterializedView>(statement.node) || owner)
+        std::holds_alternative<ast::CreateMaterializedView>(statement.node) ||
+        std::holds_alternative<ast::RefreshMaterializedView>(statement.node))
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
@@ -368,6 +365,7 @@ class UtilityRunner {
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
     portal_.command_tag = std::move(result.command_tag);
+    portal_.ddl_row_count = result.row_count;
     co_return Status();
   }
 
@@ -419,6 +417,12 @@ class UtilityRunner {
   Task<Status> Run(const ast::ChannelCommand& statement) {
     constexpr std::array<const char*, 3> kTags = {"LISTEN", "UNLISTEN", "NOTIFY"};
     portal_.command_tag = kTags[static_cast<size_t>(statement.kind)];
+    if (session_.is_in_restricted_operation &&
+        statement.kind != ast::ChannelCommand::Kind::kNotify) {
+      co_return MakeError(sql_state::kInsufficientPrivilege,
+                          "cannot execute {} within security-restricted operation",
+                          portal_.command_tag);
+    }
     co_return block_.GetChannelCommands().Add(statement);
   }
 
@@ -433,18 +437,6 @@ class UtilityRunner {
   // After the completion of a rollback, another session must find its locks free.
   Task<> WaitForLockReleases() {
     return session_.block.WaitForLockReleases(session_.GetLockClientId(), kLockReleaseTimeout);
-  }
-
-  std::optional<std::string> FindRefreshOwner(const ast::Ddl& statement) {
-    const auto* refresh = std::get_if<ast::RefreshMaterializedView>(&statement.node);
-    if (refresh == nullptr) return std::nullopt;
-    const sql::Catalog& catalog = session_.GetCatalog();
-    const auto relation = sql::ResolveRelation(catalog, session_.GetAccessContext(), refresh->name);
-    if (!relation.IsOk()) return std::nullopt;
-    const std::string& owner = relation->GetOwnedObject().owner;
-    if (!sql::HasRole(catalog, session_.GetAccessContext(), owner)) return std::nullopt;
-    return catalog.FindRole(owner) != nullptr ? owner
-                                              : std::string(session_.GetAdministratorName());
   }
 
   Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }
