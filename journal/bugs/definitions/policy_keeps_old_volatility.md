@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `design` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: that of `default_keeps_old_volatility.md`, which covers every stored expression of a table.
 
 Test: `tests/regressions/definitions/policy_keeps_old_volatility.py`.

@@ -1,6 +1,5 @@
 """After a policy's function has been made VOLATILE, a query still calls it once instead of for each row.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: docs/functions.md lists VOLATILE and ALTER FUNCTION as supported
