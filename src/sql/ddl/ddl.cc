@@ -23,21 +23,27 @@ Task<Status> CheckTableIsEmpty(ObjectId table_id, const DdlContext& context) {
   co_return result.GetStatus();
 }
 
-// Each job of pg_restore truncates a new table without indexes, and loads it in that transaction.
-// With a catalog change, those transactions would abort each other. `trial` has its table's lock.
+// Each job of pg_restore truncates a new table without indexes of its own, and loads it in that
+// transaction. With a catalog change, those transactions would abort each other. `trial` has the
+// lock of its table, and of a partition's parent.
 Task<Result<bool>> IsRedundantTruncate(const ast::Ddl& statement, const DdlContext& context,
                                        const DdlEditor& trial) {
   const auto* truncate = std::get_if<ast::Truncate>(&statement.node);
   if (truncate == nullptr || truncate->is_restart_identity || context.is_only_statement ||
-      context.catalog->HasUncommittedChange() || trial.GetAffectedTableIds().size() != 1) {
+      context.catalog->HasUncommittedChange() || truncate->tables.size() != 1) {
     co_return false;
   }
-  const ObjectId table_id = *trial.GetAffectedTableIds().begin();
+  CO_ASSIGN_OR_RETURN(const Relation relation,
+                      ResolveRelation(*context.catalog, context.access, truncate->tables[0]));
+  const ObjectId table_id = relation.GetId();
   TableAccessSet reads;
   reads.Add({table_id, TableAccess::kRead});
   const auto table = context.catalog->GetTable(table_id);
-  if (!table->indexes.empty() || !table->foreign_keys.empty() || !table->triggers.empty() ||
-      table->published_actions != 0 || !context.transaction.CanAccessTables(reads)) {
+  const auto is_other_table = [&](ObjectId id) { return id != table_id && id != table->parent_id; };
+  if (std::ranges::any_of(trial.GetAffectedTableIds(), is_other_table) ||
+      std::ranges::count(table->indexes, 0, &IndexDefinition::parent_id) > 0 ||
+      !table->foreign_keys.empty() || !table->triggers.empty() || table->published_actions != 0 ||
+      !context.transaction.CanAccessTables(reads)) {
     co_return false;
   }
   const Status check = co_await context.run_with_timeout(

@@ -53,6 +53,13 @@ void AddNamedObjects(RowWriter& writer, ObjectAddress dependent, const Expressio
     AddDependency(writer, dependent, {kRoutineTableId, id});
 }
 
+// pg_restore --jobs runs `dependent` after it has loaded the tables on which that depends, and a
+// partitioned table has no rows of its own.
+void AddPartitions(RowWriter& writer, ObjectAddress dependent, ObjectId table_id) {
+  for (const TableDefinition& partition : writer.GetCatalog().GetTable(table_id)->partitions)
+    AddDependency(writer, dependent, {kClassTableId, partition.id});
+}
+
 void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
   const ObjectAddress address{kClassTableId, table.id};
   for (const IndexDefinition& index : table.indexes) {
@@ -76,6 +83,33 @@ void AddTableMembers(RowWriter& writer, const TableDefinition& table) {
     AddDependency(writer, {kConstraintTableId, key.id}, address, kAutomatic);
     for (const ObjectId id : {key.referenced_table_id, key.referenced_index_id})
       AddDependency(writer, {kConstraintTableId, key.id}, {kClassTableId, id});
+    if (!table.OwnsKey(key)) continue;
+    for (const ObjectId id : std::set{table.id, key.referenced_table_id})
+      AddPartitions(writer, {kConstraintTableId, key.id}, id);
+  }
+  for (const TriggerDefinition& trigger : table.triggers) {
+    const ObjectAddress dependent{kTriggerTableId, trigger.id};
+    AddDependency(writer, dependent, address, kAutomatic);
+    AddDependency(writer, dependent, {kRoutineTableId, trigger.routine_id});
+    AddNamedObjects(writer, dependent, trigger.condition);
+    AddPartitions(writer, dependent, table.id);
+  }
+  for (const PolicyDefinition& policy : table.policies) {
+    AddDependency(writer, {kPolicyTableId, policy.id}, address, kAutomatic);
+    for (const ExpressionPtr& expression : {policy.condition, policy.check})
+      AddNamedObjects(writer, {kPolicyTableId, policy.id}, expression);
+  }
+}
+
+void AddPublicationMembers(RowWriter& writer) {
+  for (const ObjectId class_id : {kPublishedRelationTableId, kPublishedNamespaceTableId}) {
+    for (const PublicationMember& member :
+         ListPublicationMembers(writer.GetCatalog(), class_id == kPublishedNamespaceTableId)) {
+      AddDependency(writer, {class_id, member.id}, {kPublicationTableId, member.publication_id},
+                    kAutomatic);
+      AddDependency(writer, {class_id, member.id},
+                    GetAddress(writer.GetCatalog(), member.object_id), kAutomatic);
+    }
   }
 }
 
@@ -131,7 +165,10 @@ void WriteDependencies(RowWriter& writer) {
     AddDependency(writer, {kRoutineTableId, routine->id}, {kNamespaceTableId, routine->schema_id});
     for (const ObjectId id : routine->dependency_ids)
       AddDependency(writer, {kRoutineTableId, routine->id}, GetAddress(catalog, id));
+    for (const EventTrigger& trigger : routine->event_triggers)
+      AddDependency(writer, {kEventTriggerTableId, trigger.id}, {kRoutineTableId, routine->id});
   }
+  AddPublicationMembers(writer);
 }
 
 // The rule of a view has the view's OID.

@@ -10,20 +10,6 @@ const Catalog& GetCatalog(const FunctionCall& call) {
   return call.GetHost<SystemCatalogHost>().GetCatalog();
 }
 
-// A membership has no ID, so its OID is a row number.
-template <typename Member>
-void WriteMembers(RowWriter& writer, std::string_view publication_column,
-                  std::string_view member_column) {
-  ObjectId row_id = kFirstUserObjectId;
-  for (const PublicationDefinition* publication : writer.GetCatalog().ListPublications()) {
-    for (const ObjectId id : publication->member_ids) {
-      if (writer.GetCatalog().Find<Member>(id) != nullptr)
-        writer.AddRow(
-            {{"oid", row_id++}, {publication_column, publication->id}, {member_column, id}});
-    }
-  }
-}
-
 Result<std::unique_ptr<RowGenerator>> ListPublishedTables(std::string_view name,
                                                           const FunctionCall& call) {
   const Catalog& catalog = GetCatalog(call);
@@ -67,12 +53,30 @@ void WritePublications(RowWriter& writer) {
   }
 }
 
+// A membership has no ID, so its OID is a row number.
+std::vector<PublicationMember> ListPublicationMembers(const Catalog& catalog, bool lists_schemas) {
+  std::vector<PublicationMember> members;
+  ObjectId row_id = kFirstUserObjectId;
+  for (const PublicationDefinition* publication : catalog.ListPublications()) {
+    for (const ObjectId id : publication->member_ids) {
+      if (lists_schemas ? catalog.Find<SchemaDefinition>(id) != nullptr
+                        : catalog.Find<TableDefinition>(id) != nullptr)
+        members.push_back({row_id++, publication->id, id});
+    }
+  }
+  return members;
+}
+
 void WritePublicationSchemas(RowWriter& writer) {
-  WriteMembers<SchemaDefinition>(writer, "pnpubid", "pnnspid");
+  for (const auto& member : ListPublicationMembers(writer.GetCatalog(), /*lists_schemas=*/true))
+    writer.AddRow(
+        {{"oid", member.id}, {"pnpubid", member.publication_id}, {"pnnspid", member.object_id}});
 }
 
 void WritePublicationTables(RowWriter& writer) {
-  WriteMembers<TableDefinition>(writer, "prpubid", "prrelid");
+  for (const auto& member : ListPublicationMembers(writer.GetCatalog(), /*lists_schemas=*/false))
+    writer.AddRow(
+        {{"oid", member.id}, {"prpubid", member.publication_id}, {"prrelid", member.object_id}});
 }
 
 void AddPublicationReaders(FunctionSet& set) {

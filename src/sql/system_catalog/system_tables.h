@@ -19,7 +19,11 @@ inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kTriggerTableId = 2620;
+inline constexpr ObjectId kPolicyTableId = 3256;
+inline constexpr ObjectId kEventTriggerTableId = 3466;
 inline constexpr ObjectId kPublicationTableId = 6104;
+inline constexpr ObjectId kPublishedRelationTableId = 6106;
+inline constexpr ObjectId kPublishedNamespaceTableId = 6237;
 inline constexpr ObjectId kHeapMethodId = 2;
 inline const std::map<std::string, ObjectId> kIndexMethodIds = {
     {"btree", 403}, {"hash", 405}, {"gin", 2742}, {"brin", 3580}};
@@ -128,6 +132,14 @@ void WriteRoleMembers(RowWriter& writer);
 void WriteRoleSettings(RowWriter& writer);
 void WriteRoles(RowWriter& writer);
 void WriteTablespaces(RowWriter& writer);
+
+// In publication_catalog.cc. A row of pg_publication_rel, or of pg_publication_namespace.
+struct PublicationMember {
+  ObjectId id;
+  ObjectId publication_id;
+  ObjectId object_id;
+};
+std::vector<PublicationMember> ListPublicationMembers(const Catalog& catalog, bool lists_schemas);
 
 // In routine_catalog.cc.
 void WriteLanguages(RowWriter& writer);
