@@ -207,13 +207,21 @@ Task<> SessionServer::ConvertTextViews() {
 
 Task<> SessionServer::RebuildStaleIndexes() {
   constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
+  TransactionService& service = host_.GetTransactionService();
   for (Duration delay = std::chrono::milliseconds(100);;) {
-    const auto catalog = co_await PollCatalog();
-    const std::vector<ObjectId> index_ids = catalog->ListIndexesToRebuild();
-    if (index_ids.empty()) continue;
-    for (const ObjectId id : index_ids) {
+    const auto shared_catalog = co_await PollCatalog();
+    std::vector<std::pair<std::shared_ptr<const sql::Catalog>, ObjectId>> indexes;
+    for (const sql::DatabaseDefinition* database : sql::ListDatabases(*shared_catalog)) {
+      const auto cache = host_.ShareCatalogCache(database->id);
+      const auto catalog = co_await cache->LoadCatalog(service.GetCachedCatalog());
+      if (!catalog.IsOk()) continue;  // The next round tries again.
+      for (const ObjectId id : (*catalog)->ListIndexesToRebuild())
+        indexes.emplace_back(*catalog, id);
+    }
+    if (indexes.empty()) continue;
+    for (const auto& [catalog, id] : indexes) {
       const std::string& name = catalog->FindRelation(id).GetName();
-      const Status status = co_await sql::RebuildIndex(host_.GetTransactionService(), catalog, id);
+      const Status status = co_await sql::RebuildIndex(service, catalog, id);
       if (status.IsOk()) {
         LogInfo("rebuilt a stale index: name={:?}", name);
       } else {
