@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (promise, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: the dump creates the functions of a materialized view's indexes first. Those indexes now also get violation queries, which cost a scan each.
 
 Test: `tests/regressions/backup/backup_omits_index_of_materialized_view.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: a call of an overloaded routine is printed with casts to its parameters' types, and a built-in function with its schema if a routine has its name. Overload resolution ignored domains, so that even a cast selected the older of `fee(cents)` and `fee(bigint)`; it now prefers the argument's domain, and then the base type. No cost.
 
 Test: `tests/regressions/backup/restore_binds_later_overload.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: in overload resolution, an extension's functions count as members of its schema. If that is not searched, they are used only if no routine matches. No cost.
 
 Test: `tests/regressions/definitions/extension_function_hides_user_function.py`.

@@ -2,6 +2,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard::sql {
@@ -83,12 +84,32 @@ std::optional<Type> FindCastFunctionType(const ast::FunctionCall& node) {
   return type.IsOk() ? std::optional(*type) : std::nullopt;
 }
 
+bool IsSavedCall(const ast::FunctionCall& node) {
+  return node.name.name == kSavedCallFunctionName && node.arguments.size() == 2 &&
+         node.arguments[0]->GetIf<ast::FunctionCall>() != nullptr &&
+         node.arguments[1]->GetIf<ast::Literal>() != nullptr;
+}
+
 }  // namespace
 
 using ExpressionResult = Result<ExpressionPtr>;
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& node) {
   const BindingStart start{references_.size(), columns_.size()};
+  if (inlines_routines_ && access_->is_restoring && IsSavedCall(node) &&
+      IsSuperuser(catalog_, *access_)) {
+    const auto& inner = *node.arguments[0]->GetIf<ast::FunctionCall>();
+    ASSIGN_OR_RETURN(Expressions inputs, BindArguments(scope, inner));
+    ASSIGN_OR_RETURN(RoutineCall call, ResolveRoutineCall(inner, std::move(inputs)));
+    if (call.routine == nullptr)
+      return MakeError(sql_state::kUndefinedFunction, "function {} does not exist",
+                       inner.name.ToString());
+    RoutineDefinition saved = *call.routine;
+    saved.language = "sql";
+    saved.body = "SELECT " + node.arguments[1]->GetIf<ast::Literal>()->text;
+    call.routine = &saved;
+    return InlineRoutineCall(call);
+  }
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
   ASSIGN_OR_RETURN(RoutineCall routine_call, ResolveRoutineCall(node, arguments));
   if (routine_call.routine != nullptr) return BindRoutineCall(scope, std::move(routine_call));
@@ -147,7 +168,8 @@ Result<StatementBinder::Expressions> StatementBinder::BindArguments(Scope& scope
 
 Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
                                                   Expressions arguments) {
-  const std::string& schema = node.name.schema;
+  // The schema in a resolved call can have been renamed or dropped.
+  const std::string schema = node.function_id == 0 ? node.name.schema : "";
   if (!schema.empty() && catalog_.FindSchema(schema) == nullptr) {
     return MakeError(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", schema);
   }
@@ -166,7 +188,9 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
                      "hypothetical-set aggregate {} is not supported", node.name.name);
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
-  ASSIGN_OR_RETURN(std::string name, ResolveExtensionFunction(catalog_, node.name));
+  ASSIGN_OR_RETURN(std::string name, node.function_id != 0
+                                         ? GetBuiltInName(node.name.name)
+                                         : ResolveExtensionFunction(catalog_, node.name));
   if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
   ASSIGN_OR_RETURN(ResolvedCall call,
                    resolver_.ResolveFunction(name, std::move(arguments), node.function_id));

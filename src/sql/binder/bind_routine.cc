@@ -4,6 +4,7 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -19,11 +20,15 @@ struct Overload {
   FunctionDefinition function;            // Has the types of the written arguments.
   std::vector<size_t> parameter_indexes;  // For each written argument.
   bool is_expanded = false;  // Some arguments are the elements of a VARIADIC parameter.
+  // Higher for each parameter that has its argument's domain, and lower for any other domain.
+  int domain_score = 0;
 };
 
 // Returns nothing if the arguments of `node` do not fit the parameters by their number and names.
 std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDefinition& routine,
-                                        const ast::FunctionCall& node, size_t argument_count) {
+                                        const ast::FunctionCall& node,
+                                        std::span<const ObjectId> argument_domain_ids) {
+  const size_t argument_count = argument_domain_ids.size();
   const std::vector<RoutineParameter>& parameters = routine.parameters;
   std::list<size_t> open_indexes;
   for (size_t index = 0; index < parameters.size(); ++index) {
@@ -38,7 +43,10 @@ std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDef
               parameters[candidate].mode != ast::ParameterMode::kVariadic);
     });
     if (match == open_indexes.end()) return std::nullopt;
-    const Type type = GetDataType(catalog, parameters[*match].type_id).type.WithoutModifier();
+    const DataType declared = GetDataType(catalog, parameters[*match].type_id);
+    const Type type = declared.type.WithoutModifier();
+    if (declared.domain_id != 0)
+      overload.domain_score += declared.domain_id == argument_domain_ids[index] ? 1 : -1;
     overload.is_expanded = parameters[*match].mode == ast::ParameterMode::kVariadic;
     overload.function.argument_types.push_back(overload.is_expanded ? type.GetElementType() : type);
     overload.parameter_indexes.push_back(*match);
@@ -51,17 +59,44 @@ std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDef
   return std::nullopt;
 }
 
-// `overloads` are in the order of the search path, which starts with the built-in functions.
+// Returns the number of `overloads` whose schemas are searched before the built-in functions of
+// that name, or nothing if those are not searched. An extension's functions count as in its schema.
+std::optional<size_t> FindBuiltInIndex(const Catalog& catalog, const AccessContext& access,
+                                       const ast::FunctionCall& node,
+                                       const std::vector<Overload>& overloads) {
+  if (node.routine_id != 0 || !node.argument_names.empty()) return std::nullopt;
+  const Extension* extension = FindFunctionExtension(node.name.name);
+  if (extension == nullptr)
+    return node.name.schema.empty() ? std::optional<size_t>(0) : std::nullopt;
+  const auto schemas = node.name.schema.empty() ? GetSearchSchemas(catalog, access)
+                                                : std::vector{catalog.FindSchema(node.name.schema)};
+  const auto location = std::ranges::find(schemas, FindExtensionSchema(catalog, extension->name));
+  if (location == schemas.end()) return std::nullopt;
+  // In the extension's own schema, PostgreSQL would refuse a routine with the same signature.
+  return std::ranges::count_if(overloads, [&](const Overload& overload) {
+    return std::ranges::count(schemas.begin(), std::next(location), overload.routine->schema_id,
+                              &SchemaDefinition::id) > 0;
+  });
+}
+
+// `overloads` are in the order of the search path. `built_in_index` is from FindBuiltInIndex().
 std::vector<const FunctionDefinition*> ListCandidates(const ast::FunctionCall& node,
-                                                      const std::vector<Overload>& overloads) {
+                                                      const std::vector<Overload>& overloads,
+                                                      std::optional<size_t> built_in_index) {
   std::vector<const FunctionDefinition*> candidates;
-  if (node.name.schema.empty() && node.routine_id == 0 && node.argument_names.empty())
-    candidates = FindOverloads(node.name.name);
+  if (built_in_index) candidates = FindOverloads(node.name.name);
+  for (const Overload& overload : std::span(overloads).first(built_in_index.value_or(0))) {
+    std::erase_if(candidates, [&](const FunctionDefinition* built_in) {
+      return built_in->argument_types == overload.function.argument_types;
+    });
+  }
   const size_t built_in_count = candidates.size();
   for (const Overload& overload : overloads) {
     const std::vector<Type>& types = overload.function.argument_types;
     const auto hides = [&](const Overload& other) {
       if (other.function.argument_types != types) return false;
+      if (other.domain_score != overload.domain_score)
+        return other.domain_score > overload.domain_score;
       return other.routine->schema_id == overload.routine->schema_id
                  ? overload.is_expanded && !other.is_expanded
                  : &other < &overload;
@@ -93,14 +128,20 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
     const ast::FunctionCall& node, Expressions arguments, bool is_procedure) {
   ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(node));
   if (routines.empty()) return RoutineCall();
+  std::vector<ObjectId> domain_ids(arguments.size());
+  for (size_t index = 0; index < arguments.size() && arguments.size() == node.arguments.size();
+       ++index)
+    domain_ids[index] = GetDomainId(node.arguments[index].get());
   std::vector<Overload> overloads;
   for (const RoutineDefinition* routine : routines) {
-    if (auto overload = MatchParameters(catalog_, *routine, node, arguments.size()))
+    if (auto overload = MatchParameters(catalog_, *routine, node, domain_ids))
       overloads.push_back(*std::move(overload));
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);
-  const auto selected =
-      SelectOverload(node.name.ToString(), ListCandidates(node, overloads), GetTypes(arguments));
+  const auto selected = SelectOverload(
+      node.name.ToString(),
+      ListCandidates(node, overloads, FindBuiltInIndex(catalog_, *access_, node, overloads)),
+      GetTypes(arguments));
   // The name can still be that of a type.
   if (selected.GetStatus().HasCode(sql_state::kUndefinedFunction) && node.argument_names.empty())
     return RoutineCall();

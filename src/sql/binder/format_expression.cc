@@ -4,7 +4,9 @@
 #include "common/computation.h"
 #include "sql/binder/query_formatter.h"
 #include "sql/binder/query_resolution.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routine_format.h"
+#include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
@@ -16,6 +18,19 @@ namespace {
 constexpr size_t kNodeCost = 256;  // For AddWork().
 
 const char* FormatNot(bool is_negated) { return is_negated ? "NOT " : ""; }
+
+// Returns the parameter for the argument at `index` of a resolved call.
+const RoutineParameter& GetParameter(const RoutineDefinition& routine,
+                                     const ast::FunctionCall& call, size_t index) {
+  const size_t positional_count = call.arguments.size() - call.argument_names.size();
+  size_t input_index = 0;
+  return *std::ranges::find_if(routine.parameters, [&](const RoutineParameter& parameter) {
+    if (!parameter.IsInput()) return false;
+    if (index >= positional_count)
+      return parameter.name == call.argument_names[index - positional_count];
+    return input_index++ == index || parameter.mode == ast::ParameterMode::kVariadic;
+  });
+}
 
 }  // namespace
 
@@ -168,17 +183,39 @@ std::string QueryFormatter::FormatNode(const ast::Collate& node) {
   return fmt::format("({} COLLATE {})", Format(node.operand), QuoteIdentifier(node.collation));
 }
 
+std::string QueryFormatter::FormatArgument(const ast::FunctionCall& node,
+                                           const RoutineDefinition* routine, size_t index) {
+  const ast::ExpressionPointer& argument = node.arguments[index];
+  // The resolution has added the casts between types that are not domains.
+  if (routine == nullptr || !NeedsArgumentCast(catalog_, *routine, /*has_parameter_type=*/true))
+    return Format(argument);
+  const RoutineParameter& parameter = GetParameter(*routine, node, index);
+  const ObjectId type_id =
+      parameter.mode == ast::ParameterMode::kVariadic
+          ? GetDataType(catalog_, parameter.type_id).type.GetElementType().GetOid()
+          : parameter.type_id;
+  const auto* cast = argument->GetIf<ast::Cast>();
+  const auto* constant = argument->GetIf<ast::Constant>();
+  if ((cast != nullptr && cast->type.oid == type_id) ||
+      (constant != nullptr && constant->type_oid == type_id))
+    return Format(argument);
+  return "(" + Format(argument) + ")::" + FormatType({.oid = type_id});
+}
+
 std::string QueryFormatter::FormatNode(const ast::FunctionCall& node) {
   const auto* routine = catalog_.Find<RoutineDefinition>(node.routine_id);
   std::string text =
-      routine != nullptr ? FormatRoutineName(catalog_, access_, *routine) : FormatName(node.name);
+      routine != nullptr
+          ? FormatRoutineName(catalog_, access_, *routine)
+          : FormatName(node.function_id != 0 ? QualifyBuiltInFunction(catalog_, node.name)
+                                             : node.name);
   text += (node.is_distinct ? "(DISTINCT " : node.is_star ? "(*" : "(");
   const size_t positional_count = node.arguments.size() - node.argument_names.size();
   for (size_t index = 0; index < node.arguments.size(); ++index) {
     if (index > 0) text += ", ";
     if (index >= positional_count)
       text += QuoteIdentifier(node.argument_names[index - positional_count]) + " => ";
-    text += Format(node.arguments[index]);
+    text += FormatArgument(node, routine, index);
   }
   if (!node.order_by.empty()) {
     text += node.is_within_group ? ") WITHIN GROUP (ORDER BY " : " ORDER BY ";

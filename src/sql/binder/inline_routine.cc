@@ -43,9 +43,18 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
     types.insert(types.end(), 2, type.type);
     if (routine.is_strict) null_tests.push_back(MakeIsNull(call.inputs[index]));
   }
-  const Result<ExpressionPtr> bound = BindSimpleQuery(
-      *query,
-      {.catalog = catalog_, .access = *access_, .parameter_types = types, .variables = &variables});
+  const auto bind_body = [&](const AccessContext& access) {
+    return BindSimpleQuery(
+        *query,
+        {.catalog = catalog_, .access = access, .parameter_types = types, .variables = &variables});
+  };
+  Result<ExpressionPtr> bound = bind_body(*access_);
+  if (!bound.IsOk() && access_->is_restoring && access_->search_path.empty()) {
+    // A body can name a type without its schema. Binding it runs no function.
+    AccessContext access = *access_;
+    access.search_path = {"public", catalog_.Find<SchemaDefinition>(routine.schema_id)->name};
+    bound = bind_body(access);
+  }
   if (!bound.IsOk() || *bound == nullptr ||
       (*bound)->Has(Expression::kCoordinatorOnly | Expression::kVolatile))
     return error;

@@ -96,6 +96,9 @@ class QueryFormatter {
   std::string FormatNode(const ast::Cast& node);
   std::string FormatNode(const ast::Collate& node);
   std::string FormatNode(const ast::FunctionCall& node);
+  // `routine` is null for a built-in function.
+  std::string FormatArgument(const ast::FunctionCall& node, const RoutineDefinition* routine,
+                             size_t index);
   static std::string FormatNode(const ast::ValueFunction& node);
   std::string FormatNode(const ast::Conditional& node);
   std::string FormatNode(const ast::Case& node);

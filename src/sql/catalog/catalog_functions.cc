@@ -299,7 +299,15 @@ Result<Value> GetCurrentSchema(const FunctionCall& call) {
 
 Result<Value> GetCurrentSchemas(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
-  const auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  auto schemas = GetSearchSchemas(host.GetCatalog(), host.GetAccessContext());
+  // pg_dump writes this result as the search path of its output. The types, functions and operators
+  // of extensions are built in, and printed without the schemas that they have in PostgreSQL.
+  if (host.GetAccessContext().is_dumping) {
+    std::ranges::copy_if(host.GetCatalog().List<SchemaDefinition>(), std::back_inserter(schemas),
+                         [](const SchemaDefinition* schema) {
+                           return schema->id != kSystemSchemaId && !schema->extension_ids.empty();
+                         });
+  }
   std::vector<Value> names;
   if (call[0].AsBool() && std::ranges::count(schemas, kSystemSchemaId, &OwnedObject::id) == 0) {
     names.push_back(Value::FromString("pg_catalog"));

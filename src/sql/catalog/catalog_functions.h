@@ -2,10 +2,9 @@
 
 #include "sql/catalog/access.h"
 #include "sql/catalog/sequence_state.h"
+#include "sql/functions/user_type_functions.h"
 
 namespace snapshard::sql {
-
-inline constexpr std::string_view kRecordFieldFunction = "record field";
 
 // What the functions below need from their session; see FunctionHost.
 class CatalogHost {

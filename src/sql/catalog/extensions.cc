@@ -20,6 +20,10 @@ constexpr Extension kExtensions[] = {
      "uuid_generate_v4 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v5 "
      "uuid_nil uuid_ns_dns uuid_ns_url uuid_ns_oid uuid_ns_x500"}};
 
+bool HasFunction(const Extension& extension, std::string_view name) {
+  return std::ranges::count(SplitText(extension.function_names, " "), name) > 0;
+}
+
 }  // namespace
 
 const Extension* FindExtension(std::string_view name) {
@@ -34,15 +38,36 @@ const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_
   return nullptr;
 }
 
+const Extension* FindFunctionExtension(std::string_view name) {
+  if (name == "gen_random_uuid") return nullptr;
+  const auto* extension = std::ranges::find_if(
+      kExtensions, [&](const Extension& candidate) { return HasFunction(candidate, name); });
+  return extension == std::end(kExtensions) ? nullptr : extension;
+}
+
+std::string GetBuiltInName(const std::string& name) {
+  return name == "uuid_generate_v4" ? "gen_random_uuid" : name;
+}
+
+ast::QualifiedName QualifyBuiltInFunction(const Catalog& catalog,
+                                          const ast::QualifiedName& written) {
+  const Extension* extension = FindFunctionExtension(written.name);
+  const auto* schema =
+      extension == nullptr ? nullptr : FindExtensionSchema(catalog, extension->name);
+  const std::string name = schema == nullptr ? GetBuiltInName(written.name) : written.name;
+  if (written.schema.empty() && catalog.ListRoutines(name).empty()) return {.name = name};
+  if (schema != nullptr) return {schema->name, name};
+  return {written.schema == "information_schema" ? written.schema : "pg_catalog", name};
+}
+
 Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
                                              const ast::QualifiedName& name) {
   if (name.schema.empty() && !FindOverloads(name.name).empty()) return std::string();
   for (const Extension& extension : kExtensions) {
-    if (std::ranges::count(SplitText(extension.function_names, " "), name.name) == 0) continue;
+    if (!HasFunction(extension, name.name)) continue;
     const SchemaDefinition* schema = FindExtensionSchema(catalog, extension.name);
     if (schema == nullptr || (!name.schema.empty() && name.schema != schema->name)) break;
-    if (name.name == "uuid_generate_v4") return std::string("gen_random_uuid");
-    if (!FindOverloads(name.name).empty()) return name.name;
+    if (!FindOverloads(GetBuiltInName(name.name)).empty()) return GetBuiltInName(name.name);
     return MakeError(sql_state::kFeatureNotSupported,
                      R"(function {} of extension "{}" is not supported)", name.name,
                      extension.name);

@@ -18,6 +18,15 @@ const Extension* FindExtension(std::string_view name);
 // empty string. Fails with 0A000 if that function is not implemented.
 Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
                                              const ast::QualifiedName& name);
+// Returns the extension that has the function `name` in PostgreSQL, or null if none or pg_catalog
+// has it.
+const Extension* FindFunctionExtension(std::string_view name);
+// The name under which such a function is built in.
+std::string GetBuiltInName(const std::string& name);
+// Returns a name for a resolved call of the built-in function `written`. It has the current schema
+// of an extension, and denotes no routine of the catalog.
+ast::QualifiedName QualifyBuiltInFunction(const Catalog& catalog,
+                                          const ast::QualifiedName& written);
 // Returns null unless the extension has been created.
 const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
 

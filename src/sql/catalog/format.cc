@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/user_type_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/types/text.h"
 
 namespace snapshard::sql {
 namespace {
@@ -29,12 +32,71 @@ std::string FormatObjectName(const Catalog& catalog, const AccessContext& access
   return id == 0 ? "-" : std::to_string(id);
 }
 
+// Returns `value` with a cast to `type` that is only printed, unless its text already has one.
+ExpressionPtr AddPrintedCast(const ExpressionPtr& value, Type type) {
+  const bool shows_type =
+      value->kind == ExpressionKind::kCast || value->kind == ExpressionKind::kConstant;
+  if (type.id == TypeId::kRecord || (shows_type && value->type.WithoutModifier() == type))
+    return value;
+  return MakeExpression({.kind = ExpressionKind::kCast, .type = type, .arguments = {value}});
+}
+
+ExpressionPtr AddArgumentCast(const Catalog& catalog, const RoutineDefinition& routine,
+                              ObjectId type_id, const ExpressionPtr& value) {
+  const DataType declared = GetDataType(catalog, type_id);
+  const Type type = declared.type.WithoutModifier();
+  if (!NeedsArgumentCast(catalog, routine, value->type.WithoutModifier() == type)) return value;
+  if (declared.domain_id == 0) return AddPrintedCast(value, type);
+  if (value->kind == ExpressionKind::kCall &&
+      value->function.definition->name == kDomainCastFunctionName &&
+      value->arguments[1]->value.AsInteger() == declared.domain_id)
+    return value;
+  UserTypeDefinition domain{{.id = declared.domain_id}};  // Without its constraints.
+  domain.is_domain = true;
+  const auto cast = CastToDomain(domain, value, /*keeps_identity=*/true);
+  return cast.IsOk() ? *cast : value;
+}
+
+// Returns null unless a routine has the name of the built-in function in `call`.
+ExpressionPtr QualifyBuiltInCall(const Catalog& catalog, const AccessContext& access,
+                                 const Expression& call) {
+  const std::string& name = call.function.definition->name;
+  if (catalog.ListRoutines(name).empty() || !IsLetter(name[0]) ||
+      name.find(' ') != std::string::npos || name == "greatest" || name == "least")
+    return nullptr;
+  const ast::QualifiedName qualified = QualifyBuiltInFunction(catalog, {.name = name});
+  std::vector<ExpressionPtr> arguments = call.arguments;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = UpdateObjectNames(catalog, access, arguments[index]);
+    const Type type = call.function.argument_types[index].WithoutModifier();
+    if (arguments[index]->type.WithoutModifier() != type)
+      arguments[index] = AddPrintedCast(arguments[index], type);
+  }
+  // The call of a routine is printed with any name.
+  const ExpressionPtr result = MakeRoutineCall({}, {call.type}, std::move(arguments));
+  arguments = result->arguments;
+  arguments[0] = MakeConstant(
+      Value::FromNamedOid(0, QuoteIdentifier(qualified.schema) + "." + QuoteIdentifier(name)),
+      TypeId::kRegproc);
+  return ReplaceArguments(result, std::move(arguments));
+}
+
 ExpressionPtr UpdateRoutineName(const Catalog& catalog, const AccessContext& access,
                                 const ExpressionPtr& call) {
   std::vector<ExpressionPtr> arguments = call->arguments;
-  for (ExpressionPtr& argument : arguments) argument = UpdateObjectNames(catalog, access, argument);
   const RoutineDefinition& routine =
       *catalog.Find<RoutineDefinition>(arguments[0]->value.AsInteger());
+  size_t index = 2;
+  for (const ObjectId type_id : routine.ListInputTypeIds()) {
+    ExpressionPtr& input = arguments[index++];
+    input = UpdateObjectNames(catalog, access, AddArgumentCast(catalog, routine, type_id, input));
+  }
+  // The fields of the result can have been renamed.
+  if (const Value& row = arguments[1]->value; IsRoutineCall(*call) && !row.IsNull()) {
+    const DataType result = GetResultType(catalog, routine);
+    if (result.fields.size() == row.AsRecord().fields.size())
+      arguments[1] = MakeConstant(result.MakeNullRow(), TypeId::kRecord);
+  }
   arguments[0] =
       MakeConstant(Value::FromNamedOid(routine.id, FormatRoutineName(catalog, access, routine)),
                    arguments[0]->type);
@@ -114,6 +176,7 @@ ExpressionPtr UpdateObjectNames(const Catalog& catalog, const AccessContext& acc
   return RewriteExpression(expression, [&](const ExpressionPtr& node) {
     if (IsRoutineCall(*node) || IsInlinedCall(*node))
       return UpdateRoutineName(catalog, access, node);
+    if (node->kind == ExpressionKind::kCall) return QualifyBuiltInCall(catalog, access, *node);
     if (!IsObjectConstant(*node)) return ExpressionPtr();
     const auto id = static_cast<ObjectId>(node->value.AsInteger());
     return MakeConstant(Value::FromNamedOid(id, FormatObjectName(catalog, access, node->type, id)),

@@ -7,6 +7,7 @@
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/user_types.h"
+#include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 
@@ -33,7 +34,10 @@ std::string FormatParameters(const Catalog& catalog, const AccessContext& access
     text += FormatTypeId(catalog, access, parameter.type_id).value_or("???");
     if (!includes_defaults || parameter.default_value == nullptr) continue;
     const ColumnDefinition column{.default_value = GetCurrentDefault(catalog, parameter)};
-    text += " DEFAULT " + FormatStoredExpression(catalog, access, {}, column.GetWrittenDefault());
+    std::string value = FormatStoredExpression(catalog, access, {}, column.GetWrittenDefault());
+    // Every row type is a record here, but PostgreSQL does not convert that to a row type.
+    if (value.starts_with("NULL::record")) value = "NULL";
+    text += " DEFAULT " + value;
   }
   return fmt::to_string(fmt::join(items, ", "));
 }
@@ -70,6 +74,23 @@ std::string FormatRoutineName(const Catalog& catalog, const AccessContext& acces
   if (IsRoutineVisible(catalog, access, routine)) return QuoteIdentifier(routine.name);
   return QuoteIdentifier(catalog.Find<SchemaDefinition>(routine.schema_id)->name) + "." +
          QuoteIdentifier(routine.name);
+}
+
+bool NeedsArgumentCast(const Catalog& catalog, const RoutineDefinition& routine,
+                       bool has_parameter_type) {
+  const auto overloads = catalog.ListRoutines(routine.name);
+  if (!has_parameter_type) return overloads.size() + FindOverloads(routine.name).size() > 1;
+  const auto is_domain = [&](ObjectId id) { return GetDataType(catalog, id).domain_id != 0; };
+  return overloads.size() > 1 &&
+         std::ranges::any_of(overloads, [&](const RoutineDefinition* other) {
+           return std::ranges::any_of(other->ListInputTypeIds(), is_domain);
+         });
+}
+
+ExpressionPtr ExpandInlinedCalls(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) {
+    return IsInlinedCall(*node) ? ExpandInlinedCalls(node->arguments[1]) : nullptr;
+  });
 }
 
 std::string FormatInputTypes(const Catalog& catalog, const AccessContext& access,

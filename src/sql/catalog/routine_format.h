@@ -21,4 +21,15 @@ RoutineFormatter FormatIdentityParameters;  // As pg_get_function_identity_argum
 RoutineFormatter FormatRoutineResult;       // As pg_get_function_result().
 RoutineFormatter FormatRoutineDefinition;   // As pg_get_functiondef().
 
+// Whether a printed call of `routine` must cast an argument to its parameter's type, lest it select
+// an overload. `has_parameter_type`: the argument has that type, apart from domains.
+bool NeedsArgumentCast(const Catalog& catalog, const RoutineDefinition& routine,
+                       bool has_parameter_type);
+
+// (call, 'body'): in a superuser's restore, an inlined call whose function counts as having that
+// body, an expression of $1, $2 and so on.
+inline constexpr std::string_view kSavedCallFunctionName = "snapshard_saved_call";
+// Replaces each inlined call by its body.
+ExpressionPtr ExpandInlinedCalls(const ExpressionPtr& expression);
+
 }  // namespace snapshard::sql

@@ -1,7 +1,10 @@
 #include "sql/ddl/restorable_definition.h"
 
 #include "sql/binder/stored_views.h"
+#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/routine_format.h"
+#include "sql/catalog/triggers.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/parser/parser.h"
 
@@ -22,6 +25,8 @@ Error RemovePosition(Error error) {
 std::string DescribeUnsupportedNode(const Expression& node, StoredExpressionKind kind) {
   // It has the field names of the time of binding, which SQL cannot express after ALTER TABLE.
   if (node.kind == ExpressionKind::kRow && !node.value.IsNull()) return "a whole-row reference";
+  if (node.kind == ExpressionKind::kCall && node.function.definition->name == kRecordFieldFunction)
+    return "a field of a computed record";
   // A restore assigns other OIDs, which changes the result for existing rows. A default affects
   // none. Released backups have regtype literals in every kind of expression.
   if (kind == StoredExpressionKind::kDefault || !IsObjectConstant(node) ||
@@ -59,7 +64,10 @@ Result<ast::StatementPointer> ParsePrintedStatement(std::string_view text) {
 }
 
 RestoreSimulator::RestoreSimulator(const std::string& administrator)
-    : access_{.role = administrator, .is_administrator = true, .is_restoring = true},
+    : access_{.search_path = {},
+              .role = administrator,
+              .is_administrator = true,
+              .is_restoring = true},
       catalog_(*Catalog::Decode({})) {}
 
 Status RestoreSimulator::ApplyStatement(std::string_view text) {
@@ -95,9 +103,28 @@ Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpres
   }
   const Status status = CheckPrintedText(expression, kind, table, context);
   if (status.IsOk()) return {};
+  // The next backup can save an inlined body again.
+  if (context.access.is_restoring &&
+      CheckPrintedText(ExpandInlinedCalls(expression), kind, table, context).IsOk())
+    return {};
   return MakeError(status.GetError().code,
                    "cannot store {} whose text, with explicit casts and negations, is invalid: {}",
                    GetClauseName(kind), status.GetError().message);
+}
+
+Status CheckTriggerIsRestorable(const TriggerDefinition& trigger, const TableDefinition& table,
+                                const BindContext& context) {
+  const auto statement =
+      ParsePrintedStatement(FormatTrigger(context.catalog, context.access, table, trigger));
+  Status status = statement.GetStatus();
+  if (status.IsOk()) {
+    const auto& creation = std::get<ast::CreateTrigger>((*statement)->GetIf<ast::Ddl>()->node);
+    status = BindTriggerCondition(*creation.condition, table, context).GetStatus();
+  }
+  if (status.IsOk()) return {};
+  return MakeError(status.GetError().code,
+                   "cannot store a trigger whose condition, with explicit casts, is invalid: {}",
+                   status.GetError().message);
 }
 
 Status CheckViewIsRestorable(const ViewDefinition& view, const BindContext& context) {

@@ -37,6 +37,10 @@ const ast::Expression& GetReparsedExpression(const ast::Statement& statement);
 Status CheckExpressionIsRestorable(const ExpressionPtr& expression, StoredExpressionKind kind,
                                    const TableDefinition& table, const BindContext& context);
 
+// Fails if CREATE TRIGGER would refuse the printed condition of `trigger`.
+Status CheckTriggerIsRestorable(const TriggerDefinition& trigger, const TableDefinition& table,
+                                const BindContext& context);
+
 // Fails if CREATE VIEW would refuse the printed query of `view`, as it does past kMaxNestingDepth.
 Status CheckViewIsRestorable(const ViewDefinition& view, const BindContext& context);
 

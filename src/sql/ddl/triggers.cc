@@ -4,6 +4,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/restorable_definition.h"
 #include "sql/routine/validation.h"
 
 namespace snapshard::sql {
@@ -110,6 +111,7 @@ Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
     ASSIGN_OR_RETURN(trigger.condition,
                      BindTriggerCondition(*statement.condition, table, GetBindContext()));
     RETURN_IF_ERROR(CheckCondition(trigger, table));
+    RETURN_IF_ERROR(CheckTriggerIsRestorable(trigger, table, GetBindContext()));
   }
   std::erase_if(table.triggers, [&](const TriggerDefinition& other) {
     return statement.has_or_replace && other.name == trigger.name && !other.is_constraint;

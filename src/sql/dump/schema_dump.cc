@@ -98,6 +98,7 @@ class SchemaDumper {
                     {.creation = before_, .expressions = expressions, .after_data = after_}));
       AddAttributes("TABLE", FormatName(*table), *table);
     }
+    violation_queries_.merge(DumpForeignKeys(catalog_, after_));
     for (const ViewDefinition* view : catalog_.List<ViewDefinition>()) AddView(*view);
     for (const TableDefinition* table : catalog_.List<TableDefinition>()) AddDependency(table->id);
     for (const RoutineDefinition* routine : catalog_.List<RoutineDefinition>())
@@ -225,9 +226,11 @@ class SchemaDumper {
     const std::string target = FormatName(view) + FormatColumnList(names);
     const std::string query = FormatViewQuery(catalog_, {.search_path = {}}, view);
     if (const auto table = catalog_.GetTable(view.id)) {
+      for (const ObjectId id : ListUsedTypeIds(*table)) AddDependency(id);
       const size_t creation_index = before_.size();  // Of CREATE TABLE, which the indexes follow.
-      DumpTable(catalog_, *table,
-                {.creation = before_, .expressions = after_, .after_data = after_});
+      ViolationQueries queries = DumpTable(
+          catalog_, *table, {.creation = before_, .expressions = after_, .after_data = after_});
+      if (table->is_populated) violation_queries_.merge(queries);
       before_[creation_index] =
           fmt::format("CREATE MATERIALIZED VIEW {}{} AS {} WITH NO DATA", target,
                       table->is_populated ? " WITH (restored)" : "", query);

@@ -4,6 +4,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
+#include "sql/dump/saved_calls.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/dump/violation_queries.h"
 #include "sql/functions/string_functions.h"
@@ -34,7 +35,7 @@ class TableDumper {
       if (check.parent_id == 0 || check.state == BuildState::kValid)
         AddConstraint(check, statements_.expressions);
     }
-    for (const ForeignKeyDefinition& key : table_.foreign_keys) AddForeignKey(key);
+    AddInheritedCheckComments();
     for (const TriggerDefinition& trigger : table_.triggers) AddTrigger(trigger);
     for (const PolicyDefinition& policy : table_.policies) AddPolicy(policy);
     statements_.creation.push_back(
@@ -51,6 +52,13 @@ class TableDumper {
       AddViolationQuery(statements_.creation.back(), *key);
     std::ranges::move(index_statements, std::back_inserter(statements_.creation));
     return std::move(violation_queries_);
+  }
+
+  void AddForeignKey(const ForeignKeyDefinition& key, ViolationQueries& queries) {
+    AddConstraint(key, statements_.after_data);
+    if (key.state != BuildState::kValid) return;
+    queries[FormatAddConstraint(key)] =
+        FormatViolationQuery(catalog_, table_, key, KeySelection::kPartition);
   }
 
  private:
@@ -128,12 +136,16 @@ class TableDumper {
     AddConstraintComment(constraint);
   }
 
-  void AddForeignKey(const ForeignKeyDefinition& key) {
-    if (!table_.OwnsKey(key)) return;
-    AddConstraint(key, statements_.after_data);
-    if (key.state != BuildState::kValid) return;
-    violation_queries_[FormatAddConstraint(key)] =
-        FormatViolationQuery(catalog_, table_, key, KeySelection::kPartition);
+  // A partition gets a check that is not valid from its parent's statement.
+  void AddInheritedCheckComments() {
+    for (const TableDefinition& partition : table_.partitions) {
+      for (const CheckDefinition& check : catalog_.Find<TableDefinition>(partition.id)->checks) {
+        if (check.parent_id == 0 || check.state == BuildState::kValid) continue;
+        AddComment("CONSTRAINT",
+                   QuoteIdentifier(check.name) + " ON " + FormatQualifiedName(catalog_, partition),
+                   GetConstraintComment(check), statements_.after_data);
+      }
+    }
   }
 
   void AddTrigger(const TriggerDefinition& trigger) {
@@ -167,8 +179,8 @@ class TableDumper {
         index.is_unique || index.is_deferrable || index.predicate ||
         std::ranges::count(index.keys, std::optional<ColumnPosition>(), &IndexKey::GetColumn) > 0;
     if (!can_reject_rows || index.is_clustered || index.state != BuildState::kValid) return;
-    violation_queries_[statement] =
-        FormatViolationQuery(catalog_, table_, index, KeySelection::kPartition);
+    violation_queries_[statement] = FormatViolationQuery(
+        catalog_, table_, *catalog_.FindRelation(index.id).index, KeySelection::kPartition);
   }
 
   std::string FormatDistribution() const {
@@ -192,7 +204,23 @@ class TableDumper {
 
 ViolationQueries DumpTable(const Catalog& catalog, const TableDefinition& table,
                            TableStatements statements) {
-  return TableDumper(catalog, table, statements).Run();
+  return TableDumper(catalog, SaveInlinedBodies(catalog, table), statements).Run();
+}
+
+ViolationQueries DumpForeignKeys(const Catalog& catalog, std::vector<std::string>& statements) {
+  std::map<ObjectId, const ForeignKeyDefinition*> keys;
+  for (const TableDefinition* table : catalog.List<TableDefinition>()) {
+    for (const ForeignKeyDefinition& key : table->foreign_keys) {
+      if (table->OwnsKey(key)) keys[key.id] = &key;
+    }
+  }
+  ViolationQueries queries;
+  for (const auto& [id, key] : keys) {
+    TableDumper(catalog, *catalog.Find<TableDefinition>(key->table_id),
+                {statements, statements, statements})
+        .AddForeignKey(*key, queries);
+  }
+  return queries;
 }
 
 std::string FormatSequenceOptions(const SequenceDefinition& sequence) {

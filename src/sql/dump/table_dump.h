@@ -18,10 +18,13 @@ struct TableStatements {
 
 using ViolationQueries = std::map<std::string, std::string>;  // By statement.
 
-// Dumps the table with its identity sequences, indexes and constraints, but not its own comment,
-// owner or grants.
+// Dumps the table with its identity sequences, indexes and constraints, but not its foreign keys,
+// or its own comment, owner or grants.
 ViolationQueries DumpTable(const Catalog& catalog, const TableDefinition& table,
                            TableStatements statements);
+
+// Dumps those of all tables in the order of their creation, in which their actions run.
+ViolationQueries DumpForeignKeys(const Catalog& catalog, std::vector<std::string>& statements);
 
 // Without the type and the owning column.
 std::string FormatSequenceOptions(const SequenceDefinition& sequence);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/parser/parser.h"
@@ -44,9 +45,10 @@ std::string FormatViolationQuery(const Catalog& catalog, const TableDefinition& 
 
 std::string FormatViolationQuery(const Catalog& catalog, const TableDefinition& table,
                                  const IndexDefinition& index, KeySelection selection) {
+  // The query runs as a superuser, so it must not call a role's function.
   const auto format_expression = [&](const ExpressionPtr& expression) {
     return FormatStoredExpression(catalog, {.search_path = {}}, table,
-                                  RemoveDomainCasts(expression));
+                                  RemoveDomainCasts(ExpandInlinedCalls(expression)));
   };
   std::vector<std::string> keys;
   std::vector<std::string> aliases;

@@ -44,6 +44,13 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
   if (IsRoutineCall(call) || IsInlinedCall(call))
     return FormatList(call.arguments[0]->value.AsString(),
                       {arguments.begin() + 2, arguments.end()});
+  if (const Expression* row = call.arguments.empty() ? nullptr : call.arguments[0].get();
+      name == kRecordFieldFunction && IsRoutineCall(*row) && !row->arguments[1]->value.IsNull()) {
+    const auto& names = row->arguments[1]->value.AsRecord().names;
+    if (const auto index = static_cast<size_t>(call.arguments[1]->value.AsInteger());
+        index < names.size())
+      return fmt::format("({}).{}", arguments[0], QuoteIdentifier(names[index]));
+  }
   // PostgreSQL has these only as keywords.
   if (name == "greatest") return FormatList("GREATEST", arguments);
   if (name == "least") return FormatList("LEAST", arguments);

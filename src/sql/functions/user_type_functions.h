@@ -16,5 +16,7 @@ inline constexpr std::string_view kUpdateLabelsFunctionName = "update labels";
 inline constexpr std::string_view kEnforcePolicyFunctionName = "(enforce policy)";
 // Its arguments are the ID of a function, its body, and its inputs. It returns the second.
 inline constexpr std::string_view kInlinedRoutineFunctionName = "(inlined routine)";
+// (record, index): returns that field.
+inline constexpr std::string_view kRecordFieldFunction = "record field";
 
 }  // namespace snapshard::sql

@@ -1,6 +1,5 @@
 """A restore that exits with 0 binds a row policy and a trigger's WHEN to a later overload, so both change their meaning.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: src/sql/ddl/README.md, "A stored expression can be restored from its printed text"

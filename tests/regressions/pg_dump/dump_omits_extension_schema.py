@@ -1,6 +1,5 @@
 """Loaded into PostgreSQL, a pg_dump lacks each table with a citext column, or with a function of pgcrypto or uuid-ossp, and all its rows.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: C3, "The target can be PostgreSQL or Snapshard" (docs/clients.md)
@@ -33,9 +32,12 @@ def reproduce(is_control):
             operator_support.run_statements(source.urls[0], [
                 f"CREATE TABLE {name} (id int PRIMARY KEY, {plain_columns if is_control else extension_columns})",
                 f"INSERT INTO {name} (id) VALUES (1)"])
+        if not is_control:
+            operator_support.run_statements(source.urls[0], [
+                "UPDATE users SET email = 'Ann'", "CREATE VIEW matches AS SELECT id FROM users WHERE email IN ('ANN', 'BOB') AND email = 'aNN'"])
         errors = operations_support.load_dump(source.urls[0], target_url, "--no-owner")
         violations = [error for error in errors if "relation" not in error]
-        for name, _, _ in TABLES:
+        for name in [table[0] for table in TABLES] + ([] if is_control else ["matches"]):
             actual = operator_support.fetch_outcome(target_url, f"SELECT id FROM {name}")
             if actual != [(1,)]:
                 violations.append(f"in PostgreSQL, table {name} returns {actual}; expected [(1,)]")
