@@ -124,6 +124,13 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
   request.map_version = attempt_.map_version;
   // After DDL, the writers of a row that it has read may use other keys.
   request.is_provisional |= attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead);
+  // A scan whose partitions are all pruned reads no key, but DDL can add a partition to its range.
+  const auto is_scanned = [](const TableAccess& access) {
+    return (access.kinds & TableAccess::kPlainRead) != 0;
+  };
+  request.is_provisional |=
+      context_.is_serializable && !attempt_.participants.empty() &&
+      std::ranges::any_of(locks_.GetTableAccesses().GetAccesses(), is_scanned);
   for (Participant& participant : attempt_.participants) {
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)
