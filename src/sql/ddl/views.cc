@@ -116,8 +116,12 @@ ViewResolution PlanViewResolution(const Catalog& catalog) {
     if (!bound.IsOk()) {
       resolution.errors.emplace(id, bound.GetStatus().GetError());
     } else if (bound->query.tree != view.query.tree) {
-      resolution.change.definitions[id] = Encode(CatalogObject(
-          ViewDefinition{OwnedObject(view), std::move(bound->columns), std::move(bound->query)}));
+      ViewDefinition resolved = view;
+      resolved.columns = std::move(bound->columns);
+      resolved.query = std::move(bound->query);
+      resolved.query_text.clear();
+      resolved.references.clear();
+      resolution.change.definitions[id] = Encode(CatalogObject(std::move(resolved)));
     }
   }
   return resolution;
