@@ -220,6 +220,15 @@ Result<std::vector<ObjectId>> DdlEditor::ResolveGrantObjects(
       ids.push_back(schema->id);
       continue;
     }
+    // Every role may read the system relations, through a grant to PUBLIC that is not stored.
+    if ((schema->id == kSystemSchemaId || schema->id == kInformationSchemaId) &&
+        !statement.is_grant && !is_for_sequences &&
+        std::ranges::count(statement.grantees, kPublicRole) > 0) {
+      return MakeError(
+          sql_state::kFeatureNotSupported,
+          R"(revoking privileges on the system relations of schema "{}" from PUBLIC is not supported)",
+          schema->name);
+    }
     for (const OwnedObject* object : ListOwnedObjects(*catalog_)) {
       const Relation relation = catalog_->FindRelation(object->id);
       if (object->schema_id != schema->id || !relation.Exists()) continue;
@@ -254,7 +263,7 @@ Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
       UpdateGrants(header, grantee, privileges, statement.is_grant);
     }
     if (schema != nullptr) {
-      Store(id, SchemaDefinition{header});
+      Store(id, SchemaDefinition{header, schema->extension_ids});
     } else {
       StoreObject(relation, header);
     }
