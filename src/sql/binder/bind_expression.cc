@@ -398,6 +398,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
     if (result.IsOk()) result = RefreshParameter(operand);
   }
   if (result.IsOk()) result = ResolveObjectName(*result);
+  if (user_type != nullptr && user_type->is_domain) cast_domain_ids_.push_back(user_type->id);
   if (result.IsOk() && user_type != nullptr)
     result = CastToDomain(*user_type, *result, keeps_domain_casts_);
   if (result.IsOk() || !is_literal) return result;

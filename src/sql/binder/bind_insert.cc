@@ -157,9 +157,9 @@ Status StatementBinder::BindInsert(Scope& scope, const ast::Insert& node, BoundQ
   RETURN_IF_ERROR(CheckTargetReads(table, insert->target.columns));
   const bool has_conflict_target = node.on_conflict && (!node.on_conflict->target.empty() ||
                                                         !node.on_conflict->constraint_name.empty());
-  AddPolicyChecks(
+  RETURN_IF_ERROR(AddPolicyChecks(
       table.has_row_security && (has_conflict_target || IsAnyUsed(insert->target.columns)),
-      insert->target, insert->on_conflict ? &*insert->on_conflict : nullptr);
+      insert->target, insert->on_conflict ? &*insert->on_conflict : nullptr));
   AddParent(output.plan, std::move(*insert));
   return {};
 }
@@ -406,6 +406,7 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   ASSIGN_OR_RETURN(insert.target,
                    BindTarget(scope, {.table = copy.table}, kInsertPrivilege, copy.is_backup));
   ASSIGN_OR_RETURN(const auto positions, ResolveCopyColumns(*insert.target.table, copy));
+  RETURN_IF_ERROR(CheckRowSecurityIsAllowed(*insert.target.table));
   if (IsSubjectToRowSecurity(*insert.target.table))
     return MakeError(sql_state::kFeatureNotSupported,
                      "COPY FROM not supported with row-level security");

@@ -189,7 +189,7 @@ Status StatementBinder::BindMergeAction(Scope& scope, const ast::Merge& node, si
   AddParent(rows, Filter{MakeOrderedAnd(is_unique, is_chosen)});
   if (const auto* update = std::get_if<ast::Update>(&clause.action)) {
     ASSIGN_OR_RETURN(auto assignments, BindAssignments(scope, target, update->assignments));
-    AddPolicyChecks(/*reads_columns=*/true, target, /*conflict=*/nullptr);
+    RETURN_IF_ERROR(AddPolicyChecks(/*reads_columns=*/true, target, /*conflict=*/nullptr));
     AddParent(rows, Update{target, std::move(assignments),
                            MakeTableReference(scope, table->id, "").columns});
   } else {

@@ -125,7 +125,7 @@ Status StatementBinder::BindUpdate(Scope& scope, const ast::Update& node, BoundQ
   const bool reads_columns =
       table.has_row_security && (IsAnyUsed(target.columns) || IsAnyUsed(new_columns));
   RETURN_IF_ERROR(HideRows(kUpdatePrivilege, reads_columns, output.plan));
-  AddPolicyChecks(reads_columns, target, /*conflict=*/nullptr);
+  RETURN_IF_ERROR(AddPolicyChecks(reads_columns, target, /*conflict=*/nullptr));
   AddParent(output.plan, Update{target, std::move(assignments), new_columns});
   RETURN_IF_ERROR(CheckTargetReads(table, target.columns));
   return CheckTargetReads(table, new_columns);

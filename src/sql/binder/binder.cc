@@ -69,7 +69,9 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
   BindResult result{.command = command,
                     .returns_rows = returns_rows,
                     .uses_time_zone = resolver_.UsesTimeZone(),
-                    .view_ids = view_ids_};
+                    .view_ids = view_ids_,
+                    .domain_ids = cast_domain_ids_,
+                    .relation_uses = relation_uses_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);

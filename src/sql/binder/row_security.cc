@@ -10,15 +10,12 @@ struct PolicyCombiner {
   ExpressionPtr Combine(Privilege command, bool is_new_row, bool reads_columns) const {
     std::vector<ExpressionPtr> alternatives;
     std::vector<ExpressionPtr> requirements;
-    const auto includes_role = [&](const std::string& role) {
-      return role == kPublicRole || HasRole(catalog, access, role);
-    };
     for (const PolicyDefinition& policy : table.policies) {
       const ExpressionPtr& condition = is_new_row && policy.check ? policy.check : policy.condition;
       if (condition != nullptr &&
           (policy.command == "all" ||
            policy.command == kPrivilegeNames[std::countr_zero<unsigned>(command)]) &&
-          std::ranges::any_of(policy.roles, includes_role))
+          IsPolicyForRole(catalog, access, policy))
         (policy.is_permissive ? alternatives : requirements).push_back(condition);
     }
     requirements.push_back(MakeOr(std::move(alternatives)));
@@ -45,9 +42,15 @@ struct PolicyCombiner {
 }  // namespace
 
 bool StatementBinder::IsSubjectToRowSecurity(const TableDefinition& table) const {
-  return table.has_row_security &&
-         !(table.forces_row_security ? IsSuperuser(catalog_, *access_)
-                                     : HasRole(catalog_, *access_, table.owner));
+  return sql::IsSubjectToRowSecurity(catalog_, *access_, table);
+}
+
+Status StatementBinder::CheckRowSecurityIsAllowed(const TableDefinition& table) {
+  RecordRelationUse(table.id);
+  if (access_->allows_row_security || !IsSubjectToRowSecurity(table)) return {};
+  return MakeError(sql_state::kInsufficientPrivilege,
+                   R"(query would be affected by row-level security policy for table "{}")",
+                   table.name);
 }
 
 ExpressionPtr StatementBinder::BuildPolicyCondition(const TableReference& source, Privilege command,
@@ -58,29 +61,27 @@ ExpressionPtr StatementBinder::BuildPolicyCondition(const TableReference& source
                            statement_.MakeReferences(source.columns));
 }
 
-Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode& plan) const {
+Status StatementBinder::HideRows(Privilege command, bool reads_columns, PlanNode& plan) {
   if (!plan.children.empty()) return HideRows(command, reads_columns, plan.children[0]);
   const TableReference& source = std::get<TableScan>(plan.operation).source;
+  RETURN_IF_ERROR(CheckRowSecurityIsAllowed(*source.table));
   ExpressionPtr condition = BuildPolicyCondition(source, command, reads_columns);
   if (condition == nullptr) return {};
-  if (!access_->allows_row_security)
-    return MakeError(sql_state::kInsufficientPrivilege,
-                     R"(query would be affected by row-level security policy for table "{}")",
-                     source.table->name);
   AddParent(plan, Filter{std::move(condition)});
   AddParent(plan, Limit{.is_security_barrier = true});
   return {};
 }
 
-void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target,
-                                      OnConflict* conflict) const {
-  if (!IsSubjectToRowSecurity(*target.table)) return;
+Status StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target,
+                                        OnConflict* conflict) {
+  RETURN_IF_ERROR(CheckRowSecurityIsAllowed(*target.table));
+  if (!IsSubjectToRowSecurity(*target.table)) return {};
   const auto table = std::make_shared<TableDefinition>(*target.table);
   const PolicyCombiner policies{catalog_, *access_, *table};
   table->insertion_check = policies.Enforce(kInsertPrivilege, /*is_new_row=*/true, reads_columns);
   table->update_check = policies.Enforce(kUpdatePrivilege, /*is_new_row=*/true, reads_columns);
   target.table = table;
-  if (conflict == nullptr || conflict->assignments.empty()) return;
+  if (conflict == nullptr || conflict->assignments.empty()) return {};
   const ExpressionPtr is_visible =
       SubstituteColumns(policies.Enforce(kUpdatePrivilege, /*is_new_row=*/false, reads_columns),
                         statement_.MakeReferences(conflict->existing_columns));
@@ -89,6 +90,7 @@ void StatementBinder::AddPolicyChecks(bool reads_columns, TableReference& target
        .type = TypeId::kBool,
        .arguments = {is_visible, conflict->condition ? conflict->condition : MakeBoolConstant(true),
                      MakeBoolConstant(false)}});
+  return {};
 }
 
 }  // namespace snapshard::sql

@@ -223,8 +223,13 @@ class StatementBinder {
   ExpressionPtr BuildPolicyCondition(const TableReference& source, Privilege command,
                                      bool reads_columns) const;
   // Filters the leftmost leaf of `plan`, which is a TableScan.
-  Status HideRows(Privilege command, bool reads_columns, PlanNode& plan) const;
-  void AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict) const;
+  Status HideRows(Privilege command, bool reads_columns, PlanNode& plan);
+  Status AddPolicyChecks(bool reads_columns, TableReference& target, OnConflict* conflict);
+  // Records the use of `table`. Fails with 42501 if policies apply while row_security is off.
+  Status CheckRowSecurityIsAllowed(const TableDefinition& table);
+  void RecordRelationUse(ObjectId id) {
+    relation_uses_.push_back({id, access_->role, access_->is_administrator});
+  }
 
   // bind_composite.cc
   ExpressionResult CastToComposite(const ExpressionPtr& operand,
@@ -443,6 +448,8 @@ class StatementBinder {
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
+  std::vector<ObjectId> cast_domain_ids_;
+  std::vector<RelationUse> relation_uses_;
   BoundStatement statement_;
   ExpressionResolver resolver_;
   std::vector<ColumnInfo> columns_;

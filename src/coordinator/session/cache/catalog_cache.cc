@@ -53,6 +53,26 @@ CatalogCache::CatalogResult CatalogCache::ComputeCatalog(const CatalogImage& ima
   return AddCatalog(image, sql::Catalog::Decode(image, newest_.get(), database_id_));
 }
 
+CatalogCache::CatalogResult CatalogCache::ApplyPrivileges(
+    const std::shared_ptr<const sql::Catalog>& base, const sql::Catalog& newer) {
+  const auto entry = updated_catalogs_.find(base);
+  if (entry != updated_catalogs_.end() && entry->second.newer_version == newer.GetVersion())
+    return entry->second.catalog != nullptr ? entry->second.catalog : base;
+  for (const auto& [id, bytes] : base->GetUncommittedChange().definitions) {
+    if (base->IsCommitted(id) && newest_image_.HasChangedSince(id, base->GetVersion()))
+      return MakeConcurrentSchemaChangeError();
+  }
+  const CatalogChange change = base->ComputePrivilegeChange(newer);
+  std::shared_ptr<sql::Catalog> updated;
+  if (!change.definitions.empty()) {
+    updated = std::make_shared<sql::Catalog>(*base);
+    RETURN_IF_ERROR(updated->Apply(change));
+  }
+  std::erase_if(updated_catalogs_, [](const auto& other) { return other.first.expired(); });
+  updated_catalogs_[base] = {newer.GetVersion(), updated};
+  return updated != nullptr ? updated : base;
+}
+
 bool CatalogCache::HasLargeChange(const CatalogImage& image) const {
   size_t size = 0;
   for (const ObjectId id : image.definitions.ListDifferences(newest_image_.definitions)) {

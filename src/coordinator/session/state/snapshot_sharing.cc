@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "common/codec.h"
+#include "coordinator/session/state/latest_privileges.h"
 
 namespace snapshard {
 namespace {
@@ -38,10 +39,10 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
       auto stored, co_await session.interrupter.RunInterruptibly(
                        session.host.GetTransactionService().FindExportedSnapshot(transaction_id)));
   const sql::RoleDefinition* role = session.GetCatalog().FindRole(session.GetAccessContext().role);
+  CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(session));
   if (stored && stored->process_id == process_id &&
       (stored->is_orphaned || !reply.unreachable_coordinators.empty()) &&
-      ((role != nullptr && role->id == stored->login_role_id) ||
-       sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext()))) {
+      ((role != nullptr && role->id == stored->login_role_id) || is_superuser)) {
     snapshot = SessionSnapshot{transaction_id, stored->catalog_version, std::move(stored->bytes)};
   }
   co_return snapshot;

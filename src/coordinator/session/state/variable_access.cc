@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/state/latest_privileges.h"
 #include "sql/parser/parser.h"
 #include "txn/standby_marker.h"
 
@@ -48,13 +49,8 @@ Status CheckPrivilegedChange(SessionState& session, const sql::Catalog& catalog,
 Task<Status> AuthorizeChange(SessionState& session, std::string_view name, std::string_view text) {
   if (session.block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
   CO_RETURN_IF_ERROR(CheckPrivilegedChange(session, session.GetCatalog(), name, text));
-  TableAccessSet accesses;
-  accesses.Add({session.roles.GetLoginRoleId(), TableAccess::kRole});
-  CO_ASSIGN_OR_RETURN(const auto latest, co_await session.LoadNewerCatalog(accesses));
-  if (latest == nullptr) co_return Status();
-  sql::Catalog updated = session.GetCatalog();
-  CO_RETURN_IF_ERROR(updated.Apply(updated.ComputePrivilegeChange(*latest)));
-  co_return CheckPrivilegedChange(session, updated, name, text);
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  co_return CheckPrivilegedChange(session, *latest.catalog, name, text);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/views/storage_statistics.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
@@ -21,7 +22,7 @@ Task<Result<Rows>> ReadNodes(SessionState& session) {
   const auto& describe_nodes = session.host.GetOptions().describe_nodes;
   if (!describe_nodes) co_return rows;
   const std::vector<NodeDescription> nodes = co_await describe_nodes();
-  const bool shows_addresses = sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext());
+  CO_ASSIGN_OR_RETURN(const bool shows_addresses, co_await IsCurrentSuperuser(session));
   for (const NodeDescription& node : nodes) {
     const bool has_group = node.node_id.role == NodeRole::kData;
     rows.push_back({Value::FromString(node.node_id.GetName()), Value::FromString(node.role),
@@ -156,10 +157,7 @@ Task<Result<Rows>> ReadShardRows(SessionState& session) {
 Task<Result<Rows>> ReadBackupSteps(SessionState& session) {
   const sql::Catalog& catalog = session.GetCatalog();
   // The statements include the roles' password verifiers.
-  if (!sql::IsSuperuser(catalog, session.GetAccessContext())) {
-    co_return MakeError(sql_state::kInsufficientPrivilege,
-                        "must be a superuser to dump the schema");
-  }
+  CO_RETURN_IF_ERROR(co_await CheckSuperuser(session, "must be a superuser to dump the schema"));
   CO_ASSIGN_OR_RETURN(const sql::SequenceCounters counters,
                       co_await session.interrupter.RunInterruptibly(ReadSequenceCounters(
                           catalog, session.block.GetTransaction().GetSnapshot().GetVersion(),

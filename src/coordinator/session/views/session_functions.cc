@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/slot_views.h"
@@ -73,15 +74,12 @@ Task<Result<Value>> ExportCurrentSnapshot(const FunctionCall& call) {
   co_return Value::FromString(identifier);
 }
 
-Result<Value> PlanVerification(const FunctionCall& call) {
+Task<Result<Value>> PlanVerification(const FunctionCall& call) {
   SessionState& session = GetSession(call);
-  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
-    return MakeError(sql_state::kInsufficientPrivilege,
-                     "must be a superuser to verify the cluster");
-  }
-  RETURN_IF_ERROR(ExportSnapshot(session).GetStatus());
+  CO_RETURN_IF_ERROR(co_await CheckSuperuser(session, "must be a superuser to verify the cluster"));
+  CO_RETURN_IF_ERROR(ExportSnapshot(session).GetStatus());
   const Transaction& transaction = session.block.GetTransaction();
-  return Value::FromString(
+  co_return Value::FromString(
       Encode(sql::PlanVerification(session.GetCatalog(), transaction.GetSnapshot())));
 }
 
@@ -93,10 +91,8 @@ Task<Result<Value>> SkipTransactionIds(const FunctionCall& call) {
   constexpr uint64_t kMaxRandomSkipCount = uint64_t{1} << 50;
   constexpr TransactionId kMaxXmax = uint64_t{1} << 62;  // An ID must fit into a bigint.
   SessionState& session = GetSession(call);
-  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
-    co_return MakeError(sql_state::kInsufficientPrivilege,
-                        "must be a superuser to skip transaction IDs");
-  }
+  CO_RETURN_IF_ERROR(
+      co_await CheckSuperuser(session, "must be a superuser to skip transaction IDs"));
   const auto backup_xmax = static_cast<TransactionId>(call[0].AsInteger());
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   const TransactionId xmax =

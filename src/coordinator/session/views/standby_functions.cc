@@ -1,5 +1,6 @@
 #include "coordinator/session/views/standby_functions.h"
 
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/session_state.h"
 #include "sql/functions/registry.h"
 #include "sql/types/time_zone.h"
@@ -21,10 +22,7 @@ Result<Value> IsInRecovery(const FunctionCall& call) {
 template <bool kIsForced>
 Task<Result<Value>> PromoteCluster(const FunctionCall& call) {
   auto& session = call.GetHost<SessionState>();
-  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
-    co_return MakeError(sql_state::kInsufficientPrivilege,
-                        "must be a superuser to promote a standby");
-  }
+  CO_RETURN_IF_ERROR(co_await CheckSuperuser(session, "must be a superuser to promote a standby"));
   CO_RETURN_IF_ERROR(co_await session.PreventRetry());
   SessionHost& host = session.host;
   CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(standby::PromoteStandby(

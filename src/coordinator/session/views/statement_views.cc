@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/session/state/latest_privileges.h"
 #include "sql/functions/function.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -16,7 +17,7 @@ Task<Result<std::vector<sql::Row>>> ReadStatements(SessionState& session) {
   CO_ASSIGN_OR_RETURN(const SessionReply reply,
                       co_await QueryAllCoordinators(session, SessionRequest::Kind::kListStatements,
                                                     "its statements are missing"));
-  const bool is_superuser = sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext());
+  CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(session));
   const ObjectId own_id = sql::GetRoleId(session.GetCatalog(), session.GetAccessContext().role);
   std::vector<sql::Row> rows;
   for (const StatementTotals& totals : reply.statements) {
@@ -60,10 +61,8 @@ SystemView DefineStatementView() {
 
 Task<Result<Value>> ResetStatementStatistics(const sql::FunctionCall& call) {
   auto& session = call.GetHost<SessionState>();
-  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) {
-    co_return MakeError(sql_state::kInsufficientPrivilege,
-                        "permission denied for function pg_stat_statements_reset");
-  }
+  CO_RETURN_IF_ERROR(
+      co_await CheckSuperuser(session, "permission denied for function pg_stat_statements_reset"));
   CO_RETURN_IF_ERROR((co_await QueryAllCoordinators(session, SessionRequest::Kind::kResetStatements,
                                                     "its statistics may not have been reset"))
                          .GetStatus());

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "coordinator/session/state/latest_privileges.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/executor/stored_table.h"
@@ -127,7 +128,8 @@ Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
   std::vector<SampleHotKeys::Reply> samples(
       session.host.GetTransactionService().GetCachedGroupCount());
   CO_RETURN_IF_ERROR(co_await CollectReplies(session, SampleHotKeys(), samples));
-  const sql::Catalog& catalog = session.GetCatalog();
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  const sql::Catalog& catalog = latest.newest != nullptr ? *latest.newest : *latest.catalog;
   const sql::AccessContext& access = session.GetAccessContext();
   std::map<std::string, const sql::TableDefinition*> tables;  // By the prefix of their keys.
   for (std::string prefix; const auto* table : catalog.List<sql::TableDefinition>()) {

@@ -1,0 +1,59 @@
+#include "coordinator/session/state/latest_privileges.h"
+
+namespace snapshard {
+namespace {
+
+Task<CatalogCache::CatalogResult> LoadNewerCatalog(SessionState& session, SnapshotVersion version,
+                                                   const TableAccessSet& accesses) {
+  const auto make_early_error = [] {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "statement needs the latest catalog, and cannot start early");
+  };
+  TransactionBlock& block = session.block;
+  if (block.NeedsLatestPrivileges(accesses)) {
+    if (session.is_starting_early) co_return make_early_error();
+    // The reply brings the latest catalog.
+    CO_RETURN_IF_ERROR(
+        co_await session.interrupter.RunInterruptibly(block.GetTransaction().TakeLatestSnapshot()));
+  }
+  const auto& image = session.host.GetTransactionService().GetCachedCatalog();
+  if (image->version == version) co_return nullptr;
+  CatalogCache& cache = block.GetCatalogCache();
+  CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
+  if (catalog != nullptr) co_return catalog;
+  if (session.is_starting_early) co_return make_early_error();
+  co_return co_await session.interrupter.RunInterruptibly(cache.LoadCatalog(image));
+}
+
+}  // namespace
+
+Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session,
+                                                    std::shared_ptr<const sql::Catalog> catalog,
+                                                    const TableAccessSet& accesses) {
+  CO_ASSIGN_OR_RETURN(auto newest,
+                      co_await LoadNewerCatalog(session, catalog->GetVersion(), accesses));
+  if (newest != nullptr) {
+    CO_ASSIGN_OR_RETURN(catalog, session.block.GetCatalogCache().ApplyPrivileges(catalog, *newest));
+  }
+  co_return LatestPrivileges{std::move(catalog), std::move(newest)};
+}
+
+Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session) {
+  TableAccessSet accesses;
+  accesses.Add({session.roles.GetLoginRoleId(), TableAccess::kRole});
+  co_return co_await LoadLatestPrivileges(session, session.block.GetCatalog(), accesses);
+}
+
+Task<Result<bool>> IsCurrentSuperuser(SessionState& session) {
+  if (session.GetAccessContext().is_administrator) co_return true;
+  if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) co_return false;
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  co_return sql::IsSuperuser(*latest.catalog, session.GetAccessContext());
+}
+
+Task<Status> CheckSuperuser(SessionState& session, std::string_view message) {
+  CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(session));
+  co_return is_superuser ? Status() : MakeError(sql_state::kInsufficientPrivilege, "{}", message);
+}
+
+}  // namespace snapshard

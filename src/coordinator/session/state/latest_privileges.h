@@ -1,0 +1,30 @@
+#pragma once
+
+// A transaction's catalog is that of its snapshot, but a privilege must also hold in the newest
+// one.
+
+#include "coordinator/session/state/session_state.h"
+
+namespace snapshard {
+
+struct LatestPrivileges {
+  // The given catalog with the roles, owners and grants of `newest`. The same object if none
+  // differs.
+  std::shared_ptr<const sql::Catalog> catalog;
+  std::shared_ptr<const sql::Catalog> newest;  // Null if no DDL has committed since.
+};
+
+// Asks the manager if block.NeedsLatestPrivileges(accesses), and otherwise uses the newest catalog
+// that the loop has received.
+Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session,
+                                                    std::shared_ptr<const sql::Catalog> catalog,
+                                                    const TableAccessSet& accesses);
+// The same for the session's catalog, and for a privilege that concerns no table.
+Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session);
+
+// Whether the current role is a superuser both in the snapshot and now.
+Task<Result<bool>> IsCurrentSuperuser(SessionState& session);
+// Otherwise fails with 42501 and `message`.
+Task<Status> CheckSuperuser(SessionState& session, std::string_view message);
+
+}  // namespace snapshard

@@ -1,0 +1,98 @@
+#include "sql/catalog/row_policies.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "sql/catalog/routine_calls.h"
+
+namespace snapshard::sql {
+namespace {
+
+AccessContext MakeAccessContext(const RelationUse& use) {
+  return {.role = use.role, .is_administrator = use.is_administrator};
+}
+
+// The encoded conditions of the policies that apply to one role.
+struct AppliedPolicies {
+  std::set<std::string> permissive;
+  std::set<std::string> restrictive;
+  std::vector<ObjectId> routine_ids;
+};
+
+AppliedPolicies ListAppliedPolicies(const Catalog& catalog, const AccessContext& access,
+                                    const TableDefinition& table) {
+  AppliedPolicies applied;
+  for (const PolicyDefinition& policy : table.policies) {
+    if (!IsPolicyForRole(catalog, access, policy)) continue;
+    (policy.is_permissive ? applied.permissive : applied.restrictive)
+        .insert(Encode(std::tie(policy.command, policy.condition, policy.check)));
+    for (const ExpressionPtr& expression : {policy.condition, policy.check})
+      std::ranges::copy(ListCalledRoutines(expression), std::back_inserter(applied.routine_ids));
+  }
+  return applied;
+}
+
+// A view restricts only a role that cannot read all rows of the view's relations itself.
+bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
+                      const Catalog& privileges, const Catalog& newest) {
+  const auto* latest = newest.Find<ViewDefinition>(view.id);
+  if (latest == nullptr || view.IsText() ||
+      (latest->query.tree == view.query.tree &&
+       latest->is_security_barrier <= view.is_security_barrier) ||
+      HasRole(privileges, access, latest->owner))
+    return false;
+  return std::ranges::any_of(view.query.dependencies, [&](const QueryDependency& dependency) {
+    const Relation relation = privileges.FindRelation(dependency.object_id);
+    const auto* table = newest.Find<TableDefinition>(dependency.object_id);
+    return relation.Exists() &&
+           (!HasPrivilege(privileges, access, relation.GetOwnedObject(), kSelectPrivilege) ||
+            (table != nullptr && IsSubjectToRowSecurity(privileges, access, *table)));
+  });
+}
+
+}  // namespace
+
+bool IsSubjectToRowSecurity(const Catalog& catalog, const AccessContext& access,
+                            const TableDefinition& table) {
+  return table.has_row_security &&
+         !(table.forces_row_security ? IsSuperuser(catalog, access)
+                                     : HasRole(catalog, access, table.owner));
+}
+
+bool IsPolicyForRole(const Catalog& catalog, const AccessContext& access,
+                     const PolicyDefinition& policy) {
+  return std::ranges::any_of(policy.roles, [&](const std::string& role) {
+    return role == kPublicRole || HasRole(catalog, access, role);
+  });
+}
+
+bool IsRowAccessRestricted(const RelationUse& use, const Catalog& catalog,
+                           const RelationUse& latest_use, const Catalog& privileges,
+                           const Catalog& newest) {
+  const AccessContext latest_access = MakeAccessContext(latest_use);
+  if (const auto* view = catalog.Find<ViewDefinition>(use.relation_id))
+    return IsViewRestricted(*view, latest_access, privileges, newest);
+  const TableDefinition& table = *catalog.Find<TableDefinition>(use.relation_id);
+  const auto* latest = newest.Find<TableDefinition>(table.id);
+  if (latest == nullptr) latest = privileges.Find<TableDefinition>(table.id);
+  if (!IsSubjectToRowSecurity(privileges, latest_access, *latest)) return false;
+  const AccessContext access = MakeAccessContext(use);
+  if (!IsSubjectToRowSecurity(catalog, access, table)) return true;
+  const AppliedPolicies old_policies = ListAppliedPolicies(catalog, access, table);
+  const AppliedPolicies new_policies = ListAppliedPolicies(privileges, latest_access, *latest);
+  return !std::ranges::includes(new_policies.permissive, old_policies.permissive) ||
+         !std::ranges::includes(old_policies.restrictive, new_policies.restrictive) ||
+         std::ranges::any_of(old_policies.routine_ids, [&](ObjectId id) {
+           return IsRoutineReplaced(*catalog.Find<RoutineDefinition>(id), newest);
+         });
+}
+
+bool IsRoutineReplaced(const RoutineDefinition& routine, const Catalog& newest) {
+  const auto* latest = newest.Find<RoutineDefinition>(routine.id);
+  return latest != nullptr && (latest->body != routine.body ||
+                               latest->is_security_definer != routine.is_security_definer ||
+                               (routine.is_security_definer && latest->owner != routine.owner) ||
+                               Encode(latest->settings) != Encode(routine.settings));
+}
+
+}  // namespace snapshard::sql
