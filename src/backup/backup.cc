@@ -57,10 +57,7 @@ Result<std::vector<Step>> ReadSteps(Client& client) {
   // A server of an earlier release lacks the last three columns.
   ASSIGN_OR_RETURN(auto rows,
                    client.ReadRows("TABLE pg_catalog.snapshard_backup_steps ORDER BY step", 7));
-  ASSIGN_OR_RETURN(const auto other_databases,
-                   client.ReadRows("SELECT datname FROM pg_catalog.pg_database WHERE datname <> "
-                                   "pg_catalog.current_database()",
-                                   1));
+  ASSIGN_OR_RETURN(const auto other_databases, client.ListOtherDatabases());
   for (const auto& row : other_databases)
     fmt::print(stderr, "backup: database \"{}\" is not included\n", row[0]);
   std::vector<Step> steps;

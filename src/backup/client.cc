@@ -15,10 +15,10 @@ bool IsUnavailable(const Error& error) {
 
 }  // namespace
 
-Result<Client> Client::Connect(const std::string& url_text, Duration timeout,
+Result<Client> Client::Connect(const pgclient::ConnectionUrl& url, Duration timeout,
                                pgclient::ClusterIdentity& identity) {
-  ASSIGN_OR_RETURN(auto url, pgclient::ConnectionUrl::Parse(url_text));
   Client client;
+  client.url_ = url;
   pgclient::Connector connector(*client.loop_, url);
   ASSIGN_OR_RETURN(client.connection_,
                    RunUntilDone(*client.loop_, connector.Connect(kConnectTimeout)));
@@ -30,11 +30,23 @@ Result<Client> Client::Connect(const std::string& url_text, Duration timeout,
           .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
                  "SET check_function_bodies = off;"
                  "SET lock_timeout = 0; SET idle_session_timeout = 0; SET IntervalStyle = postgres;"
-                 "SET search_path = '$user', public; SET default_transaction_read_only = off;"
+                 "SET search_path = ''; SET DateStyle = 'ISO, MDY'; SET "
+                 "default_transaction_read_only = off;"
                  "SET default_transaction_isolation = 'repeatable read';"
                  "SET idle_in_transaction_session_timeout = 0")
           .GetStatus());
   return client;
+}
+
+Result<Client> Client::ConnectToDatabase(const std::string& name, Duration timeout) const {
+  pgclient::ConnectionUrl url = url_;
+  url.database = name;
+  pgclient::ClusterIdentity identity;
+  return Connect(url, timeout, identity);
+}
+
+Result<std::vector<std::vector<std::string>>> Client::ListOtherDatabases() {
+  return ReadRows("SELECT datname FROM pg_database WHERE datname <> current_database()", 1);
 }
 
 Result<uint64_t> Client::Query(std::string_view sql, pgclient::ResponseHandler handler) {
@@ -59,7 +71,8 @@ Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout
   pgclient::ClusterIdentity identity;
   while (clients.size() < std::max(options.job_count, urls.size())) {
     const std::string url = urls[clients.size() % urls.size()];
-    Result<Client> client = Client::Connect(url, timeout, identity);
+    ASSIGN_OR_RETURN(const auto parsed_url, pgclient::ConnectionUrl::Parse(url));
+    Result<Client> client = Client::Connect(parsed_url, timeout, identity);
     if (client.IsOk()) {
       clients.push_back(*std::move(client));
       continue;

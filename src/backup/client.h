@@ -14,9 +14,13 @@ namespace snapshard::backup {
 // A blocking connection with its own event loop, so that each job can have its own thread.
 class Client {
  public:
-  // A request fails after `timeout` without any progress.
-  static Result<Client> Connect(const std::string& url_text, Duration timeout,
+  // A request fails after `timeout` without any progress. The search path is empty, so that no
+  // unqualified name denotes a role's function.
+  static Result<Client> Connect(const pgclient::ConnectionUrl& url, Duration timeout,
                                 pgclient::ClusterIdentity& identity);
+  Result<Client> ConnectToDatabase(const std::string& name, Duration timeout) const;
+  // Each row has one name.
+  Result<std::vector<std::vector<std::string>>> ListOtherDatabases();
 
   void SetTimeout(Duration timeout) { connection_->SetTimeout(timeout); }
   // Returns the number of affected rows.
@@ -25,6 +29,7 @@ class Client {
   Result<std::vector<std::vector<std::string>>> ReadRows(std::string_view sql, size_t column_count);
 
  private:
+  pgclient::ConnectionUrl url_;
   std::unique_ptr<SystemEventLoop> loop_ = SystemEventLoop::Create();
   std::unique_ptr<pgclient::Connection> connection_;
 };

@@ -2,6 +2,8 @@
 
 #include <re2/re2.h>
 
+#include <algorithm>
+
 #include "backup/rejected_definitions.h"
 
 namespace snapshard::backup {
@@ -13,7 +15,7 @@ std::string ParseSubject(const std::string& statement) {
   static const RE2 kPattern(
       fmt::format("^(?:ALTER ROLE ((?:ALL|CURRENT_USER) SET {0}) |CREATE ROLE ({0}) |"
                   "ALTER ROLE ({0}) (?:SET |LOGIN$|CREATEDB$)|GRANT {0} TO ({0})$)",
-                  R"((?:"[^"]*"|[^" ])+)"),
+                  kDumpedNamePattern),
       RE2::Latin1);
   std::string setting;
   std::string created_role;
@@ -23,14 +25,32 @@ std::string ParseSubject(const std::string& statement) {
   return setting + created_role + altered_role + member_role;  // At most one is not empty.
 }
 
+void PrintSkippedStatement(const std::string& statement) {
+  fmt::print(stderr, "restore: skipped, because it would affect the other databases: {}\n",
+             statement);
+}
+
+// If `statement` is a dumped CREATE ROLE, removes SUPERUSER and REPLICATION.
+void RemoveRoleAttributes(std::string& statement) {
+  static const RE2 kPattern(
+      fmt::format("^CREATE ROLE ({})((?: SUPERUSER| REPLICATION)+)", kDumpedNamePattern),
+      RE2::Latin1);
+  std::string name;
+  std::string attributes;
+  if (!RE2::PartialMatch(statement, kPattern, &name, &attributes)) return;
+  PrintSkippedStatement(fmt::format("ALTER ROLE {}{}", name, attributes));
+  RE2::Replace(&statement, kPattern, R"(CREATE ROLE \1)");
+}
+
 }  // namespace
 
 bool IsClusterWideStatement(const std::string& statement) {
   return !ParseSubject(statement).empty();
 }
 
-ExistingRoles::ExistingRoles(const std::vector<std::string>& target_statements)
-    : target_statements_(target_statements.begin(), target_statements.end()) {
+ExistingRoles::ExistingRoles(const std::vector<std::string>& target_statements, bool has_other_data)
+    : target_statements_(target_statements.begin(), target_statements.end()),
+      has_other_data_(has_other_data) {
   for (const std::string& statement : target_statements) subjects_.insert(ParseSubject(statement));
   subjects_.erase("");
 }
@@ -45,7 +65,27 @@ std::vector<std::string> ExistingRoles::FilterStatements(
     }
     return true;
   });
+  if (!has_other_data_) return statements;
+  std::ranges::for_each(statements, RemoveRoleAttributes);
+  std::erase_if(statements, [&](const std::string& statement) {
+    if (!AffectsOtherDatabases(statement)) return false;
+    PrintSkippedStatement(statement);
+    return true;
+  });
   return statements;
+}
+
+bool ExistingRoles::AffectsOtherDatabases(const std::string& statement) const {
+  static const RE2 kAlterationPattern(
+      fmt::format("^ALTER ROLE (?:(?:ALL|CURRENT_USER) SET |{} (?:LOGIN|CREATEDB)$)",
+                  kDumpedNamePattern),
+      RE2::Latin1);
+  static const RE2 kMembershipPattern(fmt::format("GRANT ({0}) TO {0}", kDumpedNamePattern),
+                                      RE2::Latin1);
+  std::string parent_role;
+  return RE2::PartialMatch(statement, kAlterationPattern) ||
+         (RE2::FullMatch(statement, kMembershipPattern, &parent_role) &&
+          subjects_.contains(parent_role));
 }
 
 }  // namespace snapshard::backup

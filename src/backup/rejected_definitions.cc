@@ -10,16 +10,22 @@ namespace {
 // Lists what can reject a row for the COPY target {0}: a statement that drops it, and one that
 // creates it again. A generated column without saved values has a description instead, and comes
 // last. Dropping a primary key rewrites the table, so it is listed only if it has the name {1}. So
-// is the check of a domain that the table uses only in a cast.
+// is the check of a domain that the table uses only in a cast. What a partition inherits is listed
+// for its parent.
 constexpr std::string_view kDefinitionQuery = R"(
-    WITH t AS (
-      SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name
-      FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-      WHERE starts_with({0}, format('%I.%I ', nspname, relname))),
+    WITH relations AS (
+      SELECT c.oid AS id, format('%I.%I', nspname, relname) AS name, relispartition
+      FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace),
+    target AS (SELECT id FROM relations WHERE starts_with({0}, name || ' ')),
+    t AS (
+      SELECT * FROM relations WHERE id IN (
+        TABLE target UNION SELECT inhparent FROM target JOIN pg_catalog.pg_inherits ON inhrelid = id)),
     constraints AS (
       SELECT c.oid, conname, conindid, 'TABLE ' || name AS owner
       FROM t JOIN pg_catalog.pg_constraint c ON conrelid = id
-      WHERE contype <> 'p' OR conname = {1}
+      WHERE conislocal AND (contype <> 'p' OR conname = {1} OR conindid IN (
+        SELECT inhparent FROM pg_catalog.pg_inherits JOIN pg_catalog.pg_class k ON k.oid = inhrelid
+        WHERE k.relname = {1}))
       UNION SELECT c.oid, conname, conindid, format('DOMAIN %s', contypid::regtype)
       FROM pg_catalog.pg_constraint c WHERE contypid <> 0 AND (conname = {1} OR contypid IN (
         SELECT atttypid FROM t JOIN pg_catalog.pg_attribute ON attrelid = id)))
@@ -29,13 +35,15 @@ constexpr std::string_view kDefinitionQuery = R"(
     UNION ALL SELECT format('ALTER DOMAIN %s DROP NOT NULL', oid::regtype),
            format('ALTER DOMAIN %s SET NOT NULL', oid::regtype), ''
     FROM pg_catalog.pg_type WHERE typnotnull AND {1} = ''
-    UNION ALL SELECT format('DROP INDEX %s', indexrelid::regclass), pg_get_indexdef(indexrelid), ''
+    UNION ALL SELECT format('DROP INDEX %s', indexrelid::regclass),
+           replace(pg_get_indexdef(indexrelid), ' ON ONLY ' || name, ' ON ' || name), ''
     FROM t JOIN pg_catalog.pg_index ON indrelid = id
-    WHERE NOT indisprimary AND indexrelid NOT IN (SELECT conindid FROM constraints)
+    WHERE NOT indisprimary AND indexrelid NOT IN (
+      SELECT conindid FROM constraints UNION SELECT inhrelid FROM pg_catalog.pg_inherits)
     UNION ALL SELECT format('ALTER TABLE %s DROP COLUMN %I CASCADE', name, attname), '',
            format('generated column %s.%I and all that depends on it', name, attname)
     FROM t JOIN pg_catalog.pg_attribute ON attrelid = id
-    WHERE attnum > 0 AND NOT attisdropped AND strpos(
+    WHERE NOT relispartition AND attnum > 0 AND NOT attisdropped AND strpos(
       translate({0}, '()', ' ,'), translate(format(' %I,', attname), '()', ' ,')) = 0
     ORDER BY 3, 1)";
 
@@ -97,7 +105,8 @@ Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statem
   };
   for (const std::string& statement : statements) {
     const Status status = run_statement(statement);
-    if (!IsRejection(status)) {
+    // Another role can control a schema that the restore has not created.
+    if (!IsRejection(status) || status.HasCode(sql_state::kDuplicateSchema)) {
       RETURN_IF_ERROR(status);
       continue;
     }
@@ -136,13 +145,16 @@ Result<bool> RejectedDefinitions::DropViolatedDefinition(const Chunk& chunk, con
   // An error of an expression names no definition, so they are dropped until the outcome changes.
   std::string removals = "BEGIN";
   for (const std::vector<std::string>& definition : definitions) {
-    removals += ";" + definition[0];
+    bool is_dropped = false;
     const Status status = RunWithRetries([&]() -> Status {
-      Status outcome = client_.Query(removals).GetStatus();
-      if (outcome.IsOk()) outcome = copy_row();
+      Status outcome = client_.Query(removals + ";" + definition[0]).GetStatus();
+      is_dropped = outcome.IsOk();
+      if (is_dropped) outcome = copy_row();
       RETURN_IF_ERROR(client_.Query("ROLLBACK").GetStatus());
       return outcome;
     });
+    if (!is_dropped && IsRejection(status)) continue;
+    removals += ";" + definition[0];
     if (status.HasCode(error.code) && status.GetError().message == error.message) continue;
     if (!IsRejection(status)) RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(RunWithRetries([&] { return client_.Query(definition[0]).GetStatus(); }));

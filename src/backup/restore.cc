@@ -10,6 +10,7 @@
 #include "backup/existing_roles.h"
 #include "backup/jobs.h"
 #include "backup/rejected_definitions.h"
+#include "backup/schema_access.h"
 #include "backup/transaction_ids.h"
 
 namespace snapshard::backup {
@@ -88,22 +89,61 @@ Result<std::vector<std::string>> ReadTargetStatements(Client& client) {
 }
 
 Status CheckDatabaseIsEmpty(const std::vector<std::string>& target_statements) {
-  if (std::ranges::all_of(target_statements, IsClusterWideStatement)) return {};
+  const auto is_permitted = [](const std::string& statement) {
+    return IsClusterWideStatement(statement) || IsInitialSchemaStatement(statement);
+  };
+  if (std::ranges::all_of(target_statements, is_permitted)) return {};
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "the database is not empty: it has schemas, relations, settings or grants");
 }
 
-// Only a cluster with several databases may have roles.
-Result<ExistingRoles> CheckTargetIsEmpty(Client& client) {
+// Returns ReadTargetStatements(). Only a cluster with several databases may have roles.
+Result<std::vector<std::string>> CheckTargetIsEmpty(Client& client) {
   ASSIGN_OR_RETURN(const uint64_t database_count,
                    client.Query("SELECT 1 FROM pg_catalog.pg_database"));
-  ASSIGN_OR_RETURN(const auto statements, ReadTargetStatements(client));
-  if (database_count == 1 && !statements.empty()) {
+  ASSIGN_OR_RETURN(auto statements, ReadTargetStatements(client));
+  if (database_count == 1 && !std::ranges::all_of(statements, IsInitialSchemaStatement)) {
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      "the cluster is not empty: it has schemas, relations, roles or grants");
   }
   RETURN_IF_ERROR(CheckDatabaseIsEmpty(statements));
-  return ExistingRoles(statements);
+  return statements;
+}
+
+// Returns the result of CheckTargetIsEmpty() just before the restriction.
+Result<std::vector<std::string>> RestrictPublicSchema(Client& client) {
+  std::vector<std::string> statements;
+  RETURN_IF_ERROR(RunWithRetries([&]() -> Status {
+    ASSIGN_OR_RETURN(statements, CheckTargetIsEmpty(client));
+    Status status = client.Query(fmt::format("BEGIN; {}", kRestrictPublicSchemaSql)).GetStatus();
+    // The commit fails if other DDL follows this check.
+    if (status.IsOk()) status = CheckTargetIsEmpty(client).GetStatus();
+    RETURN_IF_ERROR(client.Query(status.IsOk() ? "COMMIT" : "ROLLBACK").GetStatus());
+    return status;
+  }));
+  return statements;
+}
+
+// Whether another database has a relation or a routine.
+Result<bool> HasOtherData(Client& client) {
+  ASSIGN_OR_RETURN(const auto names, client.ListOtherDatabases());
+  for (const auto& name : names) {
+    Result<Client> other = client.ConnectToDatabase(name[0], kTimeout);
+    if (other.GetStatus().HasCode(sql_state::kInvalidCatalogName)) continue;  // It was dropped.
+    RETURN_IF_ERROR(other.GetStatus());
+    ASSIGN_OR_RETURN(const uint64_t schema_count,
+                     other->Query("SELECT 1 FROM pg_namespace WHERE nspname NOT IN ('pg_catalog', "
+                                  "'information_schema') AND oid IN (SELECT relnamespace FROM "
+                                  "pg_class UNION SELECT pronamespace FROM pg_proc)"));
+    if (schema_count > 0) return true;
+  }
+  return false;
+}
+
+// A backup calls the administrator CURRENT_USER, and sets no owner for its objects.
+Status SetAdministratorRole(Client& client) {
+  return client.Query("SELECT set_config('role', rolname, false) FROM pg_roles WHERE oid = 10")
+      .GetStatus();
 }
 
 // Leaves in `chunks` those that may have failed because of a definition that it has dropped since.
@@ -195,9 +235,20 @@ Status CreateObjects(std::span<const std::string> statements, const Manifest& ma
 }
 
 Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
-                  const ExistingRoles& existing_roles, RejectedDefinitions& rejected) {
+                  const std::vector<std::string>& initial_statements, bool has_other_data,
+                  RejectedDefinitions& rejected) {
   const Manifest& manifest = reader.GetManifest();
-  const auto statements = existing_roles.FilterStatements(manifest.statements_before_data);
+  const ExistingRoles existing_roles(initial_statements, has_other_data);
+  auto statements = existing_roles.FilterStatements(manifest.statements_before_data);
+  auto last_statements = existing_roles.FilterStatements(manifest.statements_after_data);
+  const auto access_statements =
+      ExtractSchemaAccess(statements, last_statements, initial_statements);
+  // Only LOGIN follows them.
+  const auto grants_login = [](const std::string& statement) {
+    return IsClusterWideStatement(statement) && statement.ends_with(" LOGIN");
+  };
+  last_statements.insert(std::ranges::find_if(last_statements, grants_login),
+                         access_statements.begin(), access_statements.end());
   const auto roles_end = std::ranges::find_if_not(statements, IsClusterWideStatement);
   RETURN_IF_ERROR(CreateObjects({statements.begin(), roles_end}, manifest, rejected,
                                 [&] { return CheckTargetIsEmpty(clients.front()).GetStatus(); }));
@@ -210,7 +261,7 @@ Status LoadBackup(std::vector<Client>& clients, const ArchiveReader& reader,
   }
   RETURN_IF_ERROR(rejected.RunStatements(rejected.GetDroppedStatements()));
   fmt::print(stderr, "restore: foreign keys, sequences and roles\n");
-  return rejected.RunStatements(existing_roles.FilterStatements(manifest.statements_after_data));
+  return rejected.RunStatements(last_statements);
 }
 
 }  // namespace
@@ -224,10 +275,13 @@ Status Restore(const Options& options) {
       [&](size_t, const Chunk& chunk) { return reader.ReadChunk(chunk).GetStatus(); }));
   RETURN_IF_ERROR(SkipSourceTransactionIds(clients.front(), reader.GetManifest().snapshot));
   // An awaited transaction may have created objects.
-  ASSIGN_OR_RETURN(const ExistingRoles existing_roles, CheckTargetIsEmpty(clients.front()));
+  ASSIGN_OR_RETURN(const bool has_other_data, HasOtherData(clients.front()));
+  RETURN_IF_ERROR(SetAdministratorRole(clients.front()));
+  ASSIGN_OR_RETURN(const auto initial_statements, RestrictPublicSchema(clients.front()));
   RejectedDefinitions rejected(clients.front());
-  RETURN_IF_ERROR(AddContext(LoadBackup(clients, reader, existing_roles, rejected),
-                             "the restore is incomplete; repeat it on a new cluster"));
+  RETURN_IF_ERROR(
+      AddContext(LoadBackup(clients, reader, initial_statements, has_other_data, rejected),
+                 "the restore is incomplete; repeat it on a new cluster"));
   RETURN_IF_ERROR(rejected.GetStatus());
   fmt::print("Restored the backup as of {}\n", reader.GetManifest().start_time);
   return {};

@@ -9,9 +9,9 @@ Task<Status> ClusterIdentity::CheckConnection(Connection& connection, Address ad
     description = fmt::format(R"(database "{}" of cluster {})", row[0].value_or(""),
                               row[1].value_or("without an ID"));
   };
-  const Result<uint64_t> result =
-      co_await connection.Query("SELECT current_database(), current_setting('cluster_id', true)",
-                                {.handle_row = describe_row});
+  const Result<uint64_t> result = co_await connection.Query(
+      "SELECT pg_catalog.current_database(), pg_catalog.current_setting('cluster_id', true)",
+      {.handle_row = describe_row});
   CO_RETURN_IF_ERROR(result.GetStatus());
   if (!description_) {
     description_ = description;

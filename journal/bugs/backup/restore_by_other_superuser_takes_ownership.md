@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: the restore sets its role to the administrator. No cost.
 
 Test: `tests/regressions/backup/restore_by_other_superuser_takes_ownership.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: the owner of the schema `public` does not count as content. It keeps the schema unless the backup names another owner. No cost.
 
 Test: `tests/regressions/backup/restore_refuses_owned_database.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `upgrade` (loss, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: an inherited constraint, index or generated column is dropped from the parent, and a definition that cannot be dropped is skipped. Cost: the check becomes NOT VALID in all partitions, and a recreated index has default names in them.
 
 Test: `tests/regressions/backup/restore_stops_at_check_of_partition.py`.
