@@ -49,9 +49,15 @@ LoopComputation::LoopComputation(ComputationContext& context) : context_(context
 }
 
 LoopComputation::~LoopComputation() {
-  is_destroyed_ = true;
-  if (suspended_fiber_ != nullptr) EnterFiber(nullptr);
+  StopInnermostCoroutine();
   context_.memory_size_ += memory_size;
+}
+
+void LoopComputation::StopInnermostCoroutine() {
+  ScheduledCall::unlink();
+  PreemptionHook::unlink();
+  const ScopedValue is_unwinding(is_unwinding_, true);
+  if (suspended_fiber_ != nullptr) EnterFiber(nullptr);
 }
 
 std::coroutine_handle<> LoopComputation::EnterFiber(std::coroutine_handle<> handle) {
@@ -120,7 +126,7 @@ void LoopComputation::Fail(Status reason) {
 void LoopComputation::SuspendFiber() {
   context_.preempted_computations_.push_back(*this);
   running_fiber_->Suspend();
-  if (is_destroyed_) throw ComputationUnwind();
+  if (is_unwinding_) throw ComputationUnwind();
   if (!context_.interrupt_.IsOk()) Fail(context_.interrupt_);
   checkpoint_time_ = context_.loop_.GetTime();
 }

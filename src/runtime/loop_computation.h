@@ -31,6 +31,10 @@ class LoopComputation final : public Computation, public ScheduledCall, public P
   // These continue one of its coroutines, on the loop and on a worker's thread.
   void Resume(std::coroutine_handle<> handle);
   void ResumeOnWorker(std::coroutine_handle<> handle);
+  // Stops its innermost coroutine for good, also at a checkpoint or in the wait for a slice. The
+  // caller then destroys that coroutine, and calls Resume() for one that awaits it.
+  // Requires: it is not running.
+  void StopInnermostCoroutine();
 
  private:
   friend class ComputationContext;
@@ -55,7 +59,7 @@ class LoopComputation final : public Computation, public ScheduledCall, public P
   std::unique_ptr<Fiber> suspended_fiber_;
   std::optional<TimePoint> checkpoint_time_;  // Of the last one in the current run.
   Status failure_;
-  bool is_destroyed_ = false;
+  bool is_unwinding_ = false;
 };
 
 // The computations of one transaction or request, which share their priority and their part of the
@@ -100,7 +104,10 @@ class ComputationContext {
       computation.root_ = root;
       return computation.EnterFiber(task.await_suspend(root));
     });
-    if (!computation.failure_.IsOk()) co_return computation.failure_;
+    if (!computation.failure_.IsOk()) {
+      task = {};  // Its coroutines refer to objects that the caller may destroy after the error.
+      co_return computation.failure_;
+    }
     if (Computation::GetCurrent() == &computation) {
       // Leaves the fiber.
       co_await Transfer([&](std::coroutine_handle<> root) {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/query_memory.h"
+#include "coordinator/session/state/interrupter.h"
 #include "net/system_event_loop.h"
 #include "runtime/computation_scheduler.h"
 #include "runtime/loop_computation.h"
@@ -81,6 +82,40 @@ TEST_F(ComputationTest, AllComputationsShareTheBudgetOfATurn) {
   }
   computations_.clear();
   EXPECT_EQ(unwind_count_, 4 * kMaxStepCountPerTurn);
+}
+
+TEST_F(ComputationTest, InterruptedWaitContinuesWithinItsComputation) {
+  Interrupter interrupter(*loop_);
+  const auto run_inner = [](size_t& unwind_count) -> Task<Status> {
+    const absl::Cleanup count_unwind = [&] { ++unwind_count; };
+    while (true) AddWork(kCheckpointCost);
+    co_return {};
+  };
+  const auto run_outer = [](Interrupter& interrupter, Task<Status> inner) -> Task<Status> {
+    const Computation* computation = Computation::GetCurrent();
+    const Status status = co_await interrupter.RunInterruptibly(std::move(inner));
+    EXPECT_EQ(Computation::GetCurrent(), computation);
+    for (size_t step = 0; step < 10'000; ++step) AddWork(kCheckpointCost);
+    co_return status;
+  };
+  RunningComputation computation(*loop_, run_outer(interrupter, run_inner(unwind_count_)));
+  ASSERT_TRUE(computation.context.IsPreempted());
+  interrupter.Interrupt(MakeError(sql_state::kQueryCanceled, "timeout"));
+  EXPECT_TRUE(AwaitResult(computation).HasCode(sql_state::kQueryCanceled));
+  EXPECT_EQ(unwind_count_, 1);
+}
+
+TEST_F(ComputationTest, FailedComputationDestroysItsCoroutinesBeforeItReturns) {
+  const auto run_outer = [](size_t& destruction_count) -> Task<Status> {
+    const absl::Cleanup count_destruction = [&] { ++destruction_count; };
+    co_return co_await CallFunction([] {
+      while (true) AddWork(kCheckpointCost);
+    });
+  };
+  RunningComputation computation(*loop_, run_outer(unwind_count_));
+  computation.context.Interrupt(MakeError(sql_state::kQueryCanceled, "timeout"));
+  EXPECT_TRUE(AwaitResult(computation).HasCode(sql_state::kQueryCanceled));
+  EXPECT_EQ(unwind_count_, 1);
 }
 
 TEST_F(ComputationTest, StartedLoginsPrecedeNewOnesOfWhichTheNewestIsFirst) {

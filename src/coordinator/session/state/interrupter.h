@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "common/task.h"
 #include "runtime/event_loop.h"
+#include "runtime/loop_computation.h"
 
 namespace snapshard {
 
@@ -26,6 +27,8 @@ class Interrupter {
     }
     std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
       caller_ = caller;
+      // Only a LoopComputation runs coroutines.
+      computation_ = static_cast<LoopComputation*>(Computation::GetCurrent());
       interrupter_.waiters_.push_back(*this);
       return task_.await_suspend(caller);
     }
@@ -39,20 +42,23 @@ class Interrupter {
 
     void Run() override {
       reason_ = interrupter_.reason_;
+      if (computation_ != nullptr) computation_->StopInnermostCoroutine();
       task_ = {};
-      caller_.resume();
+      computation_ == nullptr ? caller_.resume() : computation_->Resume(caller_);
     }
 
    private:
     Interrupter& interrupter_;
     Task<T> task_;
     std::coroutine_handle<> caller_;
+    LoopComputation* computation_ = nullptr;  // Of `caller_`, or null.
     Status reason_;
   };
 
   explicit Interrupter(EventLoop& loop) : loop_(loop) {}
 
-  // An interrupt destroys `task`, which must therefore be safe to destroy while it is suspended.
+  // An interrupt destroys `task`, which must therefore be safe to destroy while it is suspended,
+  // also at a checkpoint. The caller continues within its computation, if it has one.
   template <typename T>
   Awaiter<T> RunInterruptibly(Task<T> task) {
     return {*this, std::move(task)};
