@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `memory` (crash, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: an error is dropped only after its call has been rolled back to a savepoint. That fails in an aborted transaction, so the statement reports the error.
 
 Test: `tests/regressions/routines/dropped_role_in_stable_call_crashes_coordinator.py`.

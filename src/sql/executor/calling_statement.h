@@ -29,6 +29,10 @@ class CallingStatement {
   // As in ExecutionArguments.
   virtual bool IsLastStatement() const = 0;
   virtual bool IsPartOfDdl() const = 0;
+  // Whether it may drop the error of the current call, which must then have no effect.
+  virtual bool MayDropError() const = 0;
+  // The call has failed, and could not undo its effects.
+  virtual void PreventErrorDrop() = 0;
   // Whether it has no request left, and only fires AFTER triggers.
   virtual bool HasFinishedRequests() const = 0;
   // Reads the outcomes of all writes that it has sent.

@@ -119,6 +119,8 @@ class StatementExecution final : public Execution, private CallingStatement {
   }
   bool IsLastStatement() const override { return coordinator_.is_last_statement; }
   bool IsPartOfDdl() const override { return is_part_of_ddl_; }
+  bool MayDropError() const override { return may_drop_error_; }
+  void PreventErrorDrop() override { may_drop_error_ = false; }
   bool HasFinishedRequests() const override { return has_finished_requests_; }
   Task<Status> AwaitWrites() override { return AwaitPendingWrites(state_, 0); }
   std::unique_ptr<DeferredWrites>& GetTriggerWrites() override { return trigger_writes_; }
@@ -216,10 +218,12 @@ class StatementExecution final : public Execution, private CallingStatement {
   Task<Status> RunInitialSteps() {
     for (const InitialStep& step : plan_->initial_steps) {
       RowBuffer rows;
+      may_drop_error_ = step.error_parameter.has_value();
       const Status status = co_await CollectRows(step.node, rows);
+      const bool may_drop_error = std::exchange(may_drop_error_, false);
       if (!status.IsOk()) {
         const Error& error = status.GetError();
-        if (!step.error_parameter || !IsEvaluationError(error)) co_return status;
+        if (!may_drop_error || !IsEvaluationError(error)) co_return status;
         state_.parameters[*step.error_parameter] = Value::FromString(Encode(error));
       } else if (step.parameter) {
         CO_ASSIGN_OR_RETURN(const RowView row, rows.GetRow(0));
@@ -344,6 +348,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   bool has_current_snapshot_;
   bool is_started_ = false;
   bool withholds_rows_ = false;
+  bool may_drop_error_ = false;
   bool has_finished_requests_ = false;
   bool is_finished_ = false;
   std::optional<RowBuffer> stored_rows_;

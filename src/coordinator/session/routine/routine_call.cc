@@ -1,5 +1,7 @@
 #include "coordinator/session/routine/routine_call.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/session/routine/routine_frame.h"
 #include "coordinator/session/state/variable_access.h"
 
@@ -72,9 +74,7 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session,
   co_return result;
 }
 
-}  // namespace
-
-Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionCall& call) {
+Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
   if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !routine.IsEventTrigger() &&
@@ -96,6 +96,31 @@ Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionC
   co_return co_await (routine.settings.empty()
                           ? std::move(body)
                           : RunWithSettings(session, routine, std::move(body)));
+}
+
+// A call that fails leaves no effect, or else its error fails the calling statement.
+Task<Result<sql::Value>> RunCallWithSavepoint(SessionState& session,
+                                              const sql::FunctionCall& call) {
+  sql::CallingStatement& caller = *call.context.statement;
+  TransactionBlock& block = session.block;
+  CO_RETURN_IF_ERROR(block.AddSavepoint(""));
+  const absl::Cleanup release = [&block] { block.RemoveLastSavepoint(); };
+  Result<sql::Value> result = co_await RunCall(session, call);
+  if (result.IsOk() || !sql::IsStatementError(result.GetStatus().GetError().code)) co_return result;
+  if (const Status status = co_await caller.AwaitWrites(); !status.IsOk()) {
+    caller.PreventErrorDrop();
+    co_return status;
+  }
+  if (!block.UndoToLastSavepoint().IsOk()) caller.PreventErrorDrop();
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<sql::Value>> CallRoutine(SessionState& session, const sql::FunctionCall& call) {
+  const sql::CallingStatement* caller = call.context.statement;
+  return caller != nullptr && caller->MayDropError() ? RunCallWithSavepoint(session, call)
+                                                     : RunCall(session, call);
 }
 
 }  // namespace snapshard
