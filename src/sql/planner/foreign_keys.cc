@@ -62,6 +62,14 @@ bool RemovesAllReferences(ReferentialAction action) {
   return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
 }
 
+// Whether `action` can leave a reference in `child` that it has found.
+bool CanKeepReferences(ReferentialAction action, const TableDefinition& child) {
+  const auto has_triggers = [](const TableDefinition& table) { return !table.triggers.empty(); };
+  return action == ReferentialAction::kSetDefault ||
+         (RemovesAllReferences(action) &&
+          (has_triggers(child) || std::ranges::any_of(child.partitions, has_triggers)));
+}
+
 }  // namespace
 
 Error MakeUnfinishedBuildError(const std::string& name) {
@@ -256,6 +264,9 @@ void ForeignKeyPlanner::BuildSteps() {
         if (step.is_update && step.GetAction() == ReferentialAction::kCascade)
           AddDoubleMoveCheck(step);
         AddReusedKeyCheck(step);
+        break;
+      case StepKind::kKeptReferenceCheck:
+        step.result.node = BuildKeptReferenceCheck(step);
         break;
       case StepKind::kReferenceCount:
         step.result.node = BuildReferenceCount(step);
@@ -577,12 +588,12 @@ PhysicalNode ForeignKeyPlanner::BuildAction(const Step& step) {
 }
 
 void ForeignKeyPlanner::AddMissedReferenceError(Subplan& plan, const Step& step,
-                                                const TableReference& child) {
+                                                const TableReference* child) {
   physical::RaiseError raise{.error =
                                  MakeError(sql_state::kSerializationFailure,
                                            "could not serialize access due to concurrent update")};
   raise.error.constraint_name = step.key.name;
-  auto [key, route] = LocateReferencedKey(step, &child);
+  auto [key, route] = LocateReferencedKey(step, child);
   builder_.Gather(plan);
   const ColumnId key_column = builder_.AddColumn("referenced_key", TypeId::kBytea);
   builder_.AddNode(plan, std::move(key), {key_column});
@@ -611,14 +622,34 @@ PhysicalNode ForeignKeyPlanner::BuildRemovalCheck(const Step& step) {
     builder_.AddNode(plan, MakeMissingKeyError(step));
   } else if (ChangesReferences(action) && step.key.builder_id != kInvalidTransactionId) {
     builder_.AddNode(plan, physical::RaiseError{.error = MakeUnfinishedBuildError(step.key.name)});
+  } else if (!is_key_reused && CanKeepReferences(action, *step.child)) {
+    std::vector<ColumnId> values(step.columns.begin(),
+                                 step.columns.begin() + std::ssize(step.key.columns));
+    if (step.parent->IsReplicated() && !step.child->IsReplicated())
+      values.push_back(child.columns[*step.child->distribution_column]);
+    Enqueue(plan, step.MakeSuccessor(StepKind::kKeptReferenceCheck), values, {});
   } else if (is_key_reused || RemovesAllReferences(action)) {
     // The action has changed every reference that the transaction's snapshot shows.
-    AddMissedReferenceError(plan, step, child);
+    AddMissedReferenceError(plan, step, &child);
   } else {
     builder_.AddNode(plan, MakeRemovedKeyError(step));
   }
   builder_.Gather(plan);
   return std::move(plan.node);
+}
+
+// A reference that the transaction's snapshot shows is a violation. Any other one is a conflict.
+PhysicalNode ForeignKeyPlanner::BuildKeptReferenceCheck(const Step& step) {
+  const ColumnSet columns(step.columns.begin(), step.columns.end());
+  const PlanNode references = MakeKeyJoin(step, JoinKind::kInner, MakeQueueScan(step),
+                                          MakeTableReference(step.child), step.key.columns);
+  Subplan violations = builder_.Build(references, {.columns = columns});
+  builder_.AddNode(violations, MakeRemovedKeyError(step));
+  builder_.Gather(violations);
+  Subplan conflicts = builder_.Build(MakeQueueScan(step), {.columns = columns});
+  AddMissedReferenceError(conflicts, step, /*child=*/nullptr);
+  return {.operation = physical::Append{},
+          .children = {std::move(violations.node), std::move(conflicts.node)}};
 }
 
 }  // namespace snapshard::sql

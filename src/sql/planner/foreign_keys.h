@@ -46,6 +46,8 @@ class ForeignKeyPlanner {
   // The steps that are not ordered run in this order.
   enum class StepKind : uint8_t {
     kEarlyReferenceCheck,  // It precedes an action that would remove the new reference.
+    // Of the references that kRemovalCheck has found: has the action seen and kept one?
+    kKeptReferenceCheck,
     kAction,
     kNullCheck,
     kReferenceCount,  // Of the keys that an action has handled and that another row has now.
@@ -119,11 +121,12 @@ class ForeignKeyPlanner {
   std::pair<physical::ComputeKey, Route> LocateReferencedKey(const Step& step,
                                                              const TableReference* child);
   // Fails with 40001 on a row of `child` that the transaction's snapshot does not show.
-  void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference& child);
+  void AddMissedReferenceError(Subplan& plan, const Step& step, const TableReference* child);
   PhysicalNode BuildDuplicateCheck(const Step& step);
   PhysicalNode BuildAction(const Step& step);
   // For kRemovalCheck, kMissingKeyCheck and kReferenceCountCheck.
   PhysicalNode BuildRemovalCheck(const Step& step);
+  PhysicalNode BuildKeptReferenceCheck(const Step& step);
   // Makes `cascade`, an ON UPDATE CASCADE, fail if it could move a reference a second time.
   void AddDoubleMoveCheck(Step& cascade);
   std::vector<Assignment> MakeAssignments(const Step& step, const TableReference& child);

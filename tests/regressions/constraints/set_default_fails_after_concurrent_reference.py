@@ -1,6 +1,5 @@
 """At READ COMMITTED, ON DELETE SET DEFAULT and ON UPDATE SET DEFAULT give 23503 if a reference commits while the statement waits.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: D11, I1
@@ -32,6 +31,9 @@ def reproduce(is_control):
             category = support.fetch_value(holder, f"SELECT category FROM products WHERE id = {key}")
             if error or category != 0:
                 violations.append(f"{waiter_sql} gave {error}; the product's category is {category}, expected 0")
+        error = isolation_support.get_sql_state(lambda: waiter.execute("DELETE FROM categories WHERE id = 0"))
+        if not (error or "").startswith("23503"):
+            violations.append(f"the deletion of the default category gave {error}, expected 23503")
     return violations
 
 

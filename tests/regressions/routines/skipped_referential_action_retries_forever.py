@@ -1,6 +1,5 @@
 """A DELETE whose cascade meets a BEFORE trigger that returns NULL is retried for 20 s without any other session, and always ends with 40001.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare use
 Promise: F6; docs/triggers.md: triggers fire "also through ... referential actions", and its differences do not list this case
@@ -26,15 +25,21 @@ CREATE FUNCTION keep_posted_entry() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN IF OLD.is_posted THEN RETURN NULL; END IF; RETURN OLD; END $$;
 CREATE FUNCTION keep_account() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN NEW.account := OLD.account; RETURN NEW; END $$;
+CREATE TABLE currencies (id int PRIMARY KEY) DISTRIBUTE BY REPLICATION;
+CREATE TABLE transfers (id int PRIMARY KEY, currency int REFERENCES currencies ON DELETE CASCADE, is_posted bool);
+INSERT INTO currencies VALUES (1), (2);
+INSERT INTO transfers VALUES (1, 1, true), (2, 2, false);
 SET statement_timeout = '5s';
 """
 TRIGGERS = """
 CREATE TRIGGER keep_posted_entry BEFORE DELETE ON entries FOR EACH ROW EXECUTE FUNCTION keep_posted_entry();
+CREATE TRIGGER keep_posted_entry BEFORE DELETE ON transfers FOR EACH ROW EXECUTE FUNCTION keep_posted_entry();
 CREATE TRIGGER keep_account BEFORE UPDATE ON audit_records FOR EACH ROW EXECUTE FUNCTION keep_account();
 """
 CASES = [
     [("DELETE FROM accounts WHERE id = 1", "DELETE 1", "ERROR 23503")],
     [("DELETE FROM accounts WHERE id = 2", "DELETE 1", "ERROR 23503")],
+    [("DELETE FROM currencies WHERE id = 1", "DELETE 1", "ERROR 23503"), ("DELETE FROM currencies WHERE id = 2", "DELETE 1")],
     [("BEGIN", "BEGIN"), ("DELETE FROM accounts WHERE id = 3", "DELETE 1", "ERROR 23503"), ("ROLLBACK", "ROLLBACK")],
 ]
 
