@@ -108,7 +108,8 @@ class NodeValidator {
   }
 
   bool operator()(const physical::LockKey& lock) const {
-    return lock.mode <= LockMode::kUpdate && lock.action <= physical::LockAction::kProbeLock &&
+    return lock.mode <= LockMode::kUpdate &&
+           lock.action <= physical::LockAction::kLockUnwrittenRow &&
            AddsColumns(lock.columns.GetColumnCount());
   }
 

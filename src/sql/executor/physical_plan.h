@@ -299,6 +299,8 @@ enum class LockAction : uint8_t {
   kUnlock,     // Calls ShardAccess::UndoLock(), and yields no row.
   kProbeRow,   // Reads the row with ShardAccess::ProbeRow().
   kProbeLock,  // Yields only the rows whose lock is unavailable, and adds no column.
+  // As kLock, but also drops a row that the current command has written. From cluster version 5.
+  kLockUnwrittenRow,
 };
 
 // Locks an encoded key, and adds `columns` of its row. It drops a row that is missing or skipped.

@@ -191,7 +191,9 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
     }
     if (!locked.IsOk()) co_return locked.GetStatus();
     if (operation_.action == physical::LockAction::kTryLock) co_return locked->is_skipped;
-    if (locked->is_skipped) co_return false;
+    if (locked->is_skipped || (operation_.action == physical::LockAction::kLockUnwrittenRow &&
+                               locked->is_written_by_current_command))
+      co_return false;
     if (operation_.is_conflict_target && locked->is_written_by_current_command) {
       Error error = MakeError(sql_state::kCardinalityViolation,
                               "ON CONFLICT DO UPDATE command cannot affect row a second time");

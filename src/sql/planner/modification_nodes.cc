@@ -1,5 +1,6 @@
 // Builds the nodes that lock and write rows.
 
+#include "common/cluster_version.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/on_demand_locks.h"
@@ -70,7 +71,8 @@ void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& tabl
   AddLock(builder, plan, GetRowRoute(builder, table, row), lock);
 }
 
-// Locks the old rows of `change`, and removes the repetitions that a join can yield.
+// Locks the old rows of `change`. It removes those that the write would skip: the repetitions that
+// a join can yield, and the rows that another part of the statement has written.
 void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   const TableDefinition& table = *change.table;
   const bool removes_key =
@@ -79,9 +81,11 @@ void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change)
                std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) !=
                    change.written_positions.end();
       });
-  const physical::LockKey lock{.key = *change.old_row->key,
-                               .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
-                               .table_name = table.name};
+  const physical::LockKey lock{
+      .key = *change.old_row->key,
+      .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
+      .table_name = table.name,
+      .action = GetActiveClusterVersion() >= 5 ? LockAction::kLockUnwrittenRow : LockAction::kLock};
   AddRowLock(builder, plan, table, *change.old_row, lock);
   builder.Gather(plan);
   if (!YieldsAtMostOneRow(plan.node))

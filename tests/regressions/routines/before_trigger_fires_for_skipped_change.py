@@ -1,6 +1,5 @@
 """If two parts of a statement update one row, its BEFORE trigger also fires for the update that is skipped, so its side effect is stored twice.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: F6; docs/query-execution.md: if "two parts update or delete one row, only the first takes effect"
@@ -27,6 +26,12 @@ CASES = [[
     ("""WITH expired AS (UPDATE holds SET state = 'expired' WHERE is_overdue RETURNING id),
              canceled AS (UPDATE holds SET state = 'canceled' WHERE is_revoked RETURNING id)
         SELECT (SELECT count(*) FROM expired) + (SELECT count(*) FROM canceled)""", ["1"]),
+    ("SELECT held_amount FROM accounts", ["0"]),
+], [
+    ("UPDATE holds SET state = 'open'; UPDATE accounts SET held_amount = 10", "UPDATE 1"),
+    ("CREATE TRIGGER release_deleted BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION release_hold()", "CREATE TRIGGER"),
+    ("""WITH expired AS (UPDATE holds SET state = 'expired' WHERE is_overdue RETURNING id)
+        DELETE FROM holds WHERE is_revoked AND id IN (SELECT id FROM expired)""", "DELETE 0"),
     ("SELECT held_amount FROM accounts", ["0"]),
 ]]
 
