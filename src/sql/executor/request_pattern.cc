@@ -4,6 +4,7 @@
 
 #include "sql/catalog/catalog_functions.h"
 #include "sql/executor/executable_plan.h"
+#include "sql/expression/clock_use.h"
 
 namespace snapshard::sql {
 namespace {
@@ -53,7 +54,9 @@ struct PlanInspector {
         has_other_session_use |= scan_call.function.definition->is_coordinator_only;
     }
     VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
-      if (expression == nullptr || !UsesSession(expression)) return;
+      if (expression == nullptr) return;
+      reads_clock |= ReadsClock(*expression);
+      if (!UsesSession(expression)) return;
       has_other_session_use |= !precedes_request;
       InspectSessionUse(*expression);
     });
@@ -77,6 +80,7 @@ struct PlanInspector {
   }
 
   bool has_read_request = false;
+  bool reads_clock = false;
   bool uses_sequences = false;
   bool has_other_session_use = false;  // Also of a sequence, if that can follow the last request.
 };
@@ -157,6 +161,7 @@ RequestPattern GetRequestPattern(const ExecutablePlan& plan) {
   };
   if (!TestAllRoots(plan, inspect_tree)) return {};
   const bool can_start_early = !inspector.has_read_request && !inspector.uses_sequences &&
+                               !inspector.reads_clock &&
                                std::ranges::none_of(plan.deferred_steps, &DeferredStep::reads_rows);
   return {.allows_early_successor = true,
           .can_start_early = can_start_early,

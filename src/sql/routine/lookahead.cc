@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/expression/clock_use.h"
+
 namespace snapshard::sql::program {
 namespace {
 
@@ -56,8 +58,8 @@ class Lookahead {
     return true;
   }
 
-  // Whether the expression uses no session. An assignment can change the types of a record's
-  // fields, and with them the choice of a function.
+  // Whether the expression uses no session and no clock. An assignment can change the types of a
+  // record's fields, and with them the choice of a function.
   bool IsPure(std::optional<QueryIndex> index) const {
     if (!index) return true;
     const Query& query = program_.queries[*index];
@@ -68,7 +70,8 @@ class Lookahead {
         return false;
     }
     const ExpressionPtr expression = host_.FindExpression(*index, variables_.GetInputs(query));
-    return expression != nullptr && !expression->Has(Expression::kAsync);
+    return expression != nullptr && !expression->Has(Expression::kAsync) &&
+           !ReadsClock(*expression);
   }
 
   // A test of returned values can fail often, and after the last request would abort the successors
