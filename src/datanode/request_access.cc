@@ -450,6 +450,9 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
   if (existing) {
     request_.GetReadTracker().RecordUnlockedRead();
+    // A routine can handle the violation, and must then find the row.
+    if (request_.GetMessage().locks_first && IsNewerThanSnapshot(*existing, LockMode::kKeyShare))
+      request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
     co_return false;
   }
   CO_ASSIGN_OR_RETURN(const auto newest,

@@ -121,6 +121,8 @@ class RepeatableStatement {
 
   virtual ~RepeatableStatement() = default;
   virtual void StartRun(SnapshotSource source) = 0;
+  // The caller cannot repeat the run, so FinishRun() accepts it unless it is known to be outdated.
+  virtual void RecordIrreversibleEffect() = 0;
   // Returns true if `outcome` counts. On false, the run's writes are undone, and the caller repeats
   // it after Transaction::ConfirmSnapshot(). Requires: the run has no outstanding request.
   virtual Task<Result<bool>> FinishRun(Status outcome) = 0;
@@ -200,6 +202,10 @@ class Transaction {
   // Makes later statements independent of the reads so far, and releases the snapshot for cleanup.
   // No request may use it until ConfirmSnapshot() has replaced it.
   virtual void EndStatement() = 0;
+  // Until the matching ResumeRun(), statements have their own snapshots and runs, as if the current
+  // run had ended. It then continues with its snapshot and catalog. Its repetition undoes them too.
+  virtual void SuspendRun() {}
+  virtual void ResumeRun() {}
 
   // Whether WaitForTables() would return OK at once.
   virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
@@ -237,6 +243,8 @@ class Transaction {
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;
   // Its commit then requires that no other such transaction has changed what it reads afterwards.
   virtual void SetSerializable(bool /*is_serializable*/) {}
+  // While it is whole, its reads must then see every transaction for whose row locks it has waited.
+  virtual void SetReadCommitted(bool /*is_read_committed*/) {}
   // Makes pending and later reads of streams fail with `reason`, until ClearInterrupt(). It has no
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;

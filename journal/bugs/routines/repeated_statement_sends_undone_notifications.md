@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `isolation` (wrong, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: a savepoint and a repeated run restore one `UndoState`, which includes `NOTIFY`, `LISTEN` and `UNLISTEN`. No cost.
 
 Test: `tests/regressions/routines/repeated_statement_sends_undone_notifications.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `memory` (crash, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `~ReadCommittedStatement()` ends a run that is still open. No cost.
 
 Test: `tests/regressions/routines/timeout_in_read_committed_function_aborts_coordinator.py`.

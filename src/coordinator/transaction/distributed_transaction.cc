@@ -192,6 +192,7 @@ Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   if (!attempt_.snapshot.IsWhole()) ReleaseRetryReservations();
   RETURN_IF_ERROR(attempt_.fatal_status);
   locks_.RollBackToCommand(command_id);
+  attempt_.snapshot.ForgetNestedWaits(command_id);
   return RollBackOnGroups(command_id, /*repetition_number=*/0);
 }
 
@@ -225,7 +226,7 @@ std::unique_ptr<RepeatableStatement> DistributedTransaction::StartRepeatableStat
 
 void DistributedTransaction::EndStatement() {
   attempt_.snapshot.EndStatement();
-  attempt_.has_overlapping_requests = false;
+  attempt_.has_overlapping_requests &= attempt_.snapshot.HasSuspendedRun();
 }
 
 // The holder of a global lock may need a reserved row, so a wait for one gives them up.

@@ -63,6 +63,8 @@ class DistributedTransaction final : public Transaction {
     return attempt_.snapshot.RetainSnapshot();
   }
   void EndStatement() override;
+  void SuspendRun() override { attempt_.snapshot.SuspendRun(); }
+  void ResumeRun() override { attempt_.snapshot.ResumeRun(); }
 
   bool CanAccessTables(const TableAccessSet& accesses) override {
     return !attempt_.snapshot.FindUncheckedCatalogVersion() && locks_.CanAccessTables(accesses);
@@ -84,6 +86,9 @@ class DistributedTransaction final : public Transaction {
 
   void SetSerializable(bool is_serializable) override {
     context_.is_serializable = is_serializable;
+  }
+  void SetReadCommitted(bool is_read_committed) override {
+    attempt_.snapshot.SetReadCommitted(is_read_committed);
   }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = timeout;

@@ -21,16 +21,19 @@ ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Att
                                                WaitContext& context,
                                                Function<Status(uint32_t)> roll_back)
     : cluster_(cluster), attempt_(attempt), context_(context), roll_back_(std::move(roll_back)) {
-  cluster_.probe_forwarders.at(attempt_.age)->StartStatement(has_earlier_locks_);
+  if (!is_nested_) cluster_.probe_forwarders.at(attempt_.age)->StartStatement(has_earlier_locks_);
 }
 
 ReadCommittedStatement::~ReadCommittedStatement() {
-  cluster_.probe_forwarders.at(attempt_.age)->EndStatement();
+  // A computation that fails at a checkpoint resumes none of its coroutines.
+  if (is_running_) attempt_.snapshot.EndRun();
+  if (!is_nested_) cluster_.probe_forwarders.at(attempt_.age)->EndStatement();
 }
 
 void ReadCommittedStatement::StartRun(SnapshotSource source) {
   uses_cached_snapshot_ = source != SnapshotSource::kTransaction;
   confirmation_status_ = Status();
+  is_running_ = true;
   if (source == SnapshotSource::kUnconfirmedCache ||
       (uses_cached_snapshot_ && attempt_.snapshot.HasUnconfirmedVersion())) {
     RequestConfirmation();
@@ -41,16 +44,18 @@ void ReadCommittedStatement::StartRun(SnapshotSource source) {
 
 Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   SnapshotValidity::RunSummary run = attempt_.snapshot.EndRun();
+  is_running_ = false;
   // No repetition revives the locks of a replaced map.
   if (attempt_.map_version && *attempt_.map_version != cluster_.snapshots.GetBucketMap().version)
     co_return attempt_.CheckAlive(cluster_.snapshots);
   CO_RETURN_IF_ERROR(attempt_.fatal_status);
   CO_RETURN_IF_ERROR(context_.interrupt);
   RepetitionPolicy::Action action = policy_.ChooseAction(
-      outcome,
-      {.has_outdated_read = run.has_outdated_read,
-       .has_reordered_locks = run.lost_lock.has_value(),
-       .has_concurrent_change = context_.retry_policy.GetContendedRow() || HasCatalogChanged()});
+      outcome, {.has_outdated_read = run.has_outdated_read,
+                .has_reordered_locks = run.lost_lock.has_value(),
+                .has_concurrent_change = context_.retry_policy.GetContendedRow() ||
+                                         run.has_missed_lock_holder || HasCatalogChanged(),
+                .may_miss_awaited_holder = run.may_miss_awaited_holder && is_repeatable_});
   if (action == RepetitionPolicy::Action::kAccept) {
     // A failed online build is removed without a table lock. Newer versions can violate its
     // constraints, and lack its index entries. The manager checks only a run that commits.
@@ -63,7 +68,8 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   confirmation_task_ = {};
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
-  attempt_.has_overlapping_requests = action == RepetitionPolicy::Action::kRepeatWithLocks;
+  attempt_.has_overlapping_requests &= is_nested_;
+  attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
   if (!run.lost_lock || !outcome.HasCode(sql_state::kDeadlockDetected)) co_return false;
   co_return !co_await WaitAfterDeadlock(*std::move(run.lost_lock));

@@ -17,6 +17,7 @@ class ReadCommittedStatement final : public RepeatableStatement {
   ~ReadCommittedStatement() override;
 
   void StartRun(SnapshotSource source) override;
+  void RecordIrreversibleEffect() override { is_repeatable_ = false; }
   Task<Result<bool>> FinishRun(Status outcome) override;
 
  private:
@@ -35,10 +36,13 @@ class ReadCommittedStatement final : public RepeatableStatement {
   WaitContext& context_;
   Function<Status(uint32_t)> roll_back_;
   const bool has_earlier_locks_ = !attempt_.participants.empty();
+  const bool is_nested_ = attempt_.snapshot.HasSuspendedRun();
   RepetitionPolicy policy_{has_earlier_locks_};
   std::optional<Status> confirmation_status_;  // Empty while a confirmation is outstanding.
   Task<> confirmation_task_;
   bool uses_cached_snapshot_ = false;
+  bool is_repeatable_ = true;
+  bool is_running_ = false;
 };
 
 }  // namespace snapshard::coordinator

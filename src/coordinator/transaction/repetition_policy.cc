@@ -16,7 +16,8 @@ RepetitionPolicy::Action RepetitionPolicy::ChooseAction(const Status& outcome,
   const bool is_repeated =
       outcome.HasCode(sql_state::kSerializationFailure)
           ? report.has_concurrent_change && ++conflict_count_ <= kMaxConflictCount
-          : report.has_outdated_read;
+          : report.has_outdated_read ||
+                (report.may_miss_awaited_holder && ++wait_count_ <= kMaxWaitCount);
   return is_repeated ? Action::kRepeatWithLocks : Action::kAccept;
 }
 

@@ -17,7 +17,9 @@ void SnapshotValidity::StartAttempt(std::shared_ptr<const SharedSnapshot> snapsh
                                     bool is_provisional) {
   if (shared_snapshot_ != nullptr) {
     const bool allows_stable_reads = allows_stable_reads_ && AreStableTablesUnused();
+    const bool is_read_committed = is_read_committed_;
     *this = SnapshotValidity(*table_uses_);
+    is_read_committed_ = is_read_committed;
     allows_stable_reads_ = allows_stable_reads;
   }
   shared_snapshot_ = std::move(snapshot);
@@ -52,18 +54,53 @@ void SnapshotValidity::EndStatement() {
 void SnapshotValidity::StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot) {
   CHECK(!is_whole_ && !run_ && !is_provisional_);
   reads_ = {};
-  run_ = Run{.cached_snapshot = std::move(cached_snapshot)};
+  run_ = Run{.cached_snapshot = std::move(cached_snapshot), .number = ++run_count_};
+}
+
+void SnapshotValidity::SwapRun(SuspendedRun& other) {
+  std::swap(shared_snapshot_, other.shared_snapshot);
+  std::swap(latest_snapshot_, other.latest_snapshot);
+  std::swap(reads_, other.reads);
+  std::swap(run_, other.run);
+}
+
+void SnapshotValidity::SuspendRun() {
+  CHECK(run_.has_value());
+  SwapRun(suspended_runs_.emplace_back(SuspendedRun{shared_snapshot_}));
+}
+
+void SnapshotValidity::ResumeRun() {
+  CHECK(!run_ && HasSuspendedRun());
+  SwapRun(suspended_runs_.back());
+  suspended_runs_.pop_back();
+}
+
+void SnapshotValidity::ForgetNestedWaits(CommandId command_id) {
+  if (!HasSuspendedRun()) return;
+  std::optional<CommandId>& wait_command_id = suspended_runs_.front().run->nested_wait_command_id;
+  if (wait_command_id >= command_id) wait_command_id.reset();
+}
+
+bool SnapshotValidity::HasUnconfirmedVersion() const {
+  return has_unconfirmed_version_ ||
+         std::ranges::any_of(suspended_runs_, &Reads::needs_new_snapshot, &SuspendedRun::reads);
 }
 
 SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
-  const Run run = *std::exchange(run_, std::nullopt);
+  Run run = *std::exchange(run_, std::nullopt);
   const Reads reads = std::exchange(reads_, {});
   has_unconfirmed_version_ |= reads.needs_new_snapshot;
+  // The cycle can pass through any lock of the outermost statement, which releases them all.
+  if (run.lost_lock && HasSuspendedRun())
+    suspended_runs_.front().run->lost_lock = std::exchange(run.lost_lock, std::nullopt);
   return {.has_outdated_read = reads.unlocked_version &&
                                (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
           .has_newer_version = reads.needs_new_snapshot,
           .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
-          .lost_lock = run.lost_lock};
+          .lost_lock = run.lost_lock,
+          .may_miss_awaited_holder = (reads.unlocked_version || run.has_nested_unlocked_read) &&
+                                     (run.has_waited || run.nested_wait_command_id),
+          .has_missed_lock_holder = run.has_missed_lock_holder};
 }
 
 SnapshotValidity::ReadMode SnapshotValidity::ChooseReadMode(const FragmentRequest& request) const {
@@ -80,15 +117,37 @@ SnapshotValidity::ReadMode SnapshotValidity::ChooseReadMode(const FragmentReques
   return {.shared_snapshot = is_cached ? run_->cached_snapshot : shared_snapshot_,
           .is_snapshot_provisional = is_provisional_ || is_cached,
           .locks_first = is_whole_ || run_,
-          .is_read_committed = run_.has_value()};
+          .is_read_committed = run_.has_value(),
+          .run_number = run_ ? run_->number : 0};
 }
 
 SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
     const FragmentRequest& request, const ReadMode& mode, const data_protocol::Response& response,
     bool has_attempt_failed) {
+  const auto sender =
+      std::ranges::find(suspended_runs_, mode.run_number,
+                        [](const SuspendedRun& suspended) { return suspended.run->number; });
+  const bool is_suspended = sender != suspended_runs_.end();
+  if (sender != suspended_runs_.begin()) {
+    Run& outermost = *suspended_runs_.front().run;
+    outermost.has_nested_unlocked_read |= response.snapshot_use.has_unlocked_read;
+    if (response.lock_wait_us > 0 && !outermost.nested_wait_command_id)
+      outermost.nested_wait_command_id = request.command_id;
+  }
+  if (is_suspended) SwapRun(*sender);
+  ResponseEffect effect = RecordCurrentResponse(request, mode, response, has_attempt_failed);
+  if (is_suspended) SwapRun(*sender);
+  return effect;
+}
+
+SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
+    const FragmentRequest& request, const ReadMode& mode, const data_protocol::Response& response,
+    bool has_attempt_failed) {
   const auto [has_unlocked_read, required_version, has_several_keys] = response.snapshot_use;
   const bool has_new_predecessor = AddPredecessors(response.predecessor_ids);
-  if (mode.locks_first && (has_new_predecessor || required_version > 0)) {
+  const bool has_waited = response.lock_wait_us > 0;
+  if (mode.locks_first && (has_new_predecessor || required_version > 0 ||
+                           (has_waited && is_whole_ && is_read_committed_))) {
     reads_.needs_new_snapshot = true;
     ++newer_response_count_;
     // No later snapshot is known to give the results that were sent, or whose locks were released.
@@ -100,6 +159,7 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
       has_attempt_failed)
     return {};
   if (run_) {
+    run_->has_waited |= has_waited;
     run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
     if (IsDeadlockAfterReordering(mode, response))
       run_->lost_lock = {{request.group, response.conflict_key}, response.conflict_mode};

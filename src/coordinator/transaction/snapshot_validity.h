@@ -32,6 +32,7 @@ class SnapshotValidity {
     bool is_snapshot_provisional = false;
     bool locks_first = false;
     bool is_read_committed = false;
+    uint64_t run_number = 0;  // Of the run that has sent it, or 0.
   };
 
   struct ResponseEffect {
@@ -48,6 +49,10 @@ class SnapshotValidity {
     // The request with which it has lost a deadlock with reordered locks, as in
     // data_protocol::Probe.
     std::optional<AwaitedLock> lost_lock;
+    // It has read without a lock, and has waited for a row's holder, which may have committed. No
+    // version shows that if one of them has used FOR KEY SHARE.
+    bool may_miss_awaited_holder = false;
+    bool has_missed_lock_holder = false;  // Of a table lock or an advisory lock.
   };
 
   // Identifies the locks that precede a request for a new snapshot.
@@ -77,15 +82,24 @@ class SnapshotValidity {
   void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
   void RecordCatalogRead() { reads_.has_read_catalog = true; }
 
-  // READ COMMITTED. The first two are as in Transaction.
+  // READ COMMITTED. The first five are as in Transaction.
+  void SetReadCommitted(bool is_read_committed) { is_read_committed_ = is_read_committed; }
+  void SuspendRun();
+  void ResumeRun();
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const { return shared_snapshot_; }
   void EndStatement();
   bool HasEndedStatement() const { return has_ended_statement_; }
   // Unless `cached_snapshot` is null, the run uses it as a provisional snapshot.
   void StartRun(std::shared_ptr<const SharedSnapshot> cached_snapshot);
   RunSummary EndRun();
+  bool IsInRun() const { return run_.has_value(); }
+  bool HasSuspendedRun() const { return !suspended_runs_.empty(); }
+  // A query of the run has failed, because its snapshot precedes a holder of a global lock.
+  void RecordMissedLockHolder() { run_->has_missed_lock_holder = true; }
+  // The locks of `command_id` and later commands are released, so another run would wait again.
+  void ForgetNestedWaits(CommandId command_id);
   // Whether an earlier run has read a version that the loop's newest snapshot may not see.
-  bool HasUnconfirmedVersion() const { return has_unconfirmed_version_; }
+  bool HasUnconfirmedVersion() const;
 
   ReadMode ChooseReadMode(const FragmentRequest& request) const;
   // `mode` is the request's result of ChooseReadMode(). After `has_attempt_failed`, no result
@@ -161,10 +175,30 @@ class SnapshotValidity {
 
   struct Run {
     std::shared_ptr<const SharedSnapshot> cached_snapshot;
+    uint64_t number = 0;
     bool has_response = false;
     bool has_several_keys = false;
+    bool has_waited = false;
+    bool has_missed_lock_holder = false;
     std::optional<AwaitedLock> lost_lock;
+    // Only in the outermost run, for the statements of its routines.
+    bool has_nested_unlocked_read = false;
+    std::optional<CommandId> nested_wait_command_id;  // The first one that has waited.
   };
+
+  // The members that belong to a run, while other statements use them.
+  struct SuspendedRun {
+    std::shared_ptr<const SharedSnapshot> shared_snapshot;
+    std::shared_ptr<const SharedSnapshot> latest_snapshot;
+    Reads reads;
+    std::optional<Run> run;
+  };
+
+  void SwapRun(SuspendedRun& other);
+  // As RecordResponse(), unless the request belongs to a suspended run.
+  ResponseEffect RecordCurrentResponse(const FragmentRequest& request, const ReadMode& mode,
+                                       const data_protocol::Response& response,
+                                       bool has_attempt_failed);
 
   void RecordUnlockedRead(SnapshotVersion version) {
     reads_.unlocked_version = std::min(reads_.unlocked_version.value_or(version), version);
@@ -181,6 +215,9 @@ class SnapshotValidity {
   bool allows_stable_reads_ = true;
   Reads reads_;
   std::optional<Run> run_;
+  std::vector<SuspendedRun> suspended_runs_;  // The innermost one last.
+  uint64_t run_count_ = 0;
+  bool is_read_committed_ = false;
   bool has_unconfirmed_version_ = false;
   bool has_ended_statement_ = false;
   uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.

@@ -151,8 +151,10 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   if (status.IsOk()) status = CheckLocksAreHeld();
   CO_RETURN_IF_ERROR(status);
   status = CheckAccessesAreCurrent(accesses);
-  if (!status.IsOk() && HasExplicitLocks() &&
-      explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
+  if (!status.IsOk() && attempt_.snapshot.IsInRun()) {
+    attempt_.snapshot.RecordMissedLockHolder();  // The next run keeps the locks.
+  } else if (!status.IsOk() && HasExplicitLocks() &&
+             explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
     // A reservation would end at the same ROLLBACK TO.
     const bool reserves_locks = attempt_.snapshot.IsWhole() && !explicit_->has_rolled_back_lock;
     if (reserves_locks && has_missed_holder_ && !has_any_rolled_back_lock_) ExtendReservations();

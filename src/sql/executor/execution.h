@@ -42,6 +42,8 @@ class RowSource {
   // Appends `max_row_count` rows to the empty `batch`, or fewer if they are large or the last.
   virtual Task<Status> ReadRows(RowBatch& batch, size_t max_row_count) = 0;
   virtual bool IsAtEnd() const = 0;
+  // Precedes each run of a statement that may run again.
+  virtual void Rewind() {}
 
  protected:
   ~RowSource() = default;

@@ -1,6 +1,5 @@
 """clock_timestamp() in a statement after an UPDATE is read before that UPDATE has its row lock, so a ledger's entries are stored out of order.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: G19 (a pipeline gives the serial result), Q9, F1
@@ -25,6 +24,8 @@ def list_cases(barrier):
     return {"a query string": f"BEGIN; {WITHDRAWAL} {barrier} {EXPLICIT_ENTRY} COMMIT",
             "a default": f"BEGIN; {WITHDRAWAL} {barrier} {DEFAULT_ENTRY} COMMIT",
             "a function": f"DO $$ BEGIN {WITHDRAWAL} {barrier} {EXPLICIT_ENTRY} END $$",
+            "a variable": f"""DO $$ DECLARE posted timestamptz; BEGIN {WITHDRAWAL} {barrier} posted := clock_timestamp();
+                INSERT INTO entries VALUES (1, 2, -100, posted); END $$""",
             "a loop": f"""DO $$ DECLARE posted timestamptz; BEGIN
                 FOR account IN REVERSE 8..1 LOOP UPDATE accounts SET balance = balance - 100 WHERE id = account; END LOOP;
                 {barrier} posted := clock_timestamp(); INSERT INTO entries VALUES (1, 2, -100, posted); END $$"""}

@@ -6,6 +6,7 @@
 #include "coordinator/session/copy/encoding_converter.h"
 #include "coordinator/session/copy/restorable_row.h"
 #include "coordinator/session/query/query_execution.h"
+#include "coordinator/session/query/repeatable_row_source.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/query/wide_rows.h"
 #include "pgwire/copy_reader.h"
@@ -192,8 +193,10 @@ Task<Result<uint64_t>> RunCopyFrom(SessionState& session, PreparedStatement& pre
   if (!transaction.CanAccessTables(accesses))
     CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
   CopyInput input(session, format, prepared.plan->result->types, table_name, converter);
+  RepeatableRowSource rows(input, format.columns.size(),
+                           session.variables.GetValues().work_memory_bytes);
   CO_ASSIGN_OR_RETURN(const auto execution,
-                      co_await StartExecution(session, prepared, {.row_source = &input}));
+                      co_await StartExecution(session, prepared, {.row_source = &rows}));
   pgwire::WriteCopyResponse(session.connection.GetOutput(), pgwire::backend::kCopyInResponse,
                             GetValueFormat(format), format.columns.size());
   session.connection.Flush();

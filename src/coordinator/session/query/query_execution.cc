@@ -41,10 +41,8 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanInBackground(
     return statement->CreatePlan({catalog, access, types, time_zone, allows_parameters}, row_counts,
                                  options);
   };
-  auto task = session.host.GetBackgroundThread().Run(std::move(job));
-  // A system view plans within a computation, which only its own context may interrupt.
-  if (Computation::GetCurrent() != nullptr) co_return co_await std::move(task);
-  co_return co_await session.interrupter.RunInterruptibly(std::move(task));
+  co_return co_await session.interrupter.RunInterruptibly(
+      session.host.GetBackgroundThread().Run(std::move(job)));
 }
 
 Task<Result<std::shared_ptr<const PlannedStatement>>> CreateAndStorePlan(
@@ -399,14 +397,13 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   if (!IsRepeatable(session.block, plan))
     co_return StartRun(session, plan, options, has_current_snapshot);
   // The caller may refer to the first plan's result description until the execution ends.
-  auto execution = StartRepeatableExecution(
+  co_return StartRepeatableExecution(
       session,
       [&session, &prepared, options, first_plan = prepared.plan] {
+        if (options.row_source != nullptr) options.row_source->Rewind();
         return StartRun(session, *prepared.plan, options, /*has_current_snapshot=*/true);
       },
       [&session, &prepared] { return RefreshPlanForNextRun(session, prepared); });
-  if (options.row_source != nullptr) session.block.PreventRepetition();
-  co_return execution;
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {

@@ -6,6 +6,7 @@
 #include "coordinator/session/statement/statement_runner.h"
 #include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
+#include "sql/expression/clock_use.h"
 #include "sql/parser/tokens.h"
 #include "sql/routine/interpreter.h"
 
@@ -44,10 +45,12 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
     is_within_ddl_ = parent_->is_within_ddl_;
     has_queued_insertions_ = parent_->has_queued_insertions_;
     is_within_run_ = parent_->is_within_run_;
+    parent_->SuspendRun();
+    shares_run_ = parent_->shares_run_;
   }
   if (caller != nullptr) {
     is_within_ddl_ |= caller->IsPartOfDdl();
-    is_within_run_ |=
+    shares_run_ |=
         block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
   }
   if (caller != nullptr && !caller->HasFinishedRequests()) {
@@ -56,8 +59,12 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
     has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
     own_read_view_ = caller->GetReadView();
   }
-  block_.SetSnapshotShared(is_within_run_);
-  if (routine.GetDefinition().volatility == sql::Volatility::kVolatile) return;
+  is_within_run_ |= shares_run_;
+  const bool is_volatile = routine.GetDefinition().volatility == sql::Volatility::kVolatile;
+  may_suspend_run_ = is_volatile && !is_within_ddl_ && block_.IsInRun();
+  block_.SetSnapshotShared(shares_run_);
+  if (block_.IsInResumedRun()) SuspendRun();
+  if (is_volatile) return;
   const bool shares_view =
       caller == nullptr && parent_ != nullptr && parent_->read_view_ != nullptr;
   read_view_ = shares_view ? parent_->read_view_ : &own_read_view_;
@@ -69,8 +76,9 @@ RoutineFrame::~RoutineFrame() {
   for (RoutineFrame* frame = session_.routine_frame; frame != parent_; frame = frame->parent_)
     frame->task_ = {};
   portals_.clear();
+  run_suspension_.reset();
   session_.routine_frame = parent_;
-  block_.SetSnapshotShared(parent_ != nullptr && parent_->is_within_run_);
+  block_.SetSnapshotShared(parent_ != nullptr && parent_->shares_run_);
 }
 
 Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataType& result_type) {
@@ -92,7 +100,18 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataT
 
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
-  return routine_.FindExpression(index, inputs, block_.GetCatalog(), session_.GetAccessContext());
+  sql::ExpressionPtr expression =
+      routine_.FindExpression(index, inputs, block_.GetCatalog(), session_.GetAccessContext());
+  // As a query, it awaits those writes.
+  if (expression != nullptr && sql::ReadsClock(*expression) && HasDeferredWrites()) return nullptr;
+  return expression;
+}
+
+void RoutineFrame::SuspendRun() {
+  if (!std::exchange(may_suspend_run_, false)) return;
+  run_suspension_.emplace(block_);
+  shares_run_ = false;
+  block_.SetSnapshotShared(false);
 }
 
 Task<Status> RoutineFrame::SuspendEnclosingStatements() {
@@ -120,6 +139,9 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRe
   } else {
     result = co_await RunStatement(routine_.GetStatement(request.index, request.inputs), requests);
   }
+  // The functions of a READ COMMITTED statement could not send theirs.
+  if (result.IsOk() && block_.UsesStatementSnapshots() && session_.connection.IsOutputFull())
+    CO_RETURN_IF_ERROR(co_await DrainNotices());
   if (result.IsOk()) co_return result;
   for (const Portal& portal : std::exchange(portals_, {})) {
     if (portal.prepared == nullptr || portal.prepared->plan == nullptr ||
@@ -137,9 +159,17 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
   constexpr size_t kStatementCost = 2000;
   AddWork(kStatementCost);
   const bool is_started_early = !portals_.empty();
-  if (!is_started_early) {
+  if (may_suspend_run_ && !is_started_early &&
+      (!(co_await AddPortal(statement, requests[0])).IsOk() ||
+       !CanDeferWrite(portals_.front(), requests[0]))) {
+    portals_.clear();
+    SuspendRun();
+  }
+  if (portals_.empty()) {
+    // Its snapshot must show the holders for which they wait.
+    if (block_.UsesStatementSnapshots()) CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
     const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
-    if (needs_own_snapshot && !is_within_run_) block_.ExpireStatementSnapshot();
+    if (needs_own_snapshot && !shares_run_) block_.ExpireStatementSnapshot();
     if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
     CO_RETURN_IF_ERROR(co_await AddPortal(std::move(statement), requests[0]));
   }
@@ -244,10 +274,10 @@ Task<Status> RoutineFrame::StartFirstPortal(std::span<QueryRequest> requests) {
 Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
   sql::CallingStatement::ReadView& view = *read_view_;
   Transaction& transaction = block_.GetTransaction();
-  if (block_.HasUnconfirmedSnapshot() && !is_within_run_)
+  if (block_.HasUnconfirmedSnapshot() && !shares_run_)
     CO_RETURN_IF_ERROR(co_await block_.ConfirmSnapshot());
   if (view.command_id == 0) view.command_id = transaction.StartCommand();
-  if (block_.IsReadCommitted() && !is_within_run_ && view.snapshot == nullptr) {
+  if (block_.IsReadCommitted() && !shares_run_ && view.snapshot == nullptr) {
     CO_RETURN_IF_ERROR(co_await block_.EnsureStatementSnapshot());
     view = {view.command_id, transaction.RetainSnapshot(), transaction.GetCatalog()->version};
   }
@@ -307,6 +337,14 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::DeferWrite(Portal& portal,
   CO_RETURN_IF_ERROR(co_await GetWriteWindow().AddWrite(portal, routine_.GetDefinition().name,
                                                         *request.deferrable_line_number));
   co_return QueryResult{.command = portal.prepared->plan->command};
+}
+
+bool RoutineFrame::HasDeferredWrites() const {
+  for (const RoutineFrame* frame = this; frame != nullptr; frame = frame->parent_) {
+    const auto* window = static_cast<const WriteWindow*>(frame->deferred_writes_.get());
+    if (window != nullptr && !window->IsEmpty()) return true;
+  }
+  return false;
 }
 
 Task<Status> RoutineFrame::AwaitDeferredWrites() {
@@ -371,7 +409,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
                                       std::exchange(outermost_->failed_accesses_, {})))
     co_return MakeConcurrentSchemaChangeError();
   // The validation of the enclosing run covers the error.
-  if (!is_within_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
+  if (!shares_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
   co_return std::optional(session_.RevealRowDetail(status.GetError()));
 }
@@ -385,7 +423,15 @@ Task<Status> RoutineFrame::SendNotice(std::string_view level, const Error& notic
                       : level == "notice" ? kNotice
                                           : kWarning,
                       notice);
-  if (!session_.connection.IsOutputFull()) co_return Status();
+  co_return co_await DrainNotices();
+}
+
+Task<Status> RoutineFrame::DrainNotices() {
+  constexpr int64_t kReserveFactor = 4;  // The buffer doubles, and the statement needs memory too.
+  if (!session_.connection.IsOutputFull() ||
+      (block_.MayRepeatStatement() &&
+       !ExceedsQueryMemoryShare(kReserveFactor * std::ssize(session_.connection.GetOutput()))))
+    co_return Status();
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   CO_RETURN_IF_ERROR(co_await session_.PreventRetry());
   co_return co_await session_.DrainOutput();

@@ -43,7 +43,11 @@ class RoutineFrame final : private sql::program::ProgramHost {
   }
   Task<Status> SendNotice(std::string_view level, const Error& notice) override;
 
+  // Gives each later query its own snapshot, if `may_suspend_run_`.
+  void SuspendRun();
   Task<Status> SuspendEnclosingStatements();
+  // Sends the notices if they fill the output, unless a repetition may still discard them.
+  Task<Status> DrainNotices();
   Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> statement,
                                          std::span<QueryRequest> requests);
   // Appends an unstarted portal to `portals_`, even if it fails.
@@ -59,7 +63,8 @@ class RoutineFrame final : private sql::program::ProgramHost {
   bool CanDeferWrite(const Portal& portal, const QueryRequest& request) const;
   WriteWindow& GetWriteWindow();
   Task<Result<QueryResult>> DeferWrite(Portal& portal, const QueryRequest& request);
-  // Also those of the enclosing calls.
+  // These include the writes of the enclosing calls.
+  bool HasDeferredWrites() const;
   Task<Status> AwaitDeferredWrites();
   Task<Result<QueryResult>> ReadResult(Portal& portal, const QueryRequest& request);
 
@@ -78,6 +83,12 @@ class RoutineFrame final : private sql::program::ProgramHost {
   bool has_queued_insertions_ = false;  // A row whose key changes can be missing meanwhile.
   bool is_within_ddl_ = false;
   bool is_within_run_ = false;  // Of a READ COMMITTED statement that locks.
+
+  bool shares_run_ = false;  // Its queries are parts of that run.
+  // A volatile routine shares it only for writes that can be deferred, and only until any other
+  // query of the run's routines.
+  bool may_suspend_run_ = false;
+  std::optional<TransactionBlock::RunSuspension> run_suspension_;
 
   // What the queries of a stable or immutable routine see. Null for a volatile one.
   sql::CallingStatement::ReadView* read_view_ = nullptr;

@@ -15,6 +15,7 @@ class WriteWindow final : public sql::DeferredWrites {
   // Takes over the execution of `portal`, and waits while the window is full. Fails as
   // AwaitOutcomes() does. Requires: its refill has started, and sends no further request.
   Task<Status> AddWrite(const Portal& portal, std::string_view routine_name, size_t line_number);
+  bool IsEmpty() const { return writes_.empty(); }
   Task<Status> AwaitOutcomes() override { return AwaitOldestWrites(0); }
 
  private:

@@ -1,5 +1,7 @@
 // The members of TransactionBlock that implement READ COMMITTED.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/session/state/transaction_block.h"
 
 namespace snapshard {
@@ -55,7 +57,6 @@ bool TransactionBlock::CanUseCachedSnapshot(const TableAccessSet& accesses) cons
 
 std::unique_ptr<RepeatableStatement> TransactionBlock::StartRepeatableStatement() {
   CHECK(UsesStatementSnapshots());
-  can_repeat_statement_ = true;
   return transaction_->StartRepeatableStatement();
 }
 
@@ -63,31 +64,55 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
                                              Function<Task<Status>()> run,
                                              Function<Task<Status>()> prepare_next_run) {
   using enum RepeatableStatement::SnapshotSource;
-  const SessionVariables::State variables = variables_.GetState();
-  const auto checks = pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State();
+  const UndoState initial_state = SaveUndoState();
+  ++repeatable_run_count_;
+  const absl::Cleanup end_runs = [this] {
+    if (MayRepeatStatement()) --repeatable_run_count_;
+  };
   while (true) {
     const bool is_input_newer = connection_.GetInputPosition() > snapshot_input_position_;
     const auto source = !is_snapshot_expired_ ? kTransaction
                         : is_input_newer      ? kUnconfirmedCache
                                               : kCache;
     statement->StartRun(source);
+    const ScopedValue run_state(run_state_, RunState::kStarted);
     const Status outcome = co_await run();
+    if (!MayRepeatStatement()) statement->RecordIrreversibleEffect();
     CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishRun(outcome));
     if (is_valid) {
       if (source == kUnconfirmedCache) snapshot_input_position_ = connection_.GetInputEndPosition();
       co_return outcome;
     }
-    if (!can_repeat_statement_) {
+    if (!MayRepeatStatement()) {
       const auto latest_catalog = host_.GetTransactionService().GetCachedCatalog();
       co_return ReportUnrepeatableRun(outcome, *catalog_, *latest_catalog);
     }
-    variables_.RestoreState(variables);
-    if (pending_checks_ != nullptr) pending_checks_->RestoreState(checks);
+    RestoreUndoState(initial_state);
     snapshot_use_ = SnapshotUse::kNone;
     CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
     if (prepare_next_run) CO_RETURN_IF_ERROR(co_await prepare_next_run());
     snapshot_use_ = SnapshotUse::kFixed;
   }
+}
+
+TransactionBlock::RunSuspension::RunSuspension(TransactionBlock& block)
+    : block_(block),
+      catalog_(block.catalog_),
+      snapshot_use_(block.snapshot_use_),
+      is_snapshot_expired_(block.is_snapshot_expired_) {
+  CHECK(block_.IsInRun());
+  block_.run_state_ = RunState::kNone;
+  block_.transaction_->SuspendRun();
+}
+
+TransactionBlock::RunSuspension::~RunSuspension() {
+  block_.transaction_->ResumeRun();
+  block_.run_state_ = RunState::kResumed;
+  block_.snapshot_use_ = snapshot_use_;
+  block_.is_snapshot_expired_ = is_snapshot_expired_;
+  if (std::exchange(block_.catalog_, catalog_) == catalog_) return;
+  // The snapshot has moved to another catalog, so the transaction has no DDL of its own.
+  for (Savepoint& savepoint : block_.savepoints_) savepoint.catalog = catalog_;
 }
 
 }  // namespace snapshard

@@ -59,6 +59,7 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
 
 void TransactionBlock::ApplyIsolationLevel() {
   transaction_->SetSerializable(modes_.isolation_level == IsolationLevel::kSerializable);
+  transaction_->SetReadCommitted(IsReadCommitted());
 }
 
 void TransactionBlock::RecordConflict() {
@@ -219,6 +220,21 @@ Status TransactionBlock::EndWhole() {
   return {};
 }
 
+TransactionBlock::UndoState TransactionBlock::SaveUndoState() const {
+  return {.variables = variables_.GetState(),
+          .modes = modes_,
+          .pending_checks =
+              pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
+          .channel_commands = channel_commands_.SaveState()};
+}
+
+void TransactionBlock::RestoreUndoState(const UndoState& state) {
+  variables_.RestoreState(state.variables);
+  modes_ = state.modes;
+  if (pending_checks_ != nullptr) pending_checks_->RestoreState(state.pending_checks);
+  channel_commands_.RestoreState(state.channel_commands);
+}
+
 Status TransactionBlock::AddSavepoint(std::string name) {
   ASSIGN_OR_RETURN(Quota::Charge charge, savepoint_quota_.Acquire(name.size()));
   const Savepoint* previous = savepoints_.empty() ? nullptr : &savepoints_.back();
@@ -236,12 +252,8 @@ Status TransactionBlock::AddSavepoint(std::string name) {
       {.name = std::move(name),
        .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
        .catalog = catalog_,
-       .variables = variables_.GetState(),
        .portal_serial_number = portals_.RecordSavepoint(),
-       .modes = modes_,
-       .pending_checks =
-           pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
-       .channel_commands = channel_commands_.SaveState(),
+       .state = SaveUndoState(),
        .charge = std::move(charge),
        .catalog_charge = std::move(catalog_charge),
        .total_catalog_size = total_catalog_size});
@@ -288,7 +300,7 @@ Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
 }
 
 void TransactionBlock::RemoveLastSavepoint() {
-  modes_ = savepoints_.back().modes;
+  modes_ = savepoints_.back().state.modes;
   savepoints_.pop_back();
 }
 
@@ -302,11 +314,8 @@ Status TransactionBlock::RollBackToSavepoint(std::string_view name) {
 Status TransactionBlock::UndoToLastSavepoint() {
   const Savepoint& savepoint = savepoints_.back();
   portals_.RollBackTo(savepoint.portal_serial_number);
-  variables_.RestoreState(savepoint.variables);
-  modes_ = savepoint.modes;
+  RestoreUndoState(savepoint.state);
   catalog_ = savepoint.catalog;
-  channel_commands_.RestoreState(savepoint.channel_commands);
-  if (pending_checks_ != nullptr) pending_checks_->RestoreState(savepoint.pending_checks);
   if (!savepoint.command_id) return {};
   RETURN_IF_ERROR(transaction_->RollBackToCommand(*savepoint.command_id));
   row_lock_release_ = transaction_->TrackRowLockRelease();

@@ -51,6 +51,8 @@ class TransactionBlock {
     std::optional<uint64_t> parameter_hash;  // Empty until the Bind has arrived.
   };
 
+  class RunSuspension;
+
   TransactionBlock(SessionHost& host, const ClientConnection& connection,
                    SessionVariables& variables, const SessionRoles& roles, Portals& portals,
                    Interrupter& interrupter, AdmissionControl::Ticket& admission)
@@ -215,7 +217,12 @@ class TransactionBlock {
                              Function<Task<Status>()> run,
                              Function<Task<Status>()> prepare_next_run);
   // The current statement has an effect that cannot be undone.
-  void PreventRepetition() { can_repeat_statement_ = false; }
+  void PreventRepetition() { repeatable_run_count_ = 0; }
+  // Whether the current statement, or one that encloses it, may run again.
+  bool MayRepeatStatement() const { return repeatable_run_count_ > 0; }
+  // Whether a run of RunRepeatably() is in progress, and is not suspended.
+  bool IsInRun() const { return run_state_ != RunState::kNone; }
+  bool IsInResumedRun() const { return run_state_ == RunState::kResumed; }
 
   // Fails with 54000 beyond kSavepointLimits.
   Status AddSavepoint(std::string name);
@@ -251,17 +258,23 @@ class TransactionBlock {
   // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
   static constexpr Quota::Limits kSavepointLimits{"savepoints", 1'000'000, size_t{64} << 20};
 
+  enum class RunState : uint8_t { kNone, kStarted, kResumed };
   enum class SnapshotUse : uint8_t { kNone, kFirstQueryWithoutTables, kFixed };
+
+  // What a savepoint and the repetition of a statement both restore.
+  struct UndoState {
+    SessionVariables::State variables;
+    Modes modes;
+    sql::PendingChecks::State pending_checks;
+    ChannelCommands::State channel_commands;
+  };
 
   struct Savepoint {
     std::string name;
     std::optional<CommandId> command_id;  // Empty, as is `catalog`, until the snapshot is taken.
     std::shared_ptr<const sql::Catalog> catalog;
-    SessionVariables::State variables;
     uint64_t portal_serial_number = 0;
-    Modes modes;
-    sql::PendingChecks::State pending_checks;
-    ChannelCommands::State channel_commands;
+    UndoState state;
     Quota::Charge charge;
     MemoryCharge catalog_charge;  // For the definitions that the previous savepoint does not have.
     int64_t total_catalog_size = 0;  // Of the charges up to this savepoint.
@@ -279,6 +292,8 @@ class TransactionBlock {
   void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
+  UndoState SaveUndoState() const;
+  void RestoreUndoState(const UndoState& state);
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   void ResetState(bool is_committed);
@@ -317,12 +332,28 @@ class TransactionBlock {
   bool is_whole_ = false;
   bool is_snapshot_expired_ = false;
   bool is_snapshot_shared_ = false;
-  bool can_repeat_statement_ = false;
+  RunState run_state_ = RunState::kNone;
+  uint32_t repeatable_run_count_ = 0;  // The innermost runs that have no irreversible effect.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
   bool starts_with_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
+};
+
+// While it exists, statements have their own snapshots and runs; see Transaction::SuspendRun().
+// Requires: `block`.IsInRun(), and none of those statements is DDL.
+class TransactionBlock::RunSuspension {
+ public:
+  explicit RunSuspension(TransactionBlock& block);
+  RunSuspension(const RunSuspension&) = delete;
+  ~RunSuspension();
+
+ private:
+  TransactionBlock& block_;
+  const std::shared_ptr<const sql::Catalog> catalog_;
+  const SnapshotUse snapshot_use_;
+  const bool is_snapshot_expired_;
 };
 
 }  // namespace snapshard
