@@ -1,7 +1,11 @@
-# REVOKE ON ALL TABLES or ALL FUNCTIONS IN SCHEMA succeeds for the system catalog and for an extension's functions, but revokes nothing
+# REVOKE on built-in objects succeeds without an effect
 
-Found at 3f5e11b6 by the model-run tests of the area `privileges` (security, rare use). The test's docstring has the promise, the symptom and the cause.
+Found by a model-run tester, on 3f5e11b6. After `REVOKE ALL ON ALL FUNCTIONS` or `ALL TABLES IN SCHEMA`, a tenant still called `crypt()` and read `pg_proc`. It
+also called an extension's function without `USAGE` on its schema.
 
-Fix: none yet.
+Cause: these objects have no stored grants, so the statement skipped them, and the lookup of such a function checked no privilege.
+
+Fix: such a `REVOKE` from `PUBLIC` gives 0A000, and a call needs `USAGE` on the extension's schema. Grants on single built-in functions remain unsupported.
+Cost: a script that revokes all functions of a schema with such an extension must name its own functions instead.
 
 Test: `tests/regressions/security/revoke_on_built_in_objects_is_ignored.py`.

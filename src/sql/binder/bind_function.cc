@@ -191,6 +191,15 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
   ASSIGN_OR_RETURN(std::string name, node.function_id != 0
                                          ? GetBuiltInName(node.name.name)
                                          : ResolveExtensionFunction(catalog_, node.name));
+  if (node.function_id == 0) {
+    const Extension* extension = FindFunctionExtension(node.name.name);
+    const SchemaDefinition* location = !schema.empty() ? catalog_.FindSchema(schema)
+                                       : extension != nullptr
+                                           ? FindExtensionSchema(catalog_, extension->name)
+                                           : nullptr;
+    if (location != nullptr)
+      RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *location, kUsagePrivilege, "schema"));
+  }
   if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
   ASSIGN_OR_RETURN(ResolvedCall call,
                    resolver_.ResolveFunction(name, std::move(arguments), node.function_id));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
@@ -99,6 +100,15 @@ ExpressionPtr UpdateCalls(const ExpressionPtr& expression, const RoutineDefiniti
     if (IsRoutineCall(call)) call.function.definition = current->function.definition;
     return MakeCall(std::move(call.function), std::move(call.arguments));
   });
+}
+
+// Those have no stored grants: every role that may use their schema may execute them.
+bool HasBuiltInFunctions(const SchemaDefinition& schema) {
+  return schema.id == kSystemSchemaId || schema.id == kInformationSchemaId ||
+         std::ranges::any_of(schema.extension_ids, [](const auto& entry) {
+           const Extension* extension = FindExtension(entry.first);
+           return extension != nullptr && !extension->function_names.empty();
+         });
 }
 
 }  // namespace
@@ -285,6 +295,17 @@ Status DdlEditor::Apply(const ast::GrantExecution& statement) {
       continue;
     }
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(name.name.name));
+    if (!statement.is_grant && name.kind != "procedure" &&
+        std::ranges::count(statement.grantees, kPublicRole) > 0 && HasBuiltInFunctions(*schema)) {
+      return Error{
+          .code = sql_state::kFeatureNotSupported,
+          .message = fmt::format(
+              R"(revoking EXECUTE on the built-in functions of schema "{}" from PUBLIC is not supported)",
+              schema->name),
+          .hint =
+              "Name your own functions in the REVOKE. To restrict an extension, create it in its "
+              "own schema without granting USAGE."};
+    }
     for (const RoutineDefinition* routine : catalog_->List<RoutineDefinition>()) {
       if (routine->schema_id == schema->id &&
           (name.kind == "routine" || name.kind == routine->GetKindName()))
