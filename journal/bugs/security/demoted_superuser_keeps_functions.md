@@ -1,7 +1,10 @@
-# After NOSUPERUSER or DROP ROLE, the role's open transaction still terminates other sessions, and reads their queries and all password verifiers
+# A demoted superuser keeps its functions in an open transaction
 
-Found at 3f5e11b6 by the model-run tests of the area `privileges` (security, rare use). The test's docstring has the promise, the symptom and the cause.
+Found by a model-run tester, on 3f5e11b6. After `NOSUPERUSER`, the transaction still terminated sessions and read password verifiers.
 
-Fix: none yet.
+Cause: each function and view tested only the snapshot's roles.
+
+Fix: they all call `IsCurrentSuperuser()`, which also tests the latest roles. Cost: one round trip to the manager for each such call in an interactive
+transaction.
 
 Test: `tests/regressions/security/demoted_superuser_keeps_functions.py`.

@@ -266,12 +266,18 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
                      kMaxViewExpansionCount);
   }
   const ViewDefinition* view = relation.view;
-  if (view != nullptr) view_ids_.push_back(view->id);
+  if (view != nullptr) {
+    view_ids_.push_back(view->id);
+    RecordRelationUse(view->id);
+  }
   const auto query = LoadQuery(relation);
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
   const std::string& owner = relation.GetOwnedObject().owner;
-  const AccessContext owner_access{access_->search_path, owner,
-                                   !checks_view_owners_ || catalog_.FindRole(owner) == nullptr};
+  const AccessContext owner_access{
+      .search_path = access_->search_path,
+      .role = owner,
+      .is_administrator = !checks_view_owners_ || catalog_.FindRole(owner) == nullptr,
+      .allows_row_security = access_->allows_row_security};
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
   const ScopedValue recording(record_, nullptr);

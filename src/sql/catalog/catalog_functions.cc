@@ -160,14 +160,10 @@ Status CheckSequencePrivilege(CatalogHost& host, const SequenceDefinition& seque
   const AccessContext& access = host.GetAccessContext();
   if (privileges == 0 || access.is_administrator) return {};
   RETURN_IF_ERROR(CheckPrivilege(host.GetCatalog(), access, sequence, privileges, "sequence"));
-  ASSIGN_OR_RETURN(const auto catalog, host.FindNewerCatalog());
-  const auto* newest = catalog ? catalog->Find<SequenceDefinition>(sequence.id) : nullptr;
-  if (newest == nullptr || HasPrivilege(*catalog, access, *newest, privileges)) return {};
-  // The newest catalog lacks the transaction's own changes to grants and roles.
-  Catalog merged = host.GetCatalog();
-  RETURN_IF_ERROR(merged.Apply(merged.ComputePrivilegeChange(*catalog)));
-  return CheckPrivilege(merged, access, *merged.Find<SequenceDefinition>(sequence.id), privileges,
-                        "sequence");
+  ASSIGN_OR_RETURN(const auto catalog, host.FindLatestPrivileges());
+  const auto* latest = catalog ? catalog->Find<SequenceDefinition>(sequence.id) : nullptr;
+  if (latest == nullptr) return {};
+  return CheckPrivilege(*catalog, access, *latest, privileges, "sequence");
 }
 
 // A REVOKE also outdates the operation that has given `result`, but a retry would not help.

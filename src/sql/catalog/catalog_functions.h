@@ -11,8 +11,9 @@ class CatalogHost {
  public:
   // The catalog of the running statement.
   virtual const Catalog& GetCatalog() = 0;
-  // The newest committed catalog that the coordinator has received, or null if that is no newer.
-  virtual Result<std::shared_ptr<const Catalog>> FindNewerCatalog() { return nullptr; }
+  // That catalog with the roles, owners and grants of the newest one that the coordinator has
+  // received. Null if there is no newer one.
+  virtual Result<std::shared_ptr<const Catalog>> FindLatestPrivileges() { return nullptr; }
   virtual const AccessContext& GetAccessContext() = 0;
   virtual SequenceState& GetSequenceState() = 0;
   virtual bool IsReadOnly() = 0;

@@ -189,7 +189,8 @@ Result<AccessContext> ResolveTestedUser(const FunctionCall& call) {
 // and a list of privileges.
 template <TypeId kType>
 Result<Value> TestPrivilege(const FunctionCall& call) {
-  const Catalog& catalog = GetHost(call).GetCatalog();
+  ASSIGN_OR_RETURN(const auto latest, GetHost(call).FindLatestPrivileges());
+  const Catalog& catalog = latest != nullptr ? *latest : GetHost(call).GetCatalog();
   ASSIGN_OR_RETURN(const AccessContext access, ResolveTestedUser(call));
   Value id = call.arguments.end()[-2];
   if (id.GetKind() == ValueKind::kString) {
@@ -203,7 +204,7 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
   if (kType == kRegprocedure) object = catalog.Find<RoutineDefinition>(id.AsInteger());
   if (kType == kRegclass) {
-    const Relation relation = FindRelation(call, id.AsInteger());
+    const Relation relation = catalog.FindRelation(id.AsInteger());
     object = relation.Exists() ? &relation.GetOwnedObject() : nullptr;
   }
   return object == nullptr ? Value()
@@ -220,7 +221,9 @@ Result<Value> TestRole(const FunctionCall& call) {
     return MakeError(sql_state::kInvalidParameterValue, "unrecognized privilege type: \"{}\"",
                      mode);
   }
-  return Value::FromBool(HasRole(GetHost(call).GetCatalog(), access, role));
+  ASSIGN_OR_RETURN(const auto latest, GetHost(call).FindLatestPrivileges());
+  return Value::FromBool(
+      HasRole(latest != nullptr ? *latest : GetHost(call).GetCatalog(), access, role));
 }
 
 Value ReturnNull() { return {}; }

@@ -56,4 +56,18 @@ Task<Status> CheckSuperuser(SessionState& session, std::string_view message) {
   co_return is_superuser ? Status() : MakeError(sql_state::kInsufficientPrivilege, "{}", message);
 }
 
+Task<Status> CheckDdlPrivileges(SessionState& session, const sql::ast::Ddl& statement) {
+  // DDL renews an unused snapshot after each wait.
+  if (session.GetAccessContext().is_administrator || session.block.IsSnapshotUnused())
+    co_return Status();
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest, co_await LoadLatestPrivileges(session));
+  const bool runs_query =
+      std::holds_alternative<sql::ast::CreateTableAs>(statement.node) ||
+      std::holds_alternative<sql::ast::CreateMaterializedView>(statement.node) ||
+      std::holds_alternative<sql::ast::RefreshMaterializedView>(statement.node);
+  if (latest.newest != nullptr && (runs_query || latest.catalog != session.block.GetCatalog()))
+    co_return MakeConcurrentSchemaChangeError();
+  co_return Status();
+}
+
 }  // namespace snapshard

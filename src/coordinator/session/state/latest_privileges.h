@@ -27,4 +27,8 @@ Task<Result<bool>> IsCurrentSuperuser(SessionState& session);
 // Otherwise fails with 42501 and `message`.
 Task<Status> CheckSuperuser(SessionState& session, std::string_view message);
 
+// DDL under an outdated catalog cannot commit, but its errors and the rest of its transaction can
+// show rows. So it fails with 40001 at once if a privilege has changed, or if it runs a query.
+Task<Status> CheckDdlPrivileges(SessionState& session, const sql::ast::Ddl& statement);
+
 }  // namespace snapshard

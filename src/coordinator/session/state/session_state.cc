@@ -3,6 +3,7 @@
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "common/scoped_value.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "sql/parser/sql_scanner.h"
 #include "sql/types/text.h"
 
@@ -17,6 +18,12 @@ Histogram statement_histogram("coordinator_statement_seconds",
 
 Task<> WaitForConnectionInput(ClientConnection& connection) {
   while (!connection.ExtendInput()) co_await connection.WaitForInput();
+}
+
+bool CanReadAllRows(const sql::Catalog& catalog, const sql::AccessContext& access,
+                    const sql::TableDefinition& table) {
+  return !sql::IsSubjectToRowSecurity(catalog, access, table) &&
+         sql::HasPrivilege(catalog, access, table, sql::kSelectPrivilege);
 }
 
 sql::SequenceState::Update RunSequenceUpdate(Interrupter& interrupter,
@@ -54,11 +61,13 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
   client_deadline_.Set(kStartupTimeout);
 }
 
-Result<std::shared_ptr<const sql::Catalog>> SessionState::FindNewerCatalog() {
+Result<std::shared_ptr<const sql::Catalog>> SessionState::FindLatestPrivileges() {
   const CatalogImage& image = *host.GetTransactionService().GetCachedCatalog();
   if (image.version == GetCatalog().GetVersion()) return nullptr;
+  CatalogCache& cache = block.GetCatalogCache();
   // A copy, because the cached image can be replaced during a preemption.
-  return block.GetCatalogCache().ComputeCatalog(CatalogImage(image));
+  ASSIGN_OR_RETURN(const auto newest, cache.ComputeCatalog(CatalogImage(image)));
+  return cache.ApplyPrivileges(block.GetCatalog(), *newest);
 }
 
 Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAccessSet& accesses) {
@@ -209,16 +218,19 @@ void SessionState::Close() {
 }
 
 Error SessionState::RevealRowDetail(Error error) {
-  if (!error.row_detail.empty() && block.HasSnapshot()) {
-    const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
-    if (table != nullptr &&
-        (!table->has_row_security || sql::IsSuperuser(GetCatalog(), GetAccessContext()) ||
-         (!table->forces_row_security &&
-          sql::HasRole(GetCatalog(), GetAccessContext(), table->owner))) &&
-        sql::HasPrivilege(GetCatalog(), GetAccessContext(), *table, sql::kSelectPrivilege)) {
-      error.detail = std::move(error.row_detail);
-    }
+  if (error.row_detail.empty() || !block.HasSnapshot()) return error;
+  const sql::AccessContext& access = GetAccessContext();
+  const auto* table = GetCatalog().Find<sql::TableDefinition>(error.row_table_id);
+  if (table == nullptr || !CanReadAllRows(GetCatalog(), access, *table)) return error;
+  const CatalogImage& image = *host.GetTransactionService().GetCachedCatalog();
+  if (!access.is_administrator && image.version != GetCatalog().GetVersion()) {
+    const auto newest = block.GetCatalogCache().FindCatalog(image);
+    if (!newest.IsOk() || *newest == nullptr) return error;
+    const auto* latest_table = (*newest)->Find<sql::TableDefinition>(table->id);
+    if (!CanReadAllRows(**newest, access, latest_table != nullptr ? *latest_table : *table))
+      return error;
   }
+  error.detail = std::move(error.row_detail);
   return error;
 }
 
@@ -304,12 +316,13 @@ void SessionState::HandleClientTimeout() {
 
 Task<Result<SessionReply>> SessionState::QuerySessions(SessionRequest::Kind kind,
                                                        int32_t process_id) {
+  CO_ASSIGN_OR_RETURN(const bool is_superuser, co_await IsCurrentSuperuser(*this));
   const sql::RoleDefinition* role = GetCatalog().FindRole(GetAccessContext().role);
   co_return co_await interrupter.RunInterruptibly(host.GetDirectory().SendRequest(
       {.kind = kind,
        .process_id = process_id,
        .role_id = role != nullptr ? std::optional(role->id) : std::nullopt,
-       .is_superuser = sql::IsSuperuser(GetCatalog(), GetAccessContext())}));
+       .is_superuser = is_superuser}));
 }
 
 SessionActivity SessionState::DescribeActivity(bool includes_details) {

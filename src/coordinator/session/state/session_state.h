@@ -46,7 +46,7 @@ class SessionState final : public sql::FunctionHost,
                ViewReader read_view, RoutineRunner run_routine, Function<void()> on_close);
 
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
-  Result<std::shared_ptr<const sql::Catalog>> FindNewerCatalog() override;
+  Result<std::shared_ptr<const sql::Catalog>> FindLatestPrivileges() override;
   const sql::AccessContext& GetAccessContext() override;
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
@@ -61,8 +61,8 @@ class SessionState final : public sql::FunctionHost,
   Task<Status> RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) override;
   // Returns a source whose system catalogs ignore the transaction's later DDL.
   std::shared_ptr<sql::VirtualTableSource> PinSystemCatalogs();
-  // As FindNewerCatalog(), for a check of the privileges that `accesses` need. It first asks the
-  // manager if block.NeedsLatestPrivileges(accesses).
+  // Returns a newer catalog or null, for a check of the privileges that `accesses` need. It first
+  // asks the manager if block.NeedsLatestPrivileges(accesses).
   Task<CatalogCache::CatalogResult> LoadNewerCatalog(const TableAccessSet& accesses);
 
   uint32_t GetLockClientId() const { return identity.process_id; }

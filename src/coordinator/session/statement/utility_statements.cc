@@ -2,6 +2,7 @@
 
 #include "common/scoped_value.h"
 #include "coordinator/session/copy/copy_statement.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/statement/database_statements.h"
@@ -333,6 +334,7 @@ class UtilityRunner {
     if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
+    CO_RETURN_IF_ERROR(co_await CheckDdlPrivileges(session_, statement));
     block_.RecordDdl();
     CO_RETURN_IF_ERROR(co_await PrepareDatabaseChange(session_, statement, position_));
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
