@@ -1,8 +1,11 @@
 #include "backup/rejected_definitions.h"
 
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 
 #include <algorithm>
+
+#include "backup/existing_roles.h"
 
 namespace snapshard::backup {
 namespace {
@@ -76,6 +79,21 @@ std::string RemoveGenerationClauses(std::string_view statement) {
   return result;
 }
 
+// Whether a restore that continued after this rejection would give a role the administrator's
+// rights: through a schema that the role has created, or a routine or view that lacks its owner.
+bool IsUnsafeToOmit(const std::string& statement, const Status& status) {
+  if (status.HasCode(sql_state::kDuplicateSchema)) return true;
+  const bool is_object_missing = status.HasCode(sql_state::kUndefinedFunction) ||
+                                 status.HasCode(sql_state::kUndefinedTable) ||
+                                 status.HasCode(sql_state::kInvalidSchemaName) ||
+                                 (status.HasCode(sql_state::kUndefinedObject) &&
+                                  !status.GetError().message.starts_with("role "));
+  return !is_object_missing &&
+         (statement.starts_with("ALTER ROUTINE ") || statement.starts_with("ALTER VIEW ") ||
+          statement.starts_with("ALTER MATERIALIZED VIEW ") ||
+          statement.starts_with("REVOKE EXECUTE "));
+}
+
 void PrintWarning(const Error& notice) {
   if (notice.code == sql_state::kWarning) fmt::print(stderr, "restore: {}\n", notice.message);
 }
@@ -105,8 +123,9 @@ Status RejectedDefinitions::RunStatements(const std::vector<std::string>& statem
   };
   for (const std::string& statement : statements) {
     const Status status = run_statement(statement);
-    // Another role can control a schema that the restore has not created.
-    if (!IsRejection(status) || status.HasCode(sql_state::kDuplicateSchema)) {
+    if (statement.find("snapshard_saved_call(") != std::string::npos)
+      saved_call_statements_.push_back(statement);
+    if (!IsRejection(status) || IsUnsafeToOmit(statement, status)) {
       RETURN_IF_ERROR(status);
       continue;
     }
@@ -161,7 +180,7 @@ Result<bool> RejectedDefinitions::DropViolatedDefinition(const Chunk& chunk, con
     if (definition[1].empty()) {
       RecordOmission(definition[2], error);
     } else {
-      dropped_statements_.push_back(definition[1]);
+      dropped_statements_.push_back(FindOriginalStatement(definition[1]));
     }
     return true;
   }
@@ -186,6 +205,19 @@ Status RejectedDefinitions::GetStatus() const {
                    "all rows were restored, but the {} statements above were omitted; correct and "
                    "run them",
                    omitted_statement_count_);
+}
+
+std::string RejectedDefinitions::FindOriginalStatement(const std::string& statement) const {
+  // It ends after the names of the table and of the check or the index.
+  const size_t end = statement.find(statement.starts_with("ALTER ") ? " CHECK (" : " USING ");
+  if (end == std::string::npos) return statement;
+  static const RE2 kOnlyPattern(
+      fmt::format("^(CREATE (?:UNIQUE )?INDEX {} ON) ONLY", kDumpedNamePattern), RE2::Latin1);
+  for (std::string original : saved_call_statements_) {
+    RE2::Replace(&original, kOnlyPattern, R"(\1)");
+    if (original.starts_with(std::string_view(statement).substr(0, end + 1))) return original;
+  }
+  return statement;
 }
 
 void RejectedDefinitions::RecordOmission(std::string_view statement, const Error& error) {

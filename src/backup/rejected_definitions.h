@@ -37,10 +37,13 @@ class RejectedDefinitions {
   Status GetStatus() const;
 
  private:
+  // `statement` creates a check or an index as the server prints it, without saved bodies.
+  std::string FindOriginalStatement(const std::string& statement) const;
   void RecordOmission(std::string_view statement, const Error& error);
 
   Client& client_;
   std::vector<std::string> dropped_statements_;
+  std::vector<std::string> saved_call_statements_;
   size_t omitted_statement_count_ = 0;
   size_t omitted_row_count_ = 0;
 };

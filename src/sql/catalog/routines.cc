@@ -178,11 +178,15 @@ Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const Ac
   const auto has_kind = [&](const RoutineDefinition* routine) {
     return name.kind == "routine" || name.kind == routine->GetKindName();
   };
+  // A backup names each routine by its input types alone.
+  const bool lists_only_inputs =
+      access.is_restoring &&
+      std::ranges::count(routines, type_ids, &RoutineDefinition::ListInputTypeIds) > 0;
   std::erase_if(routines, [&](const RoutineDefinition* routine) {
     if (!name.parameters) return !has_kind(routine);
     // The outputs of a procedure may be listed without their mode.
     return routine->ListInputTypeIds() != type_ids &&
-           !(routine->is_procedure && has_kind(routine) &&
+           !(!lists_only_inputs && routine->is_procedure && has_kind(routine) &&
              std::ranges::equal(routine->parameters, type_ids, {}, &RoutineParameter::type_id));
   });
   if (routines.empty()) {

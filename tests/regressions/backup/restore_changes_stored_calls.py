@@ -30,6 +30,9 @@ CREATE VIEW descriptions AS SELECT describe(amount) AS first, describe(factor =>
 CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.is_marked = true; RETURN NEW; END $$;
 CREATE TRIGGER mark BEFORE INSERT ON payments FOR EACH ROW WHEN (describe(NEW.amount, 1) = 'bigint') EXECUTE FUNCTION mark_row();
 INSERT INTO payments VALUES (1, 5, 'abc', 'open', '2027-01-15');
+CREATE TABLE holds (zone text CHECK (zone = 'epoch'::timestamptz::text AND clamp(due_on) = '2027-02-01'), due_on date);
+SET timezone = 'Asia/Tokyo';
+INSERT INTO holds VALUES ('epoch'::timestamptz::text, NULL);
 """
 LATER_CHANGES = """
 CREATE FUNCTION describe(units cents, factor int DEFAULT 1) RETURNS text LANGUAGE sql AS $$ SELECT 'cents' $$;
@@ -39,7 +42,7 @@ ALTER TYPE state RENAME VALUE 'open' TO 'pending';
 """
 QUERIES = [
     "INSERT INTO payments VALUES (2, 5, 'abd', enum_first(NULL::state), '2027-01-15') RETURNING kind, due_on, is_closed, is_marked",
-    "TABLE descriptions", "INSERT INTO payments VALUES (3, 5, 'abc', enum_first(NULL::state))"]
+    "INSERT INTO holds VALUES ('epoch'::timestamptz::text, '2026-01-01') RETURNING due_on", "TABLE descriptions", "INSERT INTO payments VALUES (3, 5, 'abc', enum_first(NULL::state))"]
 
 
 def reproduce(is_control):
