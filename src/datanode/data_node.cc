@@ -59,6 +59,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   HistoryId GetHistoryId() const override {
     return state_->GetLoggedTerm() == log_->GetEpoch().term ? state_->GetHistoryId() : 0;
   }
+  HistoryId GetLastHistoryId() const override { return state_->GetHistoryId(); }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:
@@ -122,6 +123,8 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   void RequestFlush() override { state_->RequestFlush(); }
   void StartErasure(Function<void(Status)> done) override { state_->StartErasure(std::move(done)); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {
+    // Entries without a write start no write-back, so an idle member's index can be very old.
+    state_->RequestFlush();
     state_->CreateCheckpoint(directory, std::move(done));
   }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {

@@ -31,6 +31,7 @@ class DataNode {
   virtual LogIndex GetAppliedIndex() const = 0;
   // The last one that the group has logged in the current term, or 0.
   virtual HistoryId GetHistoryId() const = 0;
+  virtual HistoryId GetLastHistoryId() const = 0;  // The same for any term.
   virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 

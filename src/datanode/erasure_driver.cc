@@ -55,6 +55,7 @@ EraseDeletedValues::Reply ErasureDriver::RunSteps(SnapshotVersion version, Erasu
   }
   // A record without effect. Members start a segment, and readers release one, only at a new entry.
   log_writer_.Append(CommitVersionRecord{});
+  has_waited_for_files_ = true;
   return log_.EraseThrough(*erasure.index);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "datanode/group_state.h"
@@ -23,6 +24,8 @@ class ErasureDriver {
     dropped_through_version_ = reply.dropped_through_version;
   }
   EraseDeletedValues::Reply AdvanceErasure(const EraseDeletedValues& command);
+  // Returns whether an erasure has waited for the members' files since the last call.
+  bool TakeFileWait() { return std::exchange(has_waited_for_files_, false); }
 
  private:
   // Each step sets the next member.
@@ -42,6 +45,7 @@ class ErasureDriver {
   Retention retention_;
   SnapshotVersion dropped_through_version_ = 0;
   std::map<TransactionId, Erasure> erasures_;
+  bool has_waited_for_files_ = false;
 };
 
 }  // namespace snapshard::datanode

@@ -52,8 +52,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
       workers_(workers),
       resizer_(environment, state, log_writer_, transactions_, workers.move_worker,
                [this] { heartbeat_sender_.RequestHeartbeat(); }),
-      slot_hold_keeper_(environment.node_id.group, state, log, log_writer_,
-                        options.max_slot_backlog_size),
+      slot_hold_keeper_(state, log, log_writer_, options.max_slot_backlog_size),
       command_handler_(environment.loop, state, transactions_.GetOverlay(), log, log_writer_,
                        workers.scan_worker),
       context_(new PrimaryContext{environment, term, log, state, transactions_, deadlock_detector_,
@@ -117,7 +116,22 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() const {
           is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
   resizer_.CompleteHeartbeat(heartbeat);
   slot_hold_keeper_.CompleteHeartbeat(heartbeat);
+  if (const auto holder = FindHolderOfLeavingGroup())
+    heartbeat.resize.pending_work = fmt::format("waits for {}", *holder);
   return heartbeat;
+}
+
+std::optional<std::string_view> Primary::FindHolderOfLeavingGroup() const {
+  const BucketLayout& layout = state_.GetLayout();
+  if (!layout.IsInPhase(ResizePhase::kPurging) ||
+      environment_.node_id.group < layout.map.group_count)
+    return std::nullopt;
+  if (!slot_hold_keeper_.HasReleasedVersion(layout.map.version))
+    return "a replication slot that still needs its log";
+  // The record of this phase counts as a write, and follows each entry that a restore can need.
+  if (log_.IsHeldBefore(LogHolder::kArchive, state_.GetLastWriteIndex()))
+    return "the archive, which lacks the end of its log";
+  return std::nullopt;
 }
 
 void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
@@ -148,7 +162,8 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
-  slot_hold_keeper_.HandleRetention(reply.slot_retention);
+  slot_hold_keeper_.HandleRetention(reply.slot_retention,
+                                    command_handler_.GetErasureDriver().TakeFileWait());
   resizer_.HandleHeartbeatReply(reply);
   command_handler_.GetErasureDriver().HandleHeartbeatReply(reply);
   ProposeCleanup(std::move(reply));

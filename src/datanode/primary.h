@@ -37,6 +37,8 @@ class Primary {
 
  private:
   group_protocol::Heartbeat BuildHeartbeat() const;
+  // If the end of the current phase would discard this group's log, names what still needs it.
+  std::optional<std::string_view> FindHolderOfLeavingGroup() const;
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);
   // Returns whether this member may serve. Otherwise it steps down or stops.
   bool CheckRegistration(const group_protocol::HeartbeatReply& reply);

@@ -23,14 +23,16 @@ void SlotHoldKeeper::CompleteHeartbeat(group_protocol::Heartbeat& heartbeat) con
   const auto mark = FindUnconfirmedMark(hold, confirmed_version);
   if (mark != hold.marks.end() && log_.GetSizeAfter(mark->completion_index) > max_backlog_size_)
     heartbeat.slot_overflow_version = confirmed_version;
-
-  const BucketLayout& layout = state_.GetLayout();
-  if (layout.IsInPhase(ResizePhase::kPurging) && group_ >= layout.map.group_count &&
-      confirmed_version < layout.map.version)
-    heartbeat.resize.pending_work = "waits for a replication slot that still needs its log";
 }
 
-void SlotHoldKeeper::HandleRetention(const group_protocol::SlotRetention& retention) {
+bool SlotHoldKeeper::HasReleasedVersion(SnapshotVersion version) const {
+  // A new primary has no confirmed_version until its first reply, so the replicated hold decides.
+  return retention_.confirmed_version ? *retention_.confirmed_version >= version
+                                      : !state_.GetSlotHold().is_active;
+}
+
+void SlotHoldKeeper::HandleRetention(const group_protocol::SlotRetention& retention,
+                                     bool is_erasure_waiting) {
   if (retention.epoch < retention_.epoch) return;  // From a deposed manager primary.
   if (retention.epoch > retention_.epoch) {
     retention_ = retention;
@@ -42,7 +44,7 @@ void SlotHoldKeeper::HandleRetention(const group_protocol::SlotRetention& retent
   if (!retention_.confirmed_version || state_.GetAppliedIndex() < proposed_index_) return;
 
   SlotHoldRecord hold = state_.GetSlotHold();
-  const bool has_new_mark = UpdatePendingMark(hold);
+  const bool has_new_mark = UpdatePendingMark(hold, is_erasure_waiting);
   const auto unconfirmed_mark = FindUnconfirmedMark(hold, *retention_.confirmed_version);
   const bool advances = unconfirmed_mark != hold.marks.begin();
   if (advances) hold.first_index = std::prev(unconfirmed_mark)->index;
@@ -50,17 +52,17 @@ void SlotHoldKeeper::HandleRetention(const group_protocol::SlotRetention& retent
   if (has_new_mark || advances) ProposeHold(hold);
 }
 
-bool SlotHoldKeeper::NeedsMark(const SlotHoldRecord& hold) const {
-  if (!hold.is_complete) return true;
+bool SlotHoldKeeper::NeedsMark(const SlotHoldRecord& hold, bool is_erasure_waiting) const {
+  if (!hold.is_complete || (is_erasure_waiting && hold.marks.empty())) return true;
   const LogIndex last_index = hold.marks.empty() ? hold.first_index : hold.marks.back().index;
   return hold.marks.size() < kMaxMarkCount && state_.GetLastWriteIndex() >= last_index &&
          log_.GetSizeAfter(last_index) >= max_backlog_size_ / kMarksPerBacklog;
 }
 
-bool SlotHoldKeeper::UpdatePendingMark(SlotHoldRecord& hold) {
+bool SlotHoldKeeper::UpdatePendingMark(SlotHoldRecord& hold, bool is_erasure_waiting) {
   const auto& prepared = state_.GetPreparedTransactions();
   if (!pending_mark_) {
-    if (!NeedsMark(hold)) return false;
+    if (!NeedsMark(hold, is_erasure_waiting)) return false;
     pending_mark_ = PendingMark{.index = state_.GetAppliedIndex() + 1};
     for (const auto& [id, transaction] : prepared) pending_mark_->undecided_ids.push_back(id);
     for (const auto& [id, load] : state_.GetBulkLoads().ExportLoads())

@@ -13,17 +13,15 @@ namespace snapshard::datanode {
 // have confirmed into an index of the group's log.
 class SlotHoldKeeper {
  public:
-  SlotHoldKeeper(GroupId group, const GroupState& state, const ReplicatedLog& log,
-                 LogWriter& log_writer, uint64_t max_backlog_size)
-      : group_(group),
-        state_(state),
-        log_(log),
-        log_writer_(log_writer),
-        max_backlog_size_(max_backlog_size) {}
+  SlotHoldKeeper(const GroupState& state, const ReplicatedLog& log, LogWriter& log_writer,
+                 uint64_t max_backlog_size)
+      : state_(state), log_(log), log_writer_(log_writer), max_backlog_size_(max_backlog_size) {}
 
-  // Requires: `heartbeat.resize` is set.
   void CompleteHeartbeat(group_protocol::Heartbeat& heartbeat) const;
-  void HandleRetention(const group_protocol::SlotRetention& retention);
+  // With `is_erasure_waiting`, the hold follows the slots however little the log has grown.
+  void HandleRetention(const group_protocol::SlotRetention& retention, bool is_erasure_waiting);
+  // Whether no slot needs a commit up to `version`. False while that is unknown.
+  bool HasReleasedVersion(SnapshotVersion version) const;
 
  private:
   // A mark whose version is unknown until these transactions are decided.
@@ -33,11 +31,10 @@ class SlotHoldKeeper {
   };
 
   // Returns whether it has added a mark to `hold`.
-  bool UpdatePendingMark(SlotHoldRecord& hold);
-  bool NeedsMark(const SlotHoldRecord& hold) const;
+  bool UpdatePendingMark(SlotHoldRecord& hold, bool is_erasure_waiting);
+  bool NeedsMark(const SlotHoldRecord& hold, bool is_erasure_waiting) const;
   void ProposeHold(const SlotHoldRecord& hold);
 
-  const GroupId group_;
   const GroupState& state_;
   const ReplicatedLog& log_;
   LogWriter& log_writer_;

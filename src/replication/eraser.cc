@@ -1,6 +1,7 @@
 #include "replication/eraser.h"
 
 #include "common/atomic_queue.h"
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "replication/peer_link.h"
 #include "replication/seeding.h"
@@ -26,12 +27,22 @@ std::string_view DescribeObstacle(Obstacle obstacle) {
       return "is replacing its log";
     case Obstacle::kHold:
       return "holds its log for the archive or a replication slot";
+    case Obstacle::kArchiveHold:
+      return "holds its log for the archive; see snapshard_archive_lag_seconds";
+    case Obstacle::kSlotHold:
+      return "holds its log for a replication slot; see pg_replication_slots";
     case Obstacle::kTransfer:
       return "has a checkpoint for another member or for a base backup";
     case Obstacle::kFailure:
       break;
   }
   return "has failed to rewrite its store, and has logged the reason";
+}
+
+Obstacle GetLogObstacle(std::optional<LogHolder> holder) {
+  if (!holder) return Obstacle::kLog;
+  if (GetActiveClusterVersion() < 5) return Obstacle::kHold;
+  return holder == LogHolder::kArchive ? Obstacle::kArchiveHold : Obstacle::kSlotHold;
 }
 
 }  // namespace
@@ -51,8 +62,8 @@ std::optional<std::string> Eraser::EraseThrough(LogIndex index) {
   return std::nullopt;
 }
 
-void Eraser::Poll(bool is_log_held) {
-  is_log_held_ = is_log_held;
+void Eraser::Poll(std::optional<LogHolder> log_holder) {
+  log_holder_ = log_holder;
   StartErasure(raft_.GetErasureIndex());
 }
 
@@ -83,7 +94,7 @@ Task<> Eraser::RunErasure(LogIndex index) {
   while (segments.GetLastSegment().number < clean_number) co_await ReportAndSleep(Obstacle::kLog);
   while (segments.GetFirstSegment().number < clean_number) {
     co_await WaitUntilDurable(*segments.GetFirstSegmentEnd());
-    co_await ReportAndSleep(is_log_held_ ? Obstacle::kHold : Obstacle::kLog);
+    co_await ReportAndSleep(GetLogObstacle(log_holder_));
   }
   co_await WaitForTransfers();
   LogInfo("erased the deleted values up to index {}", index);

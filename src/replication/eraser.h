@@ -19,8 +19,8 @@ class Eraser {
 
   // As in ReplicatedLog.
   std::optional<std::string> EraseThrough(LogIndex index);
-  // Called periodically. `is_log_held`: only a hold keeps the first segment.
-  void Poll(bool is_log_held);
+  // Called periodically. `log_holder` keeps the first segment.
+  void Poll(std::optional<LogHolder> log_holder);
   // Precedes the replacement of the state machine's contents, during which Poll() is not called.
   void Reset();
 
@@ -38,7 +38,7 @@ class Eraser {
   ReplicatedStateMachine& state_machine_;
   LogIndex erased_index_ = 0;
   LogIndex started_index_ = 0;  // It exceeds erased_index_ while `task_` runs.
-  bool is_log_held_ = false;
+  std::optional<LogHolder> log_holder_;
   Task<> task_;
 };
 

@@ -75,7 +75,17 @@ enum class StoreHealth : uint8_t {
 };
 
 struct ErasureProgress {
-  enum class Obstacle : uint8_t { kWriteBack, kCompaction, kLog, kHold, kTransfer, kFailure };
+  enum class Obstacle : uint8_t {
+    kWriteBack,
+    kCompaction,
+    kLog,
+    kHold,
+    kTransfer,
+    kFailure,
+    // They replace kHold from cluster version 5 on.
+    kArchiveHold,
+    kSlotHold,
+  };
 
   LogIndex erased_index = 0;
   Obstacle obstacle = Obstacle::kWriteBack;  // Of the erasure of a higher index.

@@ -92,6 +92,10 @@ class GroupMember final : public ReplicatedLog,
   void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) override {
     (holder == LogHolder::kArchive ? archive_hold_ : slot_hold_) = {first_index, max_size};
   }
+  bool IsHeldBefore(LogHolder holder, LogIndex end_index) const override {
+    const Hold& hold = holder == LogHolder::kArchive ? archive_hold_ : slot_hold_;
+    return hold.max_size > 0 && hold.first_index < end_index;
+  }
   std::optional<std::string> EraseThrough(LogIndex index) override {
     return eraser_.EraseThrough(index);
   }
@@ -161,7 +165,7 @@ class GroupMember final : public ReplicatedLog,
   void PollTransfers();
   void StartTimer();
   void TruncateLog();
-  bool IsFirstSegmentHeld() const;
+  std::optional<LogHolder> FindFirstSegmentHolder() const;
   void SampleGauges() const;
 
   NodeEnvironment& environment_;
@@ -488,7 +492,7 @@ void GroupMember::RunMaintenance() {
   if (seeding_.IsInstalling()) return;
   RepairLog();
   TruncateLog();
-  eraser_.Poll(IsFirstSegmentHeld());
+  eraser_.Poll(FindFirstSegmentHolder());
   if (applied_index_ > 0) store_.RemoveFoundingMarker();
 }
 
@@ -511,11 +515,13 @@ void GroupMember::StartTimer() {
   timer_->Start(deadline - now_);
 }
 
-bool GroupMember::IsFirstSegmentHeld() const {
+std::optional<LogHolder> GroupMember::FindFirstSegmentHolder() const {
   const SegmentIndex& index = store_.GetIndex();
   const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd();
-  return end_index && (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0)) ||
-                       slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0)));
+  if (!end_index) return std::nullopt;
+  if (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) return LogHolder::kArchive;
+  if (slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) return LogHolder::kSlots;
+  return std::nullopt;
 }
 
 void GroupMember::TruncateLog() {
@@ -529,7 +535,7 @@ void GroupMember::TruncateLog() {
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
     if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
-    if (IsFirstSegmentHeld()) break;
+    if (FindFirstSegmentHolder()) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

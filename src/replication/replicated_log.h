@@ -202,6 +202,8 @@ class ReplicatedLog {
   // Keeps the entries from `first_index` on while the log has at most `max_size` bytes. It replaces
   // the previous hold of `holder`, and is neither durable nor replicated.
   virtual void HoldEntries(LogHolder holder, LogIndex first_index, uint64_t max_size) = 0;
+  // Whether `holder` has not released the entries before `end_index` on this member.
+  virtual bool IsHeldBefore(LogHolder holder, LogIndex end_index) const = 0;
   // Makes every member erase the entries up to `index`, and what is obsolete in its state. Returns
   // nothing once all have, and otherwise what they wait for. Progress needs further entries.
   // Requires: GetState() == kPrimary.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (loss, rare fault). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: until a primary has a `confirmed_version`, the replicated hold decides whether a slot exists. One function now names each holder that keeps a group from leaving. It has no cost.
 
 Test: `tests/regressions/change_feed/failover_removes_group_that_slot_needs.py`.
