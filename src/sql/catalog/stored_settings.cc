@@ -12,6 +12,7 @@ namespace {
 
 // Names the session's database in a backup, whose target can have any name.
 constexpr std::string_view kCurrentDatabaseAlias = "$current";
+constexpr SqlState kDuplicateDatabase("42P04");
 
 }  // namespace
 
@@ -30,9 +31,16 @@ std::vector<const DatabaseDefinition*> ListDatabases(const Catalog& catalog) {
 Result<const DatabaseDefinition*> ResolveDatabase(const Catalog& catalog, std::string_view name,
                                                   std::string_view configured_name) {
   if (name == kCurrentDatabaseAlias) return &GetDatabase(catalog, catalog.GetDatabaseId());
+  const DatabaseDefinition* match = nullptr;
   for (const DatabaseDefinition* database : ListDatabases(catalog)) {
-    if (name == (database->id == kDatabaseId ? configured_name : database->name)) return database;
+    if (name != (database->id == kDatabaseId ? configured_name : database->name)) continue;
+    if (std::exchange(match, database) == nullptr) continue;
+    return Error{
+        .code = kDuplicateDatabase,
+        .message = fmt::format(R"(database_name "{}" is also the name of another database)", name),
+        .hint = "Change database_name in cluster.toml, and restart the coordinators."};
   }
+  if (match != nullptr) return match;
   return Error{.code = sql_state::kInvalidCatalogName,
                .message = fmt::format(R"(database "{}" does not exist)", name),
                .hint = fmt::format(R"(The cluster's database_name is "{}".)", configured_name)};

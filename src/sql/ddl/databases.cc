@@ -13,7 +13,9 @@ Status DdlEditor::Apply(const ast::CreateDatabase& statement) {
   if (role == nullptr || !role->can_create_databases)
     RETURN_IF_ERROR(CheckSuperuser("create database"));
   ASSIGN_OR_RETURN(const std::string owner, ResolveOwner(statement.owner));
-  if (ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name).IsOk())
+  const auto existing =
+      ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name);
+  if (!existing.GetStatus().HasCode(sql_state::kInvalidCatalogName))
     return MakeError(SqlState("42P04"), R"(database "{}" already exists)", statement.name);
   const ObjectId id = AllocateId();
   Store(id, DatabaseDefinition{.id = id, .name = statement.name, .owner = owner});
@@ -29,7 +31,9 @@ Status DdlEditor::Apply(const ast::CreateDatabase& statement) {
 Status DdlEditor::Apply(const ast::DropDatabase& statement) {
   const auto database =
       ResolveDatabase(*catalog_, statement.name, options_.access.configured_database_name);
-  if (!database.IsOk()) return SkipOrFail(statement.has_if_exists, database.GetStatus().GetError());
+  if (database.GetStatus().HasCode(sql_state::kInvalidCatalogName))
+    return SkipOrFail(statement.has_if_exists, database.GetStatus().GetError());
+  RETURN_IF_ERROR(database.GetStatus());
   const ObjectId id = (*database)->id;
   RETURN_IF_ERROR(CheckDatabaseOwner(id, "drop database"));
   if (id == catalog_->GetDatabaseId())
