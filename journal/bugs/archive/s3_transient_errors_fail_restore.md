@@ -2,6 +2,7 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `archive` (promise, ordinary fault). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: requests are retried for at least 5 s with a randomized exponential backoff, also after 408, 429, `RequestTimeout`, `OperationAborted` and `ConditionalRequestConflict`. So a command takes 5 to 13 s to report an unreachable store.
+Each PUT also has `Content-MD5`, which S3 requires under a default Object Lock retention.
 
 Test: `tests/regressions/archive/s3_transient_errors_fail_restore.py`.

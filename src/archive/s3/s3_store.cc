@@ -3,9 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <boost/property_tree/xml_parser.hpp>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <sstream>
+#include <thread>
 
 #include "archive/s3/curl_library.h"
 #include "crypto/crypto.h"
@@ -18,8 +20,11 @@ using boost::property_tree::ptree;
 // A request fails after this long without a connection, or below kMinBytesPerSecond.
 constexpr long kTimeoutSeconds = 10;
 constexpr long kMinBytesPerSecond = 1024;
-// Of a request that meets a transient error.
-constexpr int kMaxAttemptCount = 3;
+// A request that meets transient errors is sent at least this often, and for at least this long.
+constexpr int kMinAttemptCount = 3;
+constexpr std::chrono::seconds kRetryDuration{5};
+// It doubles with each attempt. A random part of up to the same length is added.
+constexpr std::chrono::milliseconds kFirstRetryDelay{25};
 
 struct Request {
   const char* method = "GET";
@@ -63,7 +68,19 @@ ptree ParseXml(const std::string& text) {
 SqlState ClassifyError(long status_code, std::string_view error_code) {
   if (error_code == "NoSuchKey") return sql_state::kUndefinedFile;
   if (status_code == 412) return sql_state::kDuplicateObject;
-  return status_code >= 500 ? sql_state::kConnectionFailure : sql_state::kIoError;
+  const bool is_transient = status_code >= 500 || status_code == 408 || status_code == 429 ||
+                            error_code == "RequestTimeout" || error_code == "OperationAborted" ||
+                            error_code == "ConditionalRequestConflict";
+  return is_transient ? sql_state::kConnectionFailure : sql_state::kIoError;
+}
+
+// A bucket with a default Object Lock retention refuses a PUT without it.
+std::string BuildMd5Header(std::string_view body) {
+  std::string digest(16, '\0');
+  CHECK_EQ(EVP_Digest(body.data(), body.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                      nullptr, EVP_md5(), nullptr),
+           1);
+  return "Content-MD5: " + absl::Base64Escape(digest);
 }
 
 class S3Store final : public ObjectStore {
@@ -120,11 +137,15 @@ class S3Store final : public ObjectStore {
   std::string GetTarget(const std::string& key) const { return "/" + options_.prefix + key; }
 
   Result<std::string> SendWithRetries(const Request& request) const {
-    for (int attempt_count = 1;; ++attempt_count) {
+    const auto deadline = std::chrono::steady_clock::now() + kRetryDuration;
+    std::chrono::milliseconds delay = kFirstRetryDelay;
+    for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
       Result<std::string> response = SendRequest(request);
-      if (attempt_count == kMaxAttemptCount ||
-          !response.GetStatus().HasCode(sql_state::kConnectionFailure))
+      if (!response.GetStatus().HasCode(sql_state::kConnectionFailure) ||
+          (attempt_count >= kMinAttemptCount && std::chrono::steady_clock::now() >= deadline))
         return response;
+      std::this_thread::sleep_for(
+          delay + std::chrono::milliseconds(GenerateSecureInteger() % delay.count()));
     }
   }
 
@@ -153,6 +174,7 @@ class S3Store final : public ObjectStore {
     };
     if (!request.body.empty()) {
       add_header("Content-Type: application/octet-stream");
+      add_header(BuildMd5Header(request.body).c_str());
       set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
       set_option(CURLOPT_POSTFIELDS, static_cast<const void*>(request.body.data()));
     }
