@@ -60,4 +60,4 @@ One run each, by hand, with one group:
 - Nothing shows an operator the ID of a past transaction, so a time is the usual target.
 - A cluster on old copies of its directories is refused once the first history has written one managers' head after the copy. If that history ended earlier, after an upload of a group or between the managers' upload and their head, the archive can still mix both.
 - ID ranges are unique within one archive. Clusters that descend from one source through two archives can share one.
-- A forward jump of the manager primary's clock expires backups early.
+- A forward jump of the manager primary's clock can advance an expiry by one backup interval.

@@ -6,9 +6,8 @@
 
 namespace snapshard::archive {
 
-// Reads every object of one group that a restore from `backups` can need, and returns each defect.
-// `backups` are manifests of the managers. Blocks.
-std::vector<Status> CheckGroupArchive(const GroupArchive& archive,
-                                      const std::vector<Manifest>& backups);
+// Reads every object that a restore from a retained base backup can need, and plans those restores.
+// Returns each defect. Objects that expire meanwhile are none. Blocks.
+Result<std::vector<Status>> FindDefects(const GroupArchive& manager_archive);
 
 }  // namespace snapshard::archive

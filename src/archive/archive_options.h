@@ -24,6 +24,8 @@ struct ArchiveOptions {
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };
   // On a data node, returns the last HistoryId that its group has logged in this term, or 0.
   std::function<HistoryId()> get_history_id;
+  // The same for any term. Only LogUploader::FinishUploads() needs it.
+  std::function<HistoryId()> get_last_history_id;
 
   // Between two reads of an object that other members write.
   Duration GetPollInterval() const { return 5 * upload_interval; }

@@ -19,6 +19,9 @@ class Archiver {
     if (manager != nullptr) manager->EnableRestoreBounds();
   }
 
+  LogUploader& GetUploader() { return uploader_; }
+  const LogUploader& GetUploader() const { return uploader_; }
+
  private:
   GroupArchive archive_;
   LogUploader uploader_;

@@ -4,6 +4,7 @@
 
 #include "archive/awaited_call.h"
 #include "archive/failure_reporter.h"
+#include "archive/log_reader.h"
 #include "common/logging.h"
 #include "replication/seeding.h"
 
@@ -29,17 +30,19 @@ Result<BackupNumber> ReadRequestedNumber(const GroupArchive& archive) {
   return backups.empty() ? 1 : backups.back().number;
 }
 
-// Removes the objects of the groups that had left before base backup `number`.
-Status RemoveRetiredGroups(const GroupArchive& archive, const std::vector<Manifest>& backups,
-                           BackupNumber number) {
-  for (size_t index = 0; backups[index].number < number; ++index) {
-    const Manifest& next = backups[index + 1];
-    for (GroupId group = 0; group < backups[index].group_count; ++group) {
-      const uint32_t incarnation = backups[index].group_incarnations[group];
-      if (group < next.group_count && next.group_incarnations[group] == incarnation) continue;
-      RETURN_IF_ERROR(
-          archive.GetDataArchive(group, incarnation).RemoveObjectsBefore(next.number, UINT64_MAX));
-    }
+// Has no effect if a later one has been requested.
+Status RequestBackupAfter(const GroupArchive& archive, BackupNumber number) {
+  ASSIGN_OR_RETURN(const BackupNumber requested_number, ReadRequestedNumber(archive));
+  if (requested_number > number) return {};
+  return WriteObject(archive.GetStore(), archive.GetRequestKey(), number + 1);
+}
+
+// Removes those chunks of the base backup of `attempt` that belong to it, or those that do not.
+Status RemoveChunks(const GroupArchive& archive, const Manifest& attempt, bool selects_attempt) {
+  ASSIGN_OR_RETURN(const auto keys, archive.ListChunkKeys(attempt.number));
+  const std::string prefix = archive.GetChunkPrefix(attempt);
+  for (const std::string& key : keys) {
+    if (key.starts_with(prefix) == selects_attempt) RETURN_IF_ERROR(archive.GetStore().Remove(key));
   }
   return {};
 }
@@ -55,7 +58,7 @@ Result<BackupNumber> RequestBaseBackup(const GroupArchive& archive) {
 
 BaseBackupWriter::BaseBackupWriter(NodeEnvironment& environment, ReplicatedLog& log,
                                    const manager::ManagerState* manager_state,
-                                   const LogUploader& uploader, const GroupArchive& archive,
+                                   LogUploader& uploader, const GroupArchive& archive,
                                    ArchiveOptions options)
     : environment_(environment),
       log_(log),
@@ -89,13 +92,7 @@ Task<> BaseBackupWriter::Run() {
 
 Task<Status> BaseBackupWriter::RunRound() {
   EventLoop& loop = environment_.loop;
-  const Timestamp now = GetTimestamp();
-
-  if (loop.GetTime() >= next_expiry_time_) {
-    CO_RETURN_IF_ERROR(
-        co_await AwaitBlockingCall(loop, *worker_, [&] { return RemoveExpiredObjects(now); }));
-    next_expiry_time_ = loop.GetTime() + options_.backup_interval / kExpiriesPerBackupInterval;
-  }
+  CO_RETURN_IF_ERROR(co_await RemoveUnusedObjects());
   // Only now, because the removal above may be what makes a full archive writable again.
   const std::optional<LogHead> head = uploader_.GetHead();
   if (!head || uploader_.HasFailed()) co_return Status();
@@ -106,6 +103,8 @@ Task<Status> BaseBackupWriter::RunRound() {
       .group_count = layout != nullptr ? layout->map.group_count : environment_.group_count,
       .database_name = options_.database_name,
       .map_version = layout != nullptr ? layout->map.version : options_.get_map_version()};
+  is_log_check_due_ |= uploader_.TakeHeadRegression();
+  const Timestamp now = GetTimestamp();
   const auto plan_backup = [&] { return PlanBackup(*head, now, manifest); };
   CO_ASSIGN_OR_RETURN(const bool is_due, co_await AwaitBlockingCall(loop, *worker_, plan_backup));
   if (!is_due) co_return Status();
@@ -119,38 +118,68 @@ Task<Status> BaseBackupWriter::RunRound() {
 
 Result<bool> BaseBackupWriter::PlanBackup(const LogHead& head, Timestamp now,
                                           Manifest& new_manifest) {
-  ObjectStore& store = archive_.GetStore();
   ASSIGN_OR_RETURN(const BackupNumber number, ReadRequestedNumber(archive_));
-  const Result<Manifest> manifest = ReadObject<Manifest>(store, archive_.GetManifestKey(number));
+  const auto manifest = ReadObject<Manifest>(archive_.GetStore(), archive_.GetManifestKey(number));
+  bool needs_next = false;
   if (manifest.IsOk()) {
     last_backup_time_ = manifest->time;
-    const bool is_old =
-        manager_state_ != nullptr && microseconds(now - manifest->time) >= options_.backup_interval;
+    // A time in the future stems from a clock that has been set back since.
+    const bool is_old = manager_state_ != nullptr &&
+                        microseconds(std::abs(now - manifest->time)) >= options_.backup_interval;
     const bool precedes_gap = manifest->index < head.start_index;
     const bool precedes_switch =
         manager_state_ != nullptr && manifest->map_version < new_manifest.map_version;
-    if (!is_old && !precedes_gap && !precedes_switch) return false;
+    needs_next = is_old || precedes_gap || precedes_switch;
   }
-  if (manifest.IsOk() || IsDamage(manifest.GetStatus())) {
-    RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), number + 1));
-    return false;
+  if (!needs_next) {
+    ASSIGN_OR_RETURN(needs_next, IsPartUnusable(number, manifest));
   }
-  if (!manifest.GetStatus().HasCode(sql_state::kUndefinedFile)) return manifest.GetStatus();
+  if (needs_next) RETURN_IF_ERROR(RequestBackupAfter(archive_, number));
+  if (needs_next || manifest.IsOk()) return false;
   new_manifest.number = number;
   return manager_state_ == nullptr ? true : FindGroupParts(new_manifest);
+}
+
+Result<bool> BaseBackupWriter::IsPartUnusable(BackupNumber number, const Result<Manifest>& part) {
+  Status status = part.GetStatus();
+  if (part.IsOk()) {
+    if (is_log_check_due_) status = CheckLogFollowsCheckpoint(archive_, *part);
+    is_log_check_due_ = !status.IsOk();
+  } else if (status.HasCode(sql_state::kUndefinedFile)) {
+    if (manager_state_ != nullptr) return false;
+    // A part that was written after the managers' would know later steps than they do.
+    ObjectStore& store = archive_.GetStore();
+    const auto backup =
+        ReadObject<Manifest>(store, archive_.GetManagerArchive().GetManifestKey(number));
+    if (backup.GetStatus().HasCode(sql_state::kUndefinedFile)) return false;
+    if (backup.IsOk() && !archive_.IsAmong(backup->group_incarnations)) return false;
+    // Another member may have written the part since it was read.
+    status = backup.IsOk() ? store.Read(archive_.GetManifestKey(number)).GetStatus()
+                           : backup.GetStatus();
+    if (status.IsOk()) return MakeError(sql_state::kObjectInUse, "another member writes the parts");
+  }
+  if (!IsDamageOrLoss(status)) {
+    RETURN_IF_ERROR(status);
+    return false;
+  }
+  ReportGap(MakeError(sql_state::kDataCorrupted, "base backup {} is incomplete: {}", number,
+                      status.GetError().message));
+  return true;
 }
 
 Result<bool> BaseBackupWriter::FindGroupParts(Manifest& manifest) {
   ObjectStore& store = archive_.GetStore();
   ASSIGN_OR_RETURN(manifest.group_incarnations,
                    archive_.ListGroupIncarnations(manifest.group_count));
+  group_parts_.clear();
   for (GroupId group = 0; group < manifest.group_count; ++group) {
     const GroupArchive archive = archive_.GetDataArchive(group, manifest.group_incarnations[group]);
     ASSIGN_OR_RETURN(const auto part,
                      FindObject<Manifest>(store, archive.GetManifestKey(manifest.number)));
     if (!part) return false;
+    group_parts_.push_back(*part);
     if (part->map_version >= manifest.map_version) continue;
-    RETURN_IF_ERROR(WriteObject(store, archive_.GetRequestKey(), manifest.number + 1));
+    RETURN_IF_ERROR(RequestBackupAfter(archive_, manifest.number));
     return false;
   }
   return true;
@@ -165,10 +194,9 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   std::string state;
   std::vector<LogIndex> restore_indexes;
   if (manager_state_ != nullptr) {
+    CO_RETURN_IF_ERROR(CheckGroupsAreUnchanged(manifest));
     CO_RETURN_IF_ERROR(co_await AwaitCurrentManagerState());
-    if (FindLayout() != nullptr && FindLayout()->map.version != manifest.map_version)
-      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                          "the groups have changed since their checkpoints");
+    CO_RETURN_IF_ERROR(CheckGroupsAreUnchanged(manifest));
     // The checkpoint starts in this turn, and so has the same state.
     state = Encode(*manager_state_);
     for (GroupId group = 0; group < manifest.group_count; ++group)
@@ -182,25 +210,54 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
                       co_await AwaitCallback<Result<Checkpoint>>(loop, create_checkpoint));
   manifest.index = checkpoint.index;
   manifest.required_index = checkpoint.required_index;
+  CO_RETURN_IF_ERROR(
+      co_await AwaitBlockingCall(loop, *worker_, [&] { return CheckNewCheckpoint(manifest); }));
+  failed_attempt_ = manifest;
   CO_RETURN_IF_ERROR(co_await UploadFiles(manifest));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(manifest, restore_indexes));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedLog(manifest));
-  co_return co_await AwaitBlockingCall(loop, *worker_, [&]() -> Status {
-    ObjectStore& store = archive_.GetStore();
-    if (manager_state_ != nullptr)
-      RETURN_IF_ERROR(
-          WriteObjectBody(store, archive_.GetChunkKey(manifest, 0), state, WriteMode::kReplace));
-    return CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest)
-        .GetStatus();
-  });
+  co_return co_await AwaitBlockingCall(loop, *worker_,
+                                       [&] { return PublishManifest(manifest, state); });
+}
+
+Status BaseBackupWriter::CheckGroupsAreUnchanged(const Manifest& manifest) const {
+  if (FindLayout() == nullptr || FindLayout()->map.version == manifest.map_version) return {};
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "the groups have changed since their checkpoints");
+}
+
+Status BaseBackupWriter::CheckNewCheckpoint(const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto parts, archive_.ListManifests());
+  for (const Manifest& part : parts) {
+    if (part.number >= manifest.number || part.index <= manifest.index) continue;
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "the checkpoint at index {} precedes that of base backup {} at index {}",
+                     manifest.index, part.number, part.index);
+  }
+  return CheckLogFollowsCheckpoint(archive_, manifest);
+}
+
+Status BaseBackupWriter::PublishManifest(const Manifest& manifest,
+                                         const std::string& manager_state) {
+  ObjectStore& store = archive_.GetStore();
+  if (manager_state_ != nullptr) {
+    RETURN_IF_ERROR(WriteObjectBody(store, archive_.GetChunkKey(manifest, 0), manager_state,
+                                    WriteMode::kReplace));
+  }
+  failed_attempt_.reset();  // A write that fails may take effect.
+  ASSIGN_OR_RETURN(const Manifest stored_manifest,
+                   CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest));
+  return RemoveChunks(archive_, stored_manifest, /*selects_attempt=*/false);
 }
 
 Task<Status> BaseBackupWriter::AwaitCurrentManagerState() {
   const Term term = log_.GetEpoch().term;
+  manager::RecordRestoreBounds bounds{GetTimestamp()};
+  for (size_t group = 0; group < group_parts_.size(); ++group)
+    bounds.applied_indexes[group] = group_parts_[group].required_index;
   std::optional<LogIndex> index;
   while (log_.GetState() == MemberState::kPrimary && log_.GetEpoch().term == term) {
-    if (!index)
-      index = log_.Propose(Encode(manager::Command(manager::RecordRestoreBounds{GetTimestamp()})));
+    if (!index) index = log_.Propose(Encode(manager::Command(bounds)));
     if (log_.GetBounds().applied_index >= *index) co_return Status();
     co_await Sleep(environment_.loop, options_.upload_interval);
   }
@@ -234,7 +291,10 @@ Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
 Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {
   for (auto head = uploader_.GetHead(); head && head->start_index <= manifest.index;
        head = uploader_.GetHead()) {
-    if (head->last_index >= manifest.required_index) co_return Status();
+    // Only a stored head makes a cluster on old copies notice that these entries are not its own.
+    const std::optional<LogHead>& stored_head = uploader_.GetStoredHead();
+    if (stored_head && stored_head->last_index >= manifest.required_index) co_return Status();
+    uploader_.RequestHeadWrite();
     co_await Sleep(environment_.loop, options_.upload_interval);
   }
   co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
@@ -245,41 +305,54 @@ Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {
 Task<Status> BaseBackupWriter::AwaitArchivedGroupLogs(const Manifest& manifest,
                                                       const std::vector<LogIndex>& indexes) {
   for (GroupId group = 0; group < indexes.size();) {
-    const auto read_head = [&] {
-      return ReadObject<LogHead>(
-          archive_.GetStore(),
-          archive_.GetDataArchive(group, manifest.group_incarnations[group]).GetHeadKey());
+    const auto has_log = [&, history_id = manager_state_->GetHistoryId()] {
+      return HasGroupLog(archive_.GetDataArchive(group, manifest.group_incarnations[group]),
+                         indexes[group], history_id);
     };
-    CO_ASSIGN_OR_RETURN(const LogHead head,
-                        co_await AwaitBlockingCall(environment_.loop, *worker_, read_head));
-    if (head.last_index >= indexes[group] && head.history_id == manager_state_->GetHistoryId()) {
+    CO_ASSIGN_OR_RETURN(const bool is_archived,
+                        co_await AwaitBlockingCall(environment_.loop, *worker_, has_log));
+    if (is_archived) {
       ++group;
     } else {
+      CO_RETURN_IF_ERROR(CheckGroupsAreUnchanged(manifest));  // The group may have left.
       co_await Sleep(environment_.loop, options_.upload_interval);
     }
   }
   co_return Status();
 }
 
-Status BaseBackupWriter::RemoveExpiredObjects(Timestamp now) {
-  ASSIGN_OR_RETURN(const auto backups, archive_.GetManagerArchive().ListManifests());
-  if (backups.empty()) return {};
-  last_backup_time_ = backups.back().time;
-  // The managers decide, by removing their manifests. They keep the last one before the period.
-  BackupNumber number = backups.front().number;
-  for (const Manifest& backup : backups) {
-    if (manager_state_ != nullptr && microseconds(now - backup.time) >= options_.retention)
-      number = backup.number;
+Result<bool> BaseBackupWriter::HasGroupLog(const GroupArchive& archive, LogIndex index,
+                                           HistoryId history_id) {
+  ASSIGN_OR_RETURN(const auto head, ReadObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
+  if (head.last_index < index || head.history_id != history_id) return false;
+  const Manifest& part = group_parts_[archive.GetGroup()];
+  const Status status = CheckLogFollowsCheckpoint(archive, part);
+  if (IsDamage(status)) RETURN_IF_ERROR(RequestBackupAfter(archive_, part.number));
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
+Task<Status> BaseBackupWriter::RemoveUnusedObjects() {
+  EventLoop& loop = environment_.loop;
+  if (failed_attempt_) {
+    CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop, *worker_, [this] {
+      return RemoveChunks(archive_, *failed_attempt_, /*selects_attempt=*/true);
+    }));
+    failed_attempt_.reset();
   }
-  if (number == first_retained_number_) return {};
-  ASSIGN_OR_RETURN(auto manifests, archive_.ListManifests());
-  std::erase_if(manifests, [&](const Manifest& manifest) { return manifest.number < number; });
-  if (manifests.empty()) return {};
-  if (manager_state_ != nullptr) RETURN_IF_ERROR(RemoveRetiredGroups(archive_, backups, number));
-  RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
-      number, std::ranges::min(manifests, {}, &Manifest::index).index));
-  first_retained_number_ = number;
-  return {};
+  if (loop.GetTime() < next_expiry_time_) co_return Status();
+  const BackupExpiry::Observation now{
+      GetTimestamp(), loop.GetTime(),
+      FindLayout() != nullptr ? FindLayout()->GetActiveGroupCount() : environment_.group_count};
+  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop, *worker_, [&]() -> Status {
+    ASSIGN_OR_RETURN(auto backups, archive_.GetManagerArchive().ListManifests());
+    if (backups.empty()) return {};
+    last_backup_time_ = backups.back().time;
+    return expiry_.RemoveExpiredObjects(std::move(backups), now);
+  }));
+  next_expiry_time_ = loop.GetTime() + options_.backup_interval / kExpiriesPerBackupInterval;
+  is_log_check_due_ = true;
+  co_return Status();
 }
 
 }  // namespace snapshard::archive

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "archive/backup_expiry.h"
 #include "archive/log_uploader.h"
 #include "manager/manager_state.h"
 
@@ -17,7 +18,7 @@ class BaseBackupWriter {
  public:
   // `manager_state` is null on a data node.
   BaseBackupWriter(NodeEnvironment& environment, ReplicatedLog& log,
-                   const manager::ManagerState* manager_state, const LogUploader& uploader,
+                   const manager::ManagerState* manager_state, LogUploader& uploader,
                    const GroupArchive& archive, ArchiveOptions options);
 
  private:
@@ -26,30 +27,41 @@ class BaseBackupWriter {
   Task<Status> RunRound();
   // Returns whether this group's part of a backup is due, and if so completes `new_manifest`.
   Result<bool> PlanBackup(const LogHead& head, Timestamp now, Manifest& new_manifest);
-  // The same for the managers, whose part follows those of all groups.
+  // Returns whether a restore could not use this group's `part`, which is the result of its read.
+  Result<bool> IsPartUnusable(BackupNumber number, const Result<Manifest>& part);
+  // The same as PlanBackup() for the managers, whose part follows those of all groups.
   Result<bool> FindGroupParts(Manifest& manifest);
   // Null on a data node, and until the first resize.
   const BucketLayout* FindLayout() const;
   Task<Status> WriteBackup(Manifest manifest);
+  Status CheckGroupsAreUnchanged(const Manifest& manifest) const;
   // Returns once the state has each step that was committed before the call.
   Task<Status> AwaitCurrentManagerState();
+  // Fails unless the archive has the log that follows the checkpoint, and expiry will keep it.
+  Status CheckNewCheckpoint(const Manifest& manifest);
+  Status PublishManifest(const Manifest& manifest, const std::string& manager_state);
   Task<Status> UploadFiles(Manifest& manifest);
   Task<Status> AwaitArchivedLog(const Manifest& manifest);
   // Returns once the archive has each data group's log up to its element of `indexes`.
   Task<Status> AwaitArchivedGroupLogs(const Manifest& manifest,
                                       const std::vector<LogIndex>& indexes);
-  // Blocks.
-  Status RemoveExpiredObjects(Timestamp now);
+  // Returns whether the archive has the log from a group's part up to `index`, under `history_id`.
+  Result<bool> HasGroupLog(const GroupArchive& archive, LogIndex index, HistoryId history_id);
+  Task<Status> RemoveUnusedObjects();
 
   NodeEnvironment& environment_;
   ReplicatedLog& log_;
   const manager::ManagerState* const manager_state_;
-  const LogUploader& uploader_;
+  LogUploader& uploader_;
   const GroupArchive archive_;
   const ArchiveOptions options_;
   const Path checkpoint_directory_;
   TimePoint next_expiry_time_ = TimePoint::min();
-  BackupNumber first_retained_number_ = 0;  // As of the last removal. Only for the worker's thread.
+  // The task and its one job use these in turn.
+  BackupExpiry expiry_{archive_, options_};
+  bool is_log_check_due_ = true;
+  std::vector<Manifest> group_parts_;       // Of the base backup that the managers write.
+  std::optional<Manifest> failed_attempt_;  // No manifest refers to its chunks.
   std::atomic<Timestamp> last_backup_time_ = GetTimestamp();
   GaugeSampler sampler_;
   Task<> task_;

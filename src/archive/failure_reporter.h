@@ -19,4 +19,7 @@ class FailureReporter {
   TimePoint next_log_time_ = TimePoint::min();
 };
 
+// Counts and logs `defect`, after which a restore needs a new base backup.
+void ReportGap(const Error& defect);
+
 }  // namespace snapshard::archive

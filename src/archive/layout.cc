@@ -20,15 +20,28 @@ std::string GroupArchive::GetName() const {
   return member_.role == NodeRole::kManager ? "manager" : fmt::format("data-{}", member_.group);
 }
 
-Result<std::vector<uint32_t>> GroupArchive::ListGroupIncarnations(GroupId group_count) const {
+Result<std::vector<GroupArchive>> GroupArchive::ListDataArchives() const {
   ASSIGN_OR_RETURN(const auto names, store_.List(fmt::format("{:016x}/", cluster_id_)));
-  const RE2 pattern(R"(data-(\d+)\.(\d+))");
-  std::vector<uint32_t> incarnations(group_count);
+  const RE2 first_pattern(R"(data-(\d+))");
+  const RE2 later_pattern(R"(data-(\d+)\.(\d+))");
+  std::vector<GroupArchive> archives;
   for (const std::string& name : names) {
     GroupId group = 0;
     uint32_t incarnation = 0;
-    if (RE2::FullMatch(name, pattern, &group, &incarnation) && group < group_count)
-      incarnations[group] = std::max(incarnations[group], incarnation);
+    if (RE2::FullMatch(name, first_pattern, &group) ||
+        RE2::FullMatch(name, later_pattern, &group, &incarnation))
+      archives.push_back(GetDataArchive(group, incarnation));
+  }
+  return archives;
+}
+
+Result<std::vector<uint32_t>> GroupArchive::ListGroupIncarnations(GroupId group_count) const {
+  ASSIGN_OR_RETURN(const auto archives, ListDataArchives());
+  std::vector<uint32_t> incarnations(group_count);
+  for (const GroupArchive& archive : archives) {
+    const GroupId group = archive.GetGroup();
+    if (group < group_count)
+      incarnations[group] = std::max(incarnations[group], archive.incarnation_);
   }
   return incarnations;
 }
@@ -41,9 +54,18 @@ std::string GroupArchive::GetManifestKey(BackupNumber number) const {
   return fmt::format("{}base/{:020}", GetPrefix(), number);
 }
 
+std::string GroupArchive::GetChunkPrefix(const Manifest& manifest) const {
+  return fmt::format("{}chunks/{:020}-{:016x}-", GetPrefix(), manifest.number, manifest.attempt_id);
+}
+
 std::string GroupArchive::GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const {
-  return fmt::format("{}chunks/{:020}-{:016x}-{}", GetPrefix(), manifest.number,
-                     manifest.attempt_id, chunk_index);
+  return fmt::format("{}{}", GetChunkPrefix(manifest), chunk_index);
+}
+
+Error GroupArchive::MakeGapError(IndexRange missing_range) const {
+  return MakeError(sql_state::kDataCorrupted,
+                   "the archive has a gap: the log of {} lacks indexes {} to {}", GetName(),
+                   missing_range.first_index, missing_range.last_index);
 }
 
 Result<std::vector<IndexRange>> GroupArchive::ListLogRanges(LogIndex previous_index) const {
@@ -76,6 +98,18 @@ Result<std::vector<Manifest>> GroupArchive::ListManifests(std::vector<Status>* d
     if (*manifest) manifests.push_back(**manifest);
   }
   return manifests;
+}
+
+Result<std::vector<std::string>> GroupArchive::ListChunkKeys(BackupNumber number) const {
+  const std::string prefix = GetPrefix() + "chunks/";
+  const std::string number_text = fmt::format("{:020}", number);
+  ASSIGN_OR_RETURN(const auto names, store_.ListAfter(prefix, number_text));
+  const RE2 pattern(number_text + R"(-[0-9a-f]+-\d+)");
+  std::vector<std::string> keys;
+  for (const std::string& name : names) {
+    if (RE2::FullMatch(name, pattern)) keys.push_back(prefix + name);
+  }
+  return keys;
 }
 
 Status GroupArchive::RemoveObjectsBefore(BackupNumber number, LogIndex index) const {

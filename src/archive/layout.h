@@ -37,9 +37,11 @@ struct LogHead {
   // has only the `history_id` of its last LogObject.
   HistoryId history_id = 0;
   SnapshotVersion version = 0;
+  uint32_t upload_interval_ms = 0;  // Of the writer. 0 if it is unknown.
 
   bool operator==(const LogHead&) const = default;
   SNAPSHARD_FIELDS(start_index, last_index, last_checksum, member_index, history_id, version)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(upload_interval_ms))
 };
 
 struct LogObject {
@@ -88,12 +90,19 @@ class GroupArchive {
   ObjectStore& GetStore() const { return store_; }
   uint64_t GetClusterId() const { return cluster_id_; }
   GroupId GetGroup() const { return member_.group; }
+  // Whether this data group is one of `incarnations`, which are by group.
+  bool IsAmong(const std::vector<uint32_t>& incarnations) const {
+    return member_.group < incarnations.size() && incarnations[member_.group] == incarnation_;
+  }
+  bool IsManagerArchive() const { return member_.role == NodeRole::kManager; }
   // Returns "manager", "data-12", or with an incarnation "data-12.3".
   std::string GetName() const;
   GroupArchive GetManagerArchive() const { return {store_, cluster_id_, {NodeRole::kManager}}; }
   GroupArchive GetDataArchive(GroupId group, uint32_t incarnation) const {
     return {store_, cluster_id_, {NodeRole::kData, group}, incarnation};
   }
+  // Returns each incarnation of each data group that has objects.
+  Result<std::vector<GroupArchive>> ListDataArchives() const;
   // Returns the highest archived incarnation of each group below `group_count`.
   Result<std::vector<uint32_t>> ListGroupIncarnations(GroupId group_count) const;
 
@@ -103,13 +112,17 @@ class GroupArchive {
   std::string GetProbeKey() const { return GetPrefix() + "probe"; }
   std::string GetLogKey(IndexRange range) const;
   std::string GetManifestKey(BackupNumber number) const;
+  std::string GetChunkPrefix(const Manifest& manifest) const;
   std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;
+  Error MakeGapError(IndexRange missing_range) const;
 
   // Ordered by last_index. They may overlap. Omits those that end at or before `previous_index`.
   Result<std::vector<IndexRange>> ListLogRanges(LogIndex previous_index = 0) const;
   // Ordered by number. Those of the managers stand for the complete base backups.
   // Damaged ones are omitted, and are added to `defects` unless that is null.
   Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
+  // Returns the keys of the chunks of all attempts at base backup `number`.
+  Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;
   // Removes the base backups below `number`, and the log objects that end below `index`.
   Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
 

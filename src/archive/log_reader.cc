@@ -19,18 +19,20 @@ Status LogReader::FindNewObjects() {
     ASSIGN_OR_RETURN(head, stored_head);
   }
   ASSIGN_OR_RETURN(const std::optional<LogIndex> next_index, AddListedRanges());
-  LogIndex last_missing_index = head ? head->last_index : 0;
+  last_missing_index_ = head ? head->last_index : 0;
   // Beyond the head, a list may omit an object that was written during the call.
   if (next_index && needs_head_)
-    last_missing_index = std::min(head ? head->last_index : UINT64_MAX, *next_index - 1);
+    last_missing_index_ = std::min(head ? head->last_index : UINT64_MAX, *next_index - 1);
   gap_ = {};
-  if (last_missing_index > end_index_) {
-    gap_ = MakeError(sql_state::kDataCorrupted,
-                     "the archive has a gap: the log of {} lacks indexes {} to {}",
-                     archive_.GetName(), end_index_ + 1, last_missing_index);
-  }
+  if (last_missing_index_ > end_index_)
+    gap_ = archive_.MakeGapError({end_index_ + 1, last_missing_index_});
   needs_head_ = next_index || !gap_.IsOk();
   return {};
+}
+
+Status LogReader::FindNewObjectsAndGap() {
+  needs_head_ = true;
+  return FindNewObjects();
 }
 
 Result<std::optional<LogIndex>> LogReader::AddListedRanges() {
@@ -76,6 +78,16 @@ Result<std::string_view> LogReader::ReadEntry() {
       object_.entries[++index_ - ranges_[loaded_count_ - 1].first_index].payload);
 }
 
+Status LogReader::SkipDefect() {
+  const bool is_at_gap = index_ == end_index_;
+  index_ = is_at_gap ? last_missing_index_ : ranges_[loaded_count_].last_index;
+  while (!ranges_.empty() && ranges_.front().last_index <= index_) ranges_.pop_front();
+  loaded_count_ = 0;
+  if (!is_at_gap) return {};
+  end_index_ = index_;
+  return FindNewObjectsAndGap();
+}
+
 Status LogReader::LoadNextObject() {
   const IndexRange range = ranges_[loaded_count_];
   const std::string key = archive_.GetLogKey(range);
@@ -94,6 +106,11 @@ Status LogReader::LoadNextObject() {
   object_ = std::move(object);
   ++loaded_count_;
   return {};
+}
+
+Status CheckLogFollowsCheckpoint(const GroupArchive& archive, const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const LogReader reader, LogReader::Open(archive, manifest.index));
+  return reader.GetGap();
 }
 
 }  // namespace snapshard::archive

@@ -19,7 +19,10 @@ class LogReader {
 
   // Advances GetEndIndex() over the uploads since the last call.
   Status FindNewObjects();
+  // The same, but it also reads the head, which alone shows a gap that no object follows.
+  Status FindNewObjectsAndGap();
 
+  const GroupArchive& GetArchive() const { return archive_; }
   // Of the last entry that was read.
   LogIndex GetIndex() const { return index_; }
   // Of the last entry before the first gap, or before the end of the log.
@@ -36,6 +39,8 @@ class LogReader {
 
   // Fails at GetEndIndex(). The payload is valid until the next call.
   Result<std::string_view> ReadEntry();
+  // Continues after the gap or the object at which ReadEntry() has failed.
+  Status SkipDefect();
 
  private:
   // Adds the objects that continue the log. Returns the first index of the next other one, if any.
@@ -46,11 +51,15 @@ class LogReader {
   LogIndex index_;
   LogIndex end_index_;
   Status gap_;
-  bool needs_head_ = true;  // To tell a gap from an incomplete list.
+  LogIndex last_missing_index_ = 0;  // Of `gap_`.
+  bool needs_head_ = true;           // To tell a gap from an incomplete list.
   HistoryId confirmed_history_id_ = 0;
   std::deque<IndexRange> ranges_;  // Each continues or overlaps the previous one.
   size_t loaded_count_ = 0;
   LogObject object_;  // Of ranges_[loaded_count_ - 1].
 };
+
+// Returns XX001 if the log of `archive` has a gap after the checkpoint of `manifest`. Blocks.
+Status CheckLogFollowsCheckpoint(const GroupArchive& archive, const Manifest& manifest);
 
 }  // namespace snapshard::archive

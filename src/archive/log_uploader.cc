@@ -4,7 +4,7 @@
 
 #include "archive/awaited_call.h"
 #include "archive/failure_reporter.h"
-#include "common/logging.h"
+#include "common/cluster_version.h"
 
 namespace snapshard::archive {
 namespace {
@@ -13,11 +13,11 @@ namespace {
 // the next entry stops waiting for that.
 constexpr int kTakeoverPollCount = 3;
 constexpr int kGapPollCount = 12;
+constexpr Duration kFinishPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kFinishRetryDelay = std::chrono::milliseconds(200);
 
 Gauge lag_gauge("archive_lag_seconds",
                 "On a primary, the time since the archive last had its whole committed log.");
-Counter gap_counter("archive_gaps_total",
-                    "Ranges of entries that were removed from the log before they were archived.");
 
 // An object's HistoryId is that of the applied state, which must therefore include its entries.
 LogIndex GetUploadableIndex(const LogBounds& bounds) {
@@ -51,10 +51,37 @@ Task<> LogUploader::Run() {
     co_await Sleep(
         loop_, std::max(start_time + options_.upload_interval - loop_.GetTime(), Duration::zero()));
     start_time = loop_.GetTime();
-    const Status status = co_await RunRound();
-    has_failed_ = !status.IsOk();
-    reporter.RecordResult(status, loop_.GetTime());
+    is_in_round_ = true;
+    status_ = co_await RunRound();
+    is_in_round_ = false;
+    reporter.RecordResult(status_, loop_.GetTime());
+    if (is_finishing_) co_return;
   }
+}
+
+Task<> LogUploader::FinishUploads() {
+  is_finishing_ = true;
+  LogIndex target_index = log_.GetBounds().committed_index;
+  while (is_in_round_) co_await Sleep(loop_, kFinishPollInterval);
+  task_ = {};
+  while (true) {
+    RequestHeadWrite();
+    status_ = co_await RunRound();
+    if (status_.IsOk()) status_ = co_await SynchronizeHead();
+    if (log_.GetState() == MemberState::kPrimary) target_index = log_.GetBounds().committed_index;
+    // Without a head, the archive has no base backup that the entries could continue.
+    if (status_.IsOk() && (!stored_head_ || stored_head_->last_index >= target_index)) break;
+    co_await Sleep(loop_, status_.IsOk() ? kFinishPollInterval : kFinishRetryDelay);
+  }
+  has_finished_ = true;
+}
+
+Status LogUploader::GetFinishStatus() const {
+  if (has_finished_) return {};
+  return MakeError(sql_state::kIoError, "the archive may lack the log of {} up to index {}: {}",
+                   archive_.GetName(), log_.GetBounds().committed_index,
+                   status_.IsOk() ? "the upload has not ended within drain_timeout_ms"
+                                  : status_.GetError().message);
 }
 
 Task<Status> LogUploader::RunRound() {
@@ -74,7 +101,8 @@ Task<Status> LogUploader::RunRound() {
     const LogBounds bounds = log_.GetBounds();
     const int64_t stalled_poll_count =
         (loop_.GetTime() - stall_start_time_) / options_.GetPollInterval();
-    is_uploading_ |= is_primary || stalled_poll_count >= kTakeoverPollCount + 2 * member_index_;
+    is_uploading_ |=
+        is_primary || is_finishing_ || stalled_poll_count >= kTakeoverPollCount + 2 * member_index_;
     if (is_primary && head_->last_index > bounds.committed_index) {
       co_return MakeError(sql_state::kDataCorrupted,
                           "the archive has index {}, but this primary's log ends at index {}",
@@ -110,10 +138,14 @@ Task<Status> LogUploader::SynchronizeHead() {
   if (stored_head && stored_head != stored_head_) AdoptHead(*stored_head);
   if (result.IsOk() && !stored_head && stored_head_)
     head_.reset();  // The archive has been emptied.
+  has_head_regressed_ |=
+      stored_head && stored_head_ && stored_head->last_index < stored_head_->last_index;
   stored_head_ = stored_head;
   if (head_ && (!stored_head || head_->last_index > stored_head->last_index ||
                 head_->start_index > stored_head->start_index)) {
     head_->member_index = member_index_;
+    if (GetActiveClusterVersion() >= 5)
+      head_->upload_interval_ms = options_.upload_interval / std::chrono::milliseconds(1);
     CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [this] {
       return WriteObject(archive_.GetStore(), archive_.GetHeadKey(), *head_);
     }));
@@ -135,14 +167,19 @@ Task<Result<bool>> LogUploader::CheckHistory() {
         sql_state::kDataCorrupted,
         "the archive has another history of the managers; set a new archive_location");
   }
-  if (options_.get_history_id() != archived_history_id_) {
+  // A stop can start a term that no manager registers any more. A process that has had the archived
+  // history does not run on old copies, so the ID of an earlier term suffices for it.
+  const auto& get_history_id = is_finishing_ && archived_history_id_ != 0
+                                   ? options_.get_last_history_id
+                                   : options_.get_history_id;
+  if (get_history_id() != archived_history_id_) {
     const auto read_head = [this] {
       return FindObject<LogHead>(archive_.GetStore(), archive_.GetManagerArchive().GetHeadKey());
     };
     CO_ASSIGN_OR_RETURN(const auto head, co_await AwaitBlockingCall(loop_, *worker_, read_head));
-    if (head) archived_history_id_ = head->history_id;
+    if (head && head->history_id == get_history_id()) archived_history_id_ = head->history_id;
   }
-  co_return archived_history_id_ != 0 && options_.get_history_id() == archived_history_id_;
+  co_return archived_history_id_ != 0 && get_history_id() == archived_history_id_;
 }
 
 Task<Status> LogUploader::CheckArchiveIsWritable() {
@@ -168,12 +205,7 @@ void LogUploader::StartLog() {
   const LogBounds bounds = log_.GetBounds();
   const LogIndex index =
       std::max(bounds.base_index, std::min(bounds.durable_index, bounds.committed_index));
-  if (head_) {
-    gap_counter.Increment();
-    LogError(
-        "the archive has a gap: the log of {} lacks indexes {} to {}; a new base backup follows",
-        archive_.GetName(), head_->last_index + 1, index);
-  }
+  if (head_) ReportGap(archive_.MakeGapError({head_->last_index + 1, index}));
   SetHead({.start_index = index, .last_index = index, .history_id = archived_history_id_});
   next_poll_time_ = loop_.GetTime();
 }

@@ -21,9 +21,21 @@ class LogUploader {
               const ArchiveOptions& options);
 
   const std::optional<LogHead>& GetHead() const { return head_; }
+  const std::optional<LogHead>& GetStoredHead() const { return stored_head_; }
+  // Makes the next round store the head.
+  void RequestHeadWrite() { next_poll_time_ = loop_.GetTime(); }
+  // Returns whether the stored head has moved back since the last call, as in an archive that was
+  // replaced by an earlier copy.
+  bool TakeHeadRegression() { return std::exchange(has_head_regressed_, false); }
   bool IsUploading() const { return is_uploading_; }
   // Whether the last round has failed.
-  bool HasFailed() const { return has_failed_; }
+  bool HasFailed() const { return !status_.IsOk(); }
+
+  // For a member that stops. Uploads in any role, and returns once the archive has each entry that
+  // was committed here at the call, or while this member was the primary. Failures are retried.
+  Task<> FinishUploads();
+  // Describes what FinishUploads() has yet to do. OK once it has returned.
+  Status GetFinishStatus() const;
 
  private:
   Task<> Run();
@@ -49,9 +61,13 @@ class LogUploader {
   std::optional<LogHead> head_;
   std::optional<LogHead> stored_head_;  // As last read or written.
   uint64_t verified_checksum_ = 0;      // Of the last entry that this process has uploaded.
-  HistoryId archived_history_id_ = 0;   // On a data node, as last read from the managers' head.
+  HistoryId archived_history_id_ = 0;   // On a data node, the last own one in the managers' head.
   bool is_uploading_ = false;
-  bool has_failed_ = false;
+  bool has_head_regressed_ = false;
+  bool is_in_round_ = false;
+  bool is_finishing_ = false;
+  bool has_finished_ = false;
+  Status status_;  // Of the last round.
   TimePoint next_poll_time_ = loop_.GetTime();
   // Since then the archive has been reachable and incomplete, and has not advanced.
   TimePoint stall_start_time_ = loop_.GetTime();

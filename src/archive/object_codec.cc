@@ -42,8 +42,8 @@ std::string Decompress(std::string_view frame) {
 }  // namespace
 
 Status WriteObjectBody(ObjectStore& store, const std::string& key, std::string_view body,
-                       WriteMode mode) {
-  const std::string content = Encode(Content(GetActiveClusterVersion(), key, body));
+                       WriteMode mode, ClusterVersion version) {
+  const std::string content = Encode(Content(version, key, body));
   if (content.size() > kMaxContentSize) {
     return MakeError(sql_state::kProgramLimitExceeded, "archive object {} exceeds {} bytes", key,
                      kMaxContentSize);
@@ -61,7 +61,14 @@ Result<std::string> ReadObjectBody(ObjectStore& store, const std::string& key) {
   if (!content.IsOk() || std::get<1>(*content) != key) {
     return MakeError(sql_state::kDataCorrupted, "archive object {} is damaged", key);
   }
-  RETURN_IF_ERROR(ActivateClusterVersion(std::get<0>(*content)));
+  const ClusterVersion version = std::get<0>(*content);
+  if (store.ActivatesVersions()) RETURN_IF_ERROR(ActivateClusterVersion(version));
+  if (version > GetActiveClusterVersion()) {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "archive object {} has cluster version {}, but version {} is active; upgrade "
+                     "this cluster, and run `snapshard cluster raise-version`",
+                     key, version, GetActiveClusterVersion());
+  }
   return std::string(std::get<2>(*content));
 }
 

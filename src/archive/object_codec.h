@@ -7,16 +7,20 @@
 #include <string>
 
 #include "archive/object_store.h"
+#include "common/cluster_version.h"
 #include "common/codec.h"
 
 namespace snapshard::archive {
 
 inline bool IsDamage(const Status& status) { return status.HasCode(sql_state::kDataCorrupted); }
+inline bool IsDamageOrLoss(const Status& status) {
+  return IsDamage(status) || status.HasCode(sql_state::kUndefinedFile);
+}
 
 Status WriteObjectBody(ObjectStore& store, const std::string& key, std::string_view body,
-                       WriteMode mode);
-// Returns XX001 for a damaged object, and 0A000 for one of an unsupported cluster version.
-// Otherwise it activates that version, as the receiver of a message does.
+                       WriteMode mode, ClusterVersion version = GetActiveClusterVersion());
+// Returns XX001 for a damaged object, and 0A000 for one above the active cluster version, unless
+// `store` activates that.
 Result<std::string> ReadObjectBody(ObjectStore& store, const std::string& key);
 
 template <typename T>
@@ -42,8 +46,9 @@ Result<std::optional<T>> FindObject(ObjectStore& store, const std::string& key) 
 
 // Writes `value` unless `key` exists, and returns what the store has.
 template <typename T>
-Result<T> CreateOrReadObject(ObjectStore& store, const std::string& key, const T& value) {
-  const Status status = WriteObject(store, key, value, WriteMode::kCreate);
+Result<T> CreateOrReadObject(ObjectStore& store, const std::string& key, const T& value,
+                             ClusterVersion version = GetActiveClusterVersion()) {
+  const Status status = WriteObjectBody(store, key, Encode(value), WriteMode::kCreate, version);
   if (status.HasCode(sql_state::kDuplicateObject)) return ReadObject<T>(store, key);
   RETURN_IF_ERROR(status);
   return value;

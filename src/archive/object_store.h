@@ -34,6 +34,13 @@ class ObjectStore {
   }
   // Succeeds if `key` does not exist.
   virtual Status Remove(const std::string& key) = 0;
+
+  // For a command, which belongs to no cluster: reading an object activates its cluster version.
+  void EnableVersionActivation() { activates_versions_ = true; }
+  bool ActivatesVersions() const { return activates_versions_; }
+
+ private:
+  bool activates_versions_ = false;
 };
 
 }  // namespace snapshard::archive

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/archive_end.h"
 #include "archive/log_reader.h"
 #include "manager/manager_state.h"
 #include "txn/standby_marker.h"
@@ -14,14 +15,11 @@ using manager::ManagerState;
 
 // It lasts for 9 years at a million transactions per second.
 constexpr TransactionId kIdRangeSize = TransactionId{1} << 48;
+// The clusters of an archive share the ranges, and may have different versions.
+constexpr ClusterVersion kIdRangeVersion = 4;
 
 bool HasFinished(const ManagerState& state, const std::optional<TransactionId>& id) {
   return id && *id < state.GetXmax() && !state.IsInFlight(*id);
-}
-
-std::optional<Timestamp> FindStepTime(const std::vector<manager::Command>& commands) {
-  const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&commands.front());
-  return bounds != nullptr ? std::optional(bounds->time_us) : std::nullopt;
 }
 
 std::string FormatTarget(const RestoreTarget& target) {
@@ -56,19 +54,9 @@ class Planner {
       : archive_(archive), plan_{.source_cluster_id = archive.GetClusterId(), .target = target} {}
 
   Result<RestorePlan> BuildPlan() {
-    ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
-    plan_.backup_number = backup.number;
-    plan_.time = backup.time;
-    plan_.group_incarnations = backup.group_incarnations;
-    map_version_ = backup.map_version;
-    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
-    for (GroupId group = 0; group < backup.group_count; ++group) RETURN_IF_ERROR(OpenGroup(group));
-    ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(backup.index));
-    if (!is_archived) {
-      return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                       "the log that base backup {} needs is not archived", backup.number);
-    }
-    ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader));
+    ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
+    ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader, reader.GetEndIndex()));
+    RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
     if (plan_.target.is_standby && is_source_standby_) {
       return MakeError(sql_state::kFeatureNotSupported,
                        "a standby cannot follow cluster {:016x}, which is a standby itself",
@@ -80,23 +68,54 @@ class Planner {
                      FormatTimestamp(plan_.time), FormatTarget(plan_.target));
   }
 
+  Status CheckSteps(LogIndex last_index) {
+    ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
+    RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
+    const Status status = ReplaySteps(reader, last_index).GetStatus();
+    return HasSwitchedBuckets() ? Status() : status;
+  }
+
  private:
+  struct Group {
+    LogReader reader;
+    // Its checkpoint may have been written after the managers' one, and requires this index.
+    LogIndex late_checkpoint_index = 0;
+  };
+
+  // Returns the reader of the managers' log.
+  Result<LogReader> OpenBackup() {
+    ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
+    plan_.backup_number = backup.number;
+    plan_.time = backup.time;
+    plan_.group_incarnations = backup.group_incarnations;
+    map_version_ = backup.map_version;
+    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
+    for (GroupId group = 0; group < backup.group_count; ++group) RETURN_IF_ERROR(OpenGroup(group));
+    ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
+    if (!is_archived) {
+      return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                       "the log that base backup {} needs is not archived", backup.number);
+    }
+    return reader;
+  }
+
   Status OpenGroup(GroupId group) {
     const GroupArchive archive = archive_.GetDataArchive(group, plan_.group_incarnations[group]);
     ASSIGN_OR_RETURN(
         const auto manifest,
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
-    group_readers_.push_back(std::move(reader));
+    groups_.push_back(
+        {std::move(reader), manifest.time > plan_.time ? manifest.required_index : 0});
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
     return {};
   }
 
   // Returns whether it has reached the target, rather than the end of the archive.
-  Result<bool> ReplaySteps(LogReader& reader) {
+  Result<bool> ReplaySteps(LogReader& reader, LogIndex last_index) {
     const RestoreTarget& target = plan_.target;
     bool is_time_known = true;
-    while (reader.GetIndex() < reader.GetEndIndex()) {
+    while (reader.GetIndex() < std::min(last_index, reader.GetEndIndex())) {
       ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
       if (payload.empty()) continue;
       const std::vector<manager::Command> commands = manager::DecodeStep(payload);
@@ -111,54 +130,79 @@ class Planner {
       state_.ApplyStep(commands);
       if (HasFinished(state_, target.before_transaction_id)) return true;
       if (state_.GetStateLossReporter()) return false;
-      ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader.GetIndex()));
+      ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
       if (!is_archived) return false;
       is_time_known = time.has_value();
       plan_.time = std::max(plan_.time, time.value_or(0));
     }
-    RETURN_IF_ERROR(CheckForGap(reader));
+    if (reader.GetIndex() == reader.GetEndIndex()) RETURN_IF_ERROR(DescribeGap(reader.GetGap()));
     return false;
   }
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
-  Result<bool> AdvanceCuts(LogIndex manager_index) {
-    if (state_.GetLayout() != nullptr && state_.GetLayout()->map.version != map_version_) {
+  Result<bool> AdvanceCuts(const LogReader& manager_reader) {
+    if (HasSwitchedBuckets()) {
       return MakeError(sql_state::kObjectNotInPrerequisiteState,
                        "a resize to {} groups has switched the buckets, so no point after {} can "
                        "be restored until the next base backup",
                        state_.GetLayout()->map.group_count, FormatTimestamp(plan_.time - 1));
     }
-    for (size_t group = 0; group < group_readers_.size(); ++group) {
+    for (size_t group = 0; group < groups_.size(); ++group) {
       ASSIGN_OR_RETURN(const bool is_archived, HasRequiredEntries(group));
       if (is_archived) continue;
-      RETURN_IF_ERROR(CheckForGap(group_readers_[group]));
+      const LogReader& reader = groups_[group].reader;
+      RETURN_IF_ERROR(DescribeGap(reader.GetGap()));
+      const LogIndex index = GetRequiredIndex(group);
+      RETURN_IF_ERROR(DescribeGap(
+          CheckIsArchiveEnd(reader.GetArchive(), {std::min(reader.GetEndIndex() + 1, index), index},
+                            {manager_reader.GetIndex(), manager_reader.GetEndIndex()})));
       return false;
     }
-    for (size_t group = 0; group < group_readers_.size(); ++group) {
+    for (size_t group = 0; group < groups_.size(); ++group) {
+      if (state_.GetRestoreIndex(group) >= groups_[group].late_checkpoint_index)
+        groups_[group].late_checkpoint_index = 0;
       LogCut& cut = plan_.group_cuts[group];
-      cut = {std::max(cut.last_index, state_.GetRestoreIndex(group)),
-             std::max(cut.term, state_.GetRegisteredTerm(group))};
+      cut = {GetRequiredIndex(group), std::max(cut.term, state_.GetRegisteredTerm(group))};
     }
-    plan_.manager_cut.last_index = manager_index;
+    plan_.manager_cut.last_index = manager_reader.GetIndex();
     plan_.first_id = state_.GetXmax();
     is_source_standby_ = IsStandby(state_.GetCatalog().GetImage());
     return true;
   }
 
+  bool HasSwitchedBuckets() const {
+    return state_.GetLayout() != nullptr && state_.GetLayout()->map.version != map_version_;
+  }
+
+  LogIndex GetRequiredIndex(GroupId group) const {
+    return std::max(plan_.group_cuts[group].last_index, state_.GetRestoreIndex(group));
+  }
+
   Result<bool> HasRequiredEntries(GroupId group) {
-    const LogIndex cut_index = plan_.group_cuts[group].last_index;
-    const LogIndex index = std::max(cut_index, state_.GetRestoreIndex(group));
-    if (index > group_readers_[group].GetEndIndex()) return false;
-    bool is_confirmed = index == cut_index;
+    LogReader& reader = groups_[group].reader;
+    const LogIndex index = GetRequiredIndex(group);
+    if (index > reader.GetEndIndex()) return false;
+    bool is_confirmed = index == plan_.group_cuts[group].last_index;
     if (!is_confirmed) {
-      ASSIGN_OR_RETURN(is_confirmed, group_readers_[group].ConfirmHistoryFrom(index, state_));
+      ASSIGN_OR_RETURN(is_confirmed, reader.ConfirmHistoryFrom(index, state_));
     }
     return is_confirmed;
   }
 
-  Status CheckForGap(const LogReader& reader) const {
-    if (reader.GetGap().IsOk()) return {};
-    Error error = reader.GetGap().GetError();
+  // Cluster version 4 has replaced a lost part of a complete base backup by a later state.
+  Status CheckCheckpointsPrecedeCut() const {
+    for (const Group& group : groups_) {
+      if (group.late_checkpoint_index == 0) continue;
+      return MakeError(
+          sql_state::kDataCorrupted, "the part of {} in base backup {} was written after {}",
+          group.reader.GetArchive().GetName(), plan_.backup_number, FormatTimestamp(plan_.time));
+    }
+    return {};
+  }
+
+  Status DescribeGap(const Status& status) const {
+    if (!IsDamage(status)) return status;
+    Error error = status.GetError();
     error.message +=
         fmt::format("; the last restorable time before it is {}", FormatTimestamp(plan_.time - 1));
     return error;
@@ -169,7 +213,7 @@ class Planner {
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
   bool is_source_standby_ = false;  // At the cut.
-  std::vector<LogReader> group_readers_;
+  std::vector<Group> groups_;
 };
 
 // The source may have skipped IDs after the target. Damage there must not prevent the restore, so
@@ -188,31 +232,42 @@ Status RaiseToLatestXmax(const GroupArchive& archive, TransactionId& xmax) {
   }
 }
 
-// Returns the first ID of a range that no other cluster of the archive has. The source may continue
-// for half a range beyond `xmax`.
-Result<TransactionId> ReserveIdRange(ObjectStore& store, TransactionId xmax, uint64_t cluster_id) {
-  for (uint64_t number = (xmax + kIdRangeSize / 2) / kIdRangeSize + 1;
-       number < INT64_MAX / kIdRangeSize; ++number) {
-    ASSIGN_OR_RETURN(const uint64_t owner_id,
-                     CreateOrReadObject(store, fmt::format("id-ranges/{}", number), cluster_id));
-    if (owner_id == cluster_id) return number * kIdRangeSize;
+Status CheckNewCluster(const GroupArchive& manager_archive, const RestorePlan& plan,
+                       const NewCluster& new_cluster) {
+  if (plan.group_cuts.size() != new_cluster.group_count) {
+    return MakeError(sql_state::kInvalidParameterValue,
+                     "the new cluster has {} groups, but the archived one has {}",
+                     new_cluster.group_count, plan.group_cuts.size());
   }
-  return MakeError(sql_state::kProgramLimitExceeded, "no range of transaction IDs is left above {}",
-                   xmax);
+  ASSIGN_OR_RETURN(const auto backup,
+                   ReadObject<Manifest>(manager_archive.GetStore(),
+                                        manager_archive.GetManifestKey(plan.backup_number)));
+  if (backup.database_name == new_cluster.database_name) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   R"(the new cluster has database_name "{}", but the archived one has "{}")",
+                   new_cluster.database_name, backup.database_name);
 }
 
-Status CheckGroupCount(const RestorePlan& plan, NewCluster new_cluster) {
-  if (plan.group_cuts.size() == new_cluster.group_count) return {};
+// Fails if the cluster's managers have started to archive their log.
+Status CheckClusterIsNew(ObjectStore& store, uint64_t cluster_id) {
+  ASSIGN_OR_RETURN(const auto archives, ListClusters(store));
+  if (std::ranges::count(archives, cluster_id, &GroupArchive::GetClusterId) == 0) return {};
   return MakeError(sql_state::kInvalidParameterValue,
-                   "the new cluster has {} groups, but the archived one has {}",
-                   new_cluster.group_count, plan.group_cuts.size());
+                   "cluster {:016x} has written to the archive; a restore needs the "
+                   "configuration of a new cluster",
+                   cluster_id);
+}
+
+std::string GetRestoredMemberPrefix(uint64_t cluster_id) {
+  return fmt::format("{:016x}/restored/", cluster_id);
 }
 
 // An object store can ignore the condition of a write.
 Status CheckExclusiveCreation(ObjectStore& store) {
   const std::string key = "id-ranges/0";
-  RETURN_IF_ERROR(CreateOrReadObject(store, key, uint64_t{0}).GetStatus());
-  Status status = WriteObject(store, key, uint64_t{0}, WriteMode::kCreate);
+  RETURN_IF_ERROR(CreateOrReadObject(store, key, uint64_t{0}, kIdRangeVersion).GetStatus());
+  Status status =
+      WriteObjectBody(store, key, Encode(uint64_t{0}), WriteMode::kCreate, kIdRangeVersion);
   if (status.HasCode(sql_state::kDuplicateObject)) return {};
   RETURN_IF_ERROR(status);
   return MakeError(sql_state::kFeatureNotSupported,
@@ -230,31 +285,63 @@ Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const Resto
   return Planner(manager_archive, target).BuildPlan();
 }
 
+Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,
+                               LogIndex last_index) {
+  return Planner(manager_archive, {.backup_number = number}).CheckSteps(last_index);
+}
+
+TransactionId ComputeMinFirstId(TransactionId source_xmax) {
+  return ((source_xmax + kIdRangeSize / 2) / kIdRangeSize + 1) * kIdRangeSize;
+}
+
+Result<TransactionId> ReserveIdRange(ObjectStore& store, TransactionId source_xmax,
+                                     uint64_t cluster_id) {
+  for (uint64_t number = ComputeMinFirstId(source_xmax) / kIdRangeSize;
+       number < INT64_MAX / kIdRangeSize; ++number) {
+    ASSIGN_OR_RETURN(const uint64_t owner_id,
+                     CreateOrReadObject(store, fmt::format("id-ranges/{}", number), cluster_id,
+                                        kIdRangeVersion));
+    if (owner_id == cluster_id) return number * kIdRangeSize;
+  }
+  return MakeError(sql_state::kProgramLimitExceeded, "no range of transaction IDs is left above {}",
+                   source_xmax);
+}
+
+Status CheckMembersAreNew(ObjectStore& store, uint64_t cluster_id,
+                          const std::vector<NodeId>& members) {
+  ASSIGN_OR_RETURN(const auto names, store.List(GetRestoredMemberPrefix(cluster_id)));
+  const auto is_recorded = [&](NodeId member) {
+    return std::ranges::binary_search(names, member.GetName());
+  };
+  // Without any record, an earlier release has restored the cluster.
+  if (!names.empty() && std::ranges::none_of(members, is_recorded)) return {};
+  return CheckClusterIsNew(store, cluster_id);
+}
+
+Status RecordRestoredMember(ObjectStore& store, uint64_t cluster_id, NodeId member) {
+  return WriteObject(store, GetRestoredMemberPrefix(cluster_id) + member.GetName(), true);
+}
+
 Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
-                                    const RestoreTarget& target, NewCluster new_cluster) {
+                                    const RestoreTarget& target, const NewCluster& new_cluster) {
   const uint64_t cluster_id = new_cluster.id;
   ObjectStore& store = manager_archive.GetStore();
   const std::string key = GetOriginKey(cluster_id);
   ASSIGN_OR_RETURN(std::optional<RestorePlan> plan, FindObject<RestorePlan>(store, key));
-  ASSIGN_OR_RETURN(const auto archives, ListClusters(store));
-  if (std::ranges::count(archives, cluster_id, &GroupArchive::GetClusterId) > 0) {
-    return MakeError(sql_state::kInvalidParameterValue,
-                     "cluster {:016x} has written to the archive; a restore needs the "
-                     "configuration of a new cluster",
-                     cluster_id);
-  }
   if (!plan) {
+    RETURN_IF_ERROR(CheckClusterIsNew(store, cluster_id));
     ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
-    RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));
+    RETURN_IF_ERROR(CheckNewCluster(manager_archive, *plan, new_cluster));
     const Status status = RaiseToLatestXmax(manager_archive, plan->first_id);
-    if (!IsDamage(status) && !status.HasCode(sql_state::kUndefinedFile)) RETURN_IF_ERROR(status);
+    if (!IsDamageOrLoss(status)) RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(CheckExclusiveCreation(store));
     ASSIGN_OR_RETURN(plan->first_id, ReserveIdRange(store, plan->first_id, cluster_id));
     ASSIGN_OR_RETURN(plan, CreateOrReadObject(store, key, *plan));
   }
-  RETURN_IF_ERROR(CheckGroupCount(*plan, new_cluster));
-  if (plan->source_cluster_id == manager_archive.GetClusterId() && plan->target == target)
+  if (plan->source_cluster_id == manager_archive.GetClusterId() && plan->target == target) {
+    RETURN_IF_ERROR(CheckNewCluster(manager_archive, *plan, new_cluster));
     return *plan;
+  }
   return MakeError(sql_state::kInvalidParameterValue,
                    "the new cluster already has another source or target: cluster {:016x} at {}; "
                    "create a new configuration to change it",

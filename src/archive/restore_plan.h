@@ -45,6 +45,7 @@ struct RestorePlan {
 struct NewCluster {
   uint64_t id = 0;
   GroupId group_count = 0;
+  std::string database_name;
 };
 
 // Returns the last base backup before `target`. Blocks.
@@ -54,9 +55,27 @@ Result<Manifest> FindBaseBackup(const GroupArchive& manager_archive, const Resto
 // the source's xmax. Blocks.
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
 
+// Fails unless base backup `number` restores each step of its bucket map up to `last_index`, or up
+// to the end of the archive. Blocks.
+Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,
+                               LogIndex last_index);
+
+// A copy of a source issues no lower ID, so the source can continue for half a range.
+TransactionId ComputeMinFirstId(TransactionId source_xmax);
+// Returns the first ID of a range from there on that only `cluster_id` has. Blocks.
+Result<TransactionId> ReserveIdRange(ObjectStore& store, TransactionId source_xmax,
+                                     uint64_t cluster_id);
+
+// A member that has run must not return with its initial state, because it would have forgotten
+// its votes. The first fails if the cluster is known to have run, unless RecordRestoredMember() has
+// been called only for other members. Both block.
+Status CheckMembersAreNew(ObjectStore& store, uint64_t cluster_id,
+                          const std::vector<NodeId>& members);
+Status RecordRestoredMember(ObjectStore& store, uint64_t cluster_id, NodeId member);
+
 // Returns the plan of `new_cluster`, which the first call records in the archive,
 // with a range of transaction IDs of its own. Fails if that call had other arguments. Blocks.
 Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
-                                    const RestoreTarget& target, NewCluster new_cluster);
+                                    const RestoreTarget& target, const NewCluster& new_cluster);
 
 }  // namespace snapshard::archive

@@ -3,7 +3,6 @@
 #include <absl/time/time.h>
 #include <fmt/ranges.h>
 
-#include <map>
 #include <thread>
 
 #include "archive/archive_check.h"
@@ -49,6 +48,7 @@ Status RunAction(Action action, CommandOptions& options) {
   // Paths are relative to the working directory.
   options.source.file = std::filesystem::current_path() / ".";
   ASSIGN_OR_RETURN(const auto store, CreateObjectStore(options.source));
+  store->EnableVersionActivation();
   ASSIGN_OR_RETURN(const GroupArchive archive, SelectCluster(*store, options.cluster_id));
   return action(options, archive);
 }
@@ -66,19 +66,7 @@ Status ListArchive(const CommandOptions& /*options*/, const GroupArchive& archiv
 }
 
 Status CheckArchive(const CommandOptions& options, const GroupArchive& archive) {
-  std::vector<Status> defects;
-  ASSIGN_OR_RETURN(const auto backups, archive.ListManifests(&defects));
-  const auto check_group = [&](const GroupArchive& group_archive, const auto& group_backups) {
-    std::ranges::copy(CheckGroupArchive(group_archive, group_backups), std::back_inserter(defects));
-  };
-  check_group(archive, backups);
-  std::map<std::pair<GroupId, uint32_t>, std::vector<archive::Manifest>> backups_by_group;
-  for (const archive::Manifest& backup : backups) {
-    for (GroupId group = 0; group < backup.group_count; ++group)
-      backups_by_group[{group, backup.group_incarnations[group]}].push_back(backup);
-  }
-  for (const auto& [group, group_backups] : backups_by_group)
-    check_group(archive.GetDataArchive(group.first, group.second), group_backups);
+  ASSIGN_OR_RETURN(const std::vector<Status> defects, FindDefects(archive));
   for (const Status& defect : defects) fmt::print("Defect: {}\n", defect.GetError().message);
   if (!defects.empty())
     return MakeError(sql_state::kDataCorrupted, "defects in the archive: {}", defects.size());
@@ -144,8 +132,10 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
                      "a standby needs the source's archive_location in {}", config_file.string());
   }
   ASSIGN_OR_RETURN(const auto node_ids, SelectLocalNodes(config, new_cluster.host));
-  ASSIGN_OR_RETURN(const archive::RestorePlan plan,
-                   RegisterRestore(archive, target, {config.cluster_id, config.GetGroupCount()}));
+  ASSIGN_OR_RETURN(
+      const archive::RestorePlan plan,
+      RegisterRestore(archive, target,
+                      {config.cluster_id, config.GetGroupCount(), config.database_name}));
   RETURN_IF_ERROR(RestoreMembers(config, node_ids, archive.GetStore(), plan));
   fmt::print(
       "Restored cluster {:016x} as of {}, from base backup {}. New transaction IDs start at {}.\n"

@@ -17,20 +17,32 @@ namespace snapshard::cli {
 namespace {
 
 constexpr std::string_view kStagingName = "restore";
+// Replaces that name once all members of the host are complete, until this one is installed.
+constexpr std::string_view kStagedName = "restored";
 // In the order of their installation. A log without its store is a fault that a member detects.
 constexpr std::array<std::string_view, 2> kStateNames = {"log", "store"};
 
-Result<cluster::DataDirectory> OpenEmptyDirectory(const cluster::Config& config, NodeId member) {
-  const Path path = config.GetDataDirectory(member);
-  ASSIGN_OR_RETURN(auto directory, cluster::DataDirectory::Open(config, member));
-  const auto exists = [&](std::string_view name) { return cluster::DoesFileExist(path / name); };
-  if (directory.IsFoundingMember() || std::ranges::any_of(kStateNames, exists)) {
-    return MakeError(sql_state::kDuplicateObject,
-                     "data directory \"{}\" has been prepared, started or restored; a restore "
-                     "needs an empty one",
-                     path.string());
+enum class Stage : uint8_t { kEmpty, kStaged, kInstalled };
+
+// With `was_interrupted`, another member of the host is in kStaged.
+Result<Stage> FindStage(const Path& path, bool is_founding_member, bool was_interrupted) {
+  const auto exists = [&](const Path& name) { return cluster::DoesFileExist(path / name); };
+  const auto is_duplicate = [&](std::string_view name) {
+    return exists(name) && exists(Path(kStagedName) / name);
+  };
+  if (!is_founding_member) {
+    if (exists(kStagedName)) {
+      if (std::ranges::none_of(kStateNames, is_duplicate)) return Stage::kStaged;
+    } else if (std::ranges::none_of(kStateNames, exists)) {
+      return Stage::kEmpty;
+    } else if (was_interrupted && !exists(kStagingName)) {
+      return Stage::kInstalled;
+    }
   }
-  return directory;
+  return MakeError(sql_state::kDuplicateObject,
+                   "data directory \"{}\" has been prepared, started or restored; a restore "
+                   "needs an empty one",
+                   path.string());
 }
 
 Task<> ReportResult(Task<Status> task, Function<void(const Status&)> report) {
@@ -64,13 +76,17 @@ Status StageMember(const cluster::Config& config, NodeId member, archive::Object
   return status;
 }
 
+Status RenameDurably(const Path& source, const Path& target) {
+  RETURN_IF_ERROR(GetSystemFileSystem().Rename(source, target));
+  return GetSystemFileSystem().SyncDirectory(target.parent_path());
+}
+
 Status InstallMember(const Path& path) {
-  FileSystem& file_system = GetSystemFileSystem();
   for (const std::string_view name : kStateNames) {
-    RETURN_IF_ERROR(file_system.Rename(path / kStagingName / name, path / name));
-    RETURN_IF_ERROR(file_system.SyncDirectory(path));
+    if (cluster::DoesFileExist(path / kStagedName / name))
+      RETURN_IF_ERROR(RenameDurably(path / kStagedName / name, path / name));
   }
-  return file_system.Remove(path / kStagingName);
+  return GetSystemFileSystem().Remove(path / kStagedName);
 }
 
 }  // namespace
@@ -79,22 +95,36 @@ Status RestoreMembers(const cluster::Config& config, const std::vector<NodeId>& 
                       archive::ObjectStore& store, const archive::RestorePlan& plan) {
   umask(S_IRWXG | S_IRWXO);
   std::map<NodeId, cluster::DataDirectory> directories;
+  bool was_interrupted = false;
   for (const NodeId node_id : node_ids) {
     if (node_id.role == NodeRole::kCoordinator) continue;
-    ASSIGN_OR_RETURN(auto directory, OpenEmptyDirectory(config, node_id));
+    ASSIGN_OR_RETURN(auto directory, cluster::DataDirectory::Open(config, node_id));
     directories.emplace(node_id, std::move(directory));
+    was_interrupted |= cluster::DoesFileExist(config.GetDataDirectory(node_id) / kStagedName);
   }
-  std::vector<std::future<Status>> results;
-  results.reserve(directories.size());
+  std::vector<NodeId> empty_members;
   for (const auto& [member, directory] : directories) {
+    ASSIGN_OR_RETURN(const Stage stage, FindStage(config.GetDataDirectory(member),
+                                                  directory.IsFoundingMember(), was_interrupted));
+    if (stage == Stage::kEmpty) empty_members.push_back(member);
+  }
+  RETURN_IF_ERROR(archive::CheckMembersAreNew(store, config.cluster_id, empty_members));
+  std::vector<std::future<Status>> results;
+  results.reserve(empty_members.size());
+  for (const NodeId member : empty_members) {
     results.push_back(std::async(std::launch::async,
                                  [&, member] { return StageMember(config, member, store, plan); }));
   }
   for (std::future<Status>& result : results) RETURN_IF_ERROR(result.get());
-  for (auto& [member, directory] : directories) {
-    RETURN_IF_ERROR(directory.RaiseFormatVersion(GetActiveClusterVersion()));
-    RETURN_IF_ERROR(InstallMember(config.GetDataDirectory(member)));
+  for (const NodeId member : empty_members) {
+    const Path path = config.GetDataDirectory(member);
+    RETURN_IF_ERROR(directories.at(member).RaiseFormatVersion(GetActiveClusterVersion()));
+    RETURN_IF_ERROR(RenameDurably(path / kStagingName, path / kStagedName));
   }
+  for (const auto& [member, directory] : directories)
+    RETURN_IF_ERROR(archive::RecordRestoredMember(store, config.cluster_id, member));
+  for (const auto& [member, directory] : directories)
+    RETURN_IF_ERROR(InstallMember(config.GetDataDirectory(member)));
   return {};
 }
 

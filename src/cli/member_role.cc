@@ -85,6 +85,7 @@ class MemberRole final : public Role {
     if (data_node_ != nullptr) {
       options.group_incarnation = config.nodes.at(environment_.node_id).group_incarnation;
       options.get_history_id = [this] { return data_node_->GetHistoryId(); };
+      options.get_last_history_id = [this] { return data_node_->GetLastHistoryId(); };
       options.get_map_version = [this] {
         return data_node_->GetReplicaReader().GetBucketMap().version;
       };
@@ -108,6 +109,10 @@ class MemberRole final : public Role {
   void Drain(Function<void()> done) override {
     handover_ = HandOver(std::move(done));
     handover_.Start();
+  }
+
+  Status GetDrainStatus() const override {
+    return archiver_ ? archiver_->GetUploader().GetFinishStatus() : Status();
   }
 
  private:
@@ -136,6 +141,7 @@ class MemberRole final : public Role {
       GetLog().TransferPrimary(std::nullopt);
       co_await WaitForSuccessor();  // It may need this member's vote.
     }
+    if (archiver_) co_await archiver_->GetUploader().FinishUploads();
     done();
   }
 

@@ -193,10 +193,18 @@ class NodeProcess {
     if (drain_timer_) return;
     drain_timer_ = GetLoop().CreateTimer([this] {
       LogWarning("drain_timeout_ms has expired");
-      GetLoop().Stop();
+      FinishDrain();
     });
     drain_timer_->Start(std::chrono::milliseconds(config_.Get()->drain_timeout_ms));
-    role_->Drain([this] { GetLoop().Stop(); });
+    role_->Drain([this] { FinishDrain(); });
+  }
+
+  void FinishDrain() {
+    const Status status = role_->GetDrainStatus();
+    if (status.IsOk()) return GetLoop().Stop();
+    const Status recorded = cluster::RecordStopError(*config_.Get(), node_id_, status.GetError());
+    if (!recorded.IsOk()) LogError("cannot record the failed stop: {}", recorded.ToString());
+    StopAfterError(status);
   }
 
   void HandleReloadSignal() {

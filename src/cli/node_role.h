@@ -32,6 +32,8 @@ class Role {
   // Passes the node's work to other nodes, and calls `done` when an exit disturbs no client. Called
   // once; the caller bounds the wait.
   virtual void Drain(Function<void()> done) = 0;
+  // Fails if an exit now would leave work of Drain() undone that the operator must know of.
+  virtual Status GetDrainStatus() const { return {}; }
 };
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size);

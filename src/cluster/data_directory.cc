@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kLockFileName = "node.lock";
 constexpr std::string_view kIdentityFileName = "node.json";
+constexpr std::string_view kStopErrorFileName = "stop-error";
 
 // Unlike a file that holds a process ID, a POSIX lock names its holder and cannot be stale.
 std::optional<pid_t> FindLockHolder(const FileDescriptor& file) {
@@ -96,6 +97,7 @@ Result<DataDirectory> DataDirectory::Open(const Config& config, NodeId node_id) 
   RETURN_IF_ERROR(CreatePrivateDirectories(path));
   ASSIGN_OR_RETURN(FileDescriptor lock, LockDirectory(path));
   DataDirectory directory(path, std::move(lock));
+  std::ignore = TakeStopError(config, node_id);  // It belongs to an earlier process.
   directory.is_new_ = !DoesFileExist(path / kIdentityFileName);
   directory.is_founding_member_ = DoesFileExist(path / kFoundingMemberFileName);
   const boost::json::object identity = MakeIdentity(config, node_id);
@@ -117,6 +119,18 @@ Status DataDirectory::RaiseFormatVersion(ClusterVersion version) {
 Status DataDirectory::MarkAsFoundingMember() {
   is_founding_member_ = true;
   return ReplaceFile(path_ / kFoundingMemberFileName, "");
+}
+
+Status RecordStopError(const Config& config, NodeId node_id, const Error& error) {
+  return ReplaceFile(config.GetDataDirectory(node_id) / kStopErrorFileName, error.message);
+}
+
+Status TakeStopError(const Config& config, NodeId node_id) {
+  const Path path = config.GetDataDirectory(node_id) / kStopErrorFileName;
+  if (!DoesFileExist(path)) return {};
+  ASSIGN_OR_RETURN(const std::string message, ReadFile(path));
+  RETURN_IF_ERROR(GetSystemFileSystem().Remove(path));
+  return MakeError(sql_state::kIoError, "{} has stopped, but {}", node_id.GetName(), message);
 }
 
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id) {

@@ -44,6 +44,12 @@ class DataDirectory {
   bool is_new_ = false;
 };
 
+// A command cannot read the exit status of a node that it has not started, so a node whose stop
+// fails leaves `error` in its directory.
+Status RecordStopError(const Config& config, NodeId node_id, const Error& error);
+// Removes that record, and returns its error, if any. Requires: the node is not running.
+Status TakeStopError(const Config& config, NodeId node_id);
+
 // Returns the process of this machine that has the node's directory open. The calling process must
 // not be that one: closing any descriptor of a file releases its POSIX locks.
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id);

@@ -229,25 +229,41 @@ Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_m
 }
 
 Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int signal_number) {
-  ASSIGN_OR_RETURN(const std::vector<Process> processes, FindProcesses(config, node_ids));
-  for (const Process& process : processes) {
+  std::map<NodeId, Process> processes;
+  for (const NodeId node_id : node_ids) {
+    ASSIGN_OR_RETURN(std::vector<Process> found, FindProcesses(config, {node_id}));
+    if (!found.empty()) processes.emplace(node_id, std::move(found.front()));
+  }
+  for (const auto& [node_id, process] : processes) {
     RETURN_IF_ERROR(process.SendSignal(signal_number));
     RETURN_IF_ERROR(process.SendSignal(SIGCONT));
   }
   const auto deadline =
       steady_clock::now() + std::chrono::milliseconds(config.drain_timeout_ms) + kExitTimeout;
-  for (const Process& process : processes) {
-    if (process.WaitForExit(deadline - steady_clock::now())) continue;
-    RETURN_IF_ERROR(process.SendSignal(SIGKILL));
-    if (process.WaitForExit(kExitTimeout)) continue;
-    return MakeError(sql_state::kIoError, "a node has not exited after SIGKILL");
+  Status first_error;
+  for (const auto& [node_id, process] : processes) {
+    Status status;
+    if (process.WaitForExit(deadline - steady_clock::now())) {
+      status = TakeStopError(config, node_id);
+    } else {
+      RETURN_IF_ERROR(process.SendSignal(SIGKILL));
+      if (!process.WaitForExit(kExitTimeout))
+        return MakeError(sql_state::kIoError, "a node has not exited after SIGKILL");
+      if (node_id.role != NodeRole::kCoordinator && !config.archive_location.empty()) {
+        status = MakeError(sql_state::kIoError,
+                           "{} needed SIGKILL, so the archive may lack the end of its log",
+                           node_id.GetName());
+      }
+    }
+    if (first_error.IsOk()) first_error = status;
   }
-  return {};
+  return first_error;
 }
 
 Status StopAllNodes(const Config& config) {
   RETURN_IF_ERROR(StopNodes(config, config.GetNodes(NodeRole::kCoordinator), SIGTERM));
-  RETURN_IF_ERROR(StopNodes(config, config.GetNodes(), SIGINT));
+  RETURN_IF_ERROR(
+      StopNodes(config, config.GetNodes(), config.archive_location.empty() ? SIGINT : SIGTERM));
   return CheckProcessesAreKnown(config);
 }
 

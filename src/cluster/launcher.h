@@ -26,9 +26,9 @@ Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members);
 
 // Sends `signal_number`, and SIGKILL to a node that is still running after the drain timeout.
-// Returns when all have exited.
+// Returns when all have exited, with an error if a member has not finished its uploads.
 Status StopNodes(const Config& config, const std::vector<NodeId>& node_ids, int signal_number);
-// Drains the coordinators, then stops the other nodes without handovers.
+// Drains the coordinators, then stops the other nodes: at once, unless they have an archive.
 Status StopAllNodes(const Config& config);
 
 // Sends SIGHUP to those of `node_ids` that run on this machine, and returns their number once each

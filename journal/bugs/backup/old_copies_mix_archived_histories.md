@@ -12,6 +12,7 @@ Found by a model-run test of the operator procedures.
 Fix: each log object has its writer's `HistoryId`. A restore stops before a step that needs entries which no object under that step's ID, or a later one, contains or continues.
 A base backup completes only after each group's head has the current ID. The head alone would not do for the restore: it lags, so the second history can write it over objects of the first.
 
-A group's checkpoint has no `HistoryId`. From reading, a base backup can still mix both histories if it was in progress at the copy, and the first history ended after that checkpoint but before the group's next head, 2.5 s later.
+A group's checkpoint has no `HistoryId`, so its manifest is written only after a stored head that covers the checkpoint. Old copies then find entries that are not theirs, and never confirm that part.
+`BaseBackupTest.APartFollowsAHeadThatCoversItsCheckpoint` checks this order.
 
 Test: `tests/regressions/backup/old_copies_mix_archived_histories.py`, and `ArchiveTest.RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource`.

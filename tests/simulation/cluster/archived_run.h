@@ -30,6 +30,8 @@ class MemoryObjectStore final : public archive::ObjectStore {
     if (is_full) return MakeError(sql_state::kDiskFull, "the store is full");
     objects[key] = bytes;
     uploads.emplace_back(key, bytes);
+    if (!failing_key_part.empty() && key.find(failing_key_part) != std::string::npos)
+      return MakeError(sql_state::kIoError, "the reply for {} is lost", key);
     return InjectFailure();
   }
 
@@ -53,7 +55,8 @@ class MemoryObjectStore final : public archive::ObjectStore {
   std::map<std::string, std::string> objects;
   std::vector<std::pair<std::string, std::string>> uploads;  // Every write, in order.
   bool is_full = false;
-  uint64_t failure_period = 0;  // One call in this many fails, or none.
+  std::string failing_key_part;  // A write of such a key fails after it has taken effect.
+  uint64_t failure_period = 0;   // One call in this many fails, or none.
 
  private:
   Status InjectFailure() {
@@ -201,11 +204,7 @@ struct ArchivedRun {
   }
 
   std::string ListDefects() const {
-    const auto backups = *archive.ListManifests();
-    std::vector<Status> defects = CheckGroupArchive(archive, backups);
-    for (GroupId group = 0; group < options.simulation.group_count; ++group)
-      std::ranges::copy(CheckGroupArchive(archive.GetDataArchive(group, 0), backups),
-                        std::back_inserter(defects));
+    const std::vector<Status> defects = *FindDefects(archive);
     std::string text;
     for (const Status& defect : defects) text += defect.ToString() + "\n";
     return text;

@@ -1,0 +1,68 @@
+#include "archive/backup_expiry.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace snapshard::archive {
+
+using std::chrono::microseconds;
+
+Status BackupExpiry::RemoveExpiredObjects(std::vector<Manifest> backups, const Observation& now) {
+  const BackupNumber number =
+      archive_.IsManagerArchive() ? SelectFirstRetained(backups, now) : backups.front().number;
+  if (number == first_retained_number_) return {};
+  const auto has_expired = [&](const Manifest& manifest) { return manifest.number < number; };
+  ASSIGN_OR_RETURN(auto manifests, archive_.ListManifests());
+  std::erase_if(manifests, has_expired);
+  if (manifests.empty()) return {};
+  RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
+      number, std::ranges::min(manifests, {}, &Manifest::index).index));
+  if (archive_.IsManagerArchive()) {
+    std::erase_if(backups, has_expired);
+    RETURN_IF_ERROR(RemoveRetiredGroups(backups, now.active_group_count));
+  }
+  first_retained_number_ = number;
+  return {};
+}
+
+BackupNumber BackupExpiry::SelectFirstRetained(const std::vector<Manifest>& backups,
+                                               const Observation& now) {
+  creation_times_.erase(creation_times_.begin(), creation_times_.lower_bound(backups[0].number));
+  // A longer time without a base backup may be a jump of the wall clock.
+  TimePoint creation_time = now.steady_time;
+  Timestamp later_time = now.wall_time;
+  for (const Manifest& backup : backups | std::views::reverse) {
+    creation_time -= std::clamp<Duration>(
+        microseconds(std::exchange(later_time, backup.time) - backup.time), {}, backup_interval_);
+    creation_times_.try_emplace(backup.number, creation_time);
+  }
+  BackupNumber number = backups.front().number;
+  for (const Manifest& backup : backups) {
+    if (microseconds(now.wall_time - backup.time) >= retention_ &&
+        now.steady_time - creation_times_.at(backup.number) >= retention_)
+      number = backup.number;
+  }
+  return number;
+}
+
+Status BackupExpiry::RemoveRetiredGroups(const std::vector<Manifest>& backups,
+                                         GroupId active_group_count) {
+  const BackupNumber number = backups.front().number;
+  ASSIGN_OR_RETURN(const auto archives, archive_.ListDataArchives());
+  ASSIGN_OR_RETURN(const auto active_incarnations,
+                   archive_.ListGroupIncarnations(active_group_count));
+  for (const GroupArchive& archive : archives) {
+    const auto includes_group = [&](const Manifest& backup) {
+      return archive.IsAmong(backup.group_incarnations);
+    };
+    if (archive.IsAmong(active_incarnations) || std::ranges::any_of(backups, includes_group))
+      continue;
+    // A group that runs without buckets still writes its parts, and removes its own objects.
+    ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
+    if (parts.empty() || parts.back().number < number)
+      RETURN_IF_ERROR(archive.RemoveObjectsBefore(number, UINT64_MAX));
+  }
+  return {};
+}
+
+}  // namespace snapshard::archive

@@ -1,0 +1,125 @@
+// Which base backups an archive has, and which points it refuses, after faults of the archive.
+
+#include "archive/backup_expiry.h"
+#include "simulation/cluster/archived_run.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void UpdateRows(SimulatedCluster& cluster) {
+  CHECK_OK(cluster.Run(
+      0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), cluster.GetGroupCount())));
+  cluster.simulation.RunFor(1s);
+}
+
+TEST(BaseBackupTest, FollowsTheLossOfALogObject) {
+  ArchivedRun run({});
+  run.options.archive.backup_interval = 240s;
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  UpdateRows(cluster);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  run.store.objects.erase(group.GetLogKey(group.ListLogRanges()->back()));
+  EXPECT_THAT(PlanRestore(run.archive, {}).GetStatus().ToString(), HasSubstr("has a gap"));
+  cluster.simulation.RunFor(15s);
+  FinishSource(cluster, run);
+  EXPECT_EQ(PlanRestore(run.archive, {})->backup_number, 2);
+}
+
+TEST(BaseBackupTest, FollowsTheReplacementOfTheArchiveByAnEarlierCopy) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  const auto earlier_objects = run.store.objects;
+  UpdateRows(cluster);
+  run.store.objects = earlier_objects;
+  FinishSource(cluster, run);
+  EXPECT_GT(PlanRestore(run.archive, {})->backup_number, 1);
+}
+
+// A cluster on old copies would otherwise continue an earlier head, and adopt the checkpoint.
+TEST(BaseBackupTest, APartFollowsAHeadThatCoversItsCheckpoint) {
+  ArchivedRun run({});
+  run.options.archive.backup_interval = 1s;
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.StartWorkload();
+  cluster.simulation.RunFor(10s);
+  MemoryObjectStore earlier_store;
+  const archive::GroupArchive group(earlier_store, run.archive.GetClusterId(), GetDataNodeId(0, 0));
+  archive::BackupNumber number = 1;
+  for (const auto& [key, bytes] : run.store.uploads) {
+    earlier_store.objects[key] = bytes;
+    if (key != group.GetManifestKey(number)) continue;
+    EXPECT_GE(ReadObject<archive::LogHead>(earlier_store, group.GetHeadKey())->last_index,
+              ReadObject<archive::Manifest>(earlier_store, key)->required_index);
+    ++number;
+  }
+  EXPECT_GT(number, 4);
+}
+
+TEST(BaseBackupTest, FailedAttemptsLeaveNoChunks) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  run.store.failing_key_part = "data-0/chunks/";
+  ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+  cluster.simulation.RunFor(10s);
+  EXPECT_LE(run.archive.GetDataArchive(0, 0).ListChunkKeys(2)->size(), 1);
+}
+
+TEST(BaseBackupTest, LatestPointIsRefusedIfAGroupEndsLongBeforeTheManagers) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.simulation.RunFor(2s);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetDataNodeId(1, index)).GetLoop().HangWorker("archive-log", 1h);
+  UpdateRows(cluster);
+  EXPECT_EQ(run.ListDefects(), "");
+  cluster.simulation.RunFor(8s);
+  EXPECT_THAT(PlanRestore(run.archive, {}).GetStatus().ToString(),
+              testing::ContainsRegex("data-1 lacks indexes .* last restorable time"));
+  EXPECT_THAT(run.ListDefects(), HasSubstr("data-1 lacks indexes"));
+}
+
+TEST(BaseBackupTest, APartThatWasWrittenAfterTheManagersIsRefused) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.simulation.RunFor(1s);
+  const archive::Timestamp time = PlanRestore(run.archive, {})->time - 1;
+  UpdateRows(cluster);
+  ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+  cluster.simulation.RunFor(5s);
+  const archive::GroupArchive group = run.archive.GetDataArchive(1, 0);
+  CHECK_OK(WriteObject(run.store, group.GetManifestKey(1), group.ListManifests()->back()));
+  const std::string expected_error = "the part of data-1 in base backup 1 was written after";
+  EXPECT_THAT(PlanRestore(run.archive, {.time = time}).GetStatus().ToString(),
+              HasSubstr(expected_error));
+  EXPECT_THAT(run.ListDefects(), HasSubstr(expected_error));
+}
+
+TEST(BaseBackupTest, AJumpOfTheWallClockDoesNotEndTheRetention) {
+  constexpr archive::Timestamp kDayUs = std::chrono::microseconds(24h).count();
+  MemoryObjectStore store;
+  const archive::GroupArchive archive(store, 1, GetManagerId(0));
+  for (archive::BackupNumber number = 1; number <= 5; ++number) {
+    const archive::Manifest backup{.number = number, .time = kDayUs * static_cast<int>(number)};
+    CHECK_OK(WriteObject(store, archive.GetManifestKey(number), backup));
+  }
+  archive::BackupExpiry expiry(archive, {});
+  const auto find_first_retained = [&](Duration steady_time) {
+    CHECK_OK(expiry.RemoveExpiredObjects(*archive.ListManifests(),
+                                         {400 * kDayUs, TimePoint() + steady_time}));
+    return archive.ListManifests()->front().number;
+  };
+  EXPECT_EQ(find_first_retained(0h), 1);
+  EXPECT_EQ(find_first_retained(4 * 24h), 3);
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
