@@ -10,6 +10,7 @@
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/archived_run.h"
+#include "simulation/cluster/gap_observer.h"
 #include "simulation/environment/seeds.h"
 #include "storage/key_range.h"
 
@@ -65,9 +66,11 @@ TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
     ArchivedRun run(GenerateClusterOptions(seed));
     run.options.archive.backup_interval = 1s * (1 << random.GenerateBelow(7));
     run.options.archive.retention = random.IsOneIn(4) ? 20s : 1000h;
+    std::optional<GapObserver> gaps;
     {
       SimulatedCluster cluster(run.options);
       WaitUntilRestorable(cluster, run);
+      gaps.emplace(cluster, run);
       FaultInjector faults(cluster.deployment);
       cluster.StartWorkload();
       run.store.failure_period = random.IsOneIn(2) ? 0 : 20 << random.GenerateBelow(4);
@@ -80,6 +83,7 @@ TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
     // Members that lose their logs in turn can cause a gap, and a jump of the clock an expiry.
     const std::string defects = run.ListDefects();
     EXPECT_THAT(defects, testing::MatchesRegex("([^\n]*has a gap[^\n]*\n)*"));
+    gaps->ExpectUnavoidable(defects);
     const auto writers = ListCommittedWriters(run.history);
     for (int count = 0; count < 3; ++count) {
       const AttemptRecord& target = *writers[random.GenerateBelow(writers.size())];
@@ -88,6 +92,7 @@ TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
       if (error.find("the archive starts at") != std::string::npos) {
         ++totals["expired"];
       } else if (!defects.empty() && error.find("has a gap") != std::string::npos) {
+        gaps->ExpectUnavoidable(error);
         ++totals["after a gap"];
       } else {
         ASSERT_TRUE(ids.IsOk()) << error;
