@@ -26,9 +26,8 @@ An ordinary cluster pays one lookup in its catalog per locking statement, which 
 ## Limits
 
 - The simulation runs the source first, and repeats its uploads in order while the standby runs. It has no SQL.
-- A writer that is open from the base backup until after the standby's creation stops the standby, because its first rows may exist only in the checkpoint.
+- A writer that is open from before the archived log until after the standby's creation stops the standby, because its first rows may exist only in the checkpoint.
 - A standby stops at a resize of its source. To follow, it would have to route each write by its bucket's tag, take replicated rows from one group only, and start the new groups' readers at the switch.
-- A forced promotion can keep the sequence positions of a batch that has failed.
 
 ## Measurements
 

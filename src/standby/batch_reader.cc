@@ -1,8 +1,30 @@
 #include "standby/batch_reader.h"
 
+#include <ranges>
+
+#include "archive/archive_end.h"
 #include "runtime/blocking_call.h"
 
 namespace snapshard::standby {
+namespace {
+
+// Returns an index of the group's log that precedes each record of transaction `id`.
+Result<LogIndex> FindIndexBefore(const archive::GroupArchive& group, TransactionId id) {
+  const archive::GroupArchive managers = group.GetManagerArchive();
+  ASSIGN_OR_RETURN(const auto backups, managers.ListManifests());
+  for (const archive::Manifest& backup : backups | std::views::reverse) {
+    if (!group.IsAmong(backup.group_incarnations)) continue;
+    ASSIGN_OR_RETURN(const auto state, archive::ReadObject<manager::ManagerState>(
+                                           group.GetStore(), managers.GetChunkKey(backup, 0)));
+    if (state.GetXmax() > id) continue;
+    ASSIGN_OR_RETURN(const auto part, archive::ReadObject<archive::Manifest>(
+                                          group.GetStore(), group.GetManifestKey(backup.number)));
+    return part.index;
+  }
+  return LogIndex{0};
+}
+
+}  // namespace
 
 Status BatchReader::Open(Progress& progress) {
   ASSIGN_OR_RETURN(const auto plan, archive::ReadObject<archive::RestorePlan>(
@@ -54,31 +76,80 @@ Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
   const auto is_full = [&](const WriteReader& reader) {
     return reader.GetQueuedSize() >= batch_size_;
   };
-  const WriteReader* incomplete_group = nullptr;
+  const SequencePositions committed_sequences = progress.sequences;
+  const auto is_committed = [&](const auto& entry) {
+    return committed_sequences.contains(entry.first);
+  };
+  std::optional<MissingEntries> missing;
+  Status status;
   for (; !steps_.empty() && std::ranges::none_of(write_readers_, is_full); steps_.pop_front()) {
-    incomplete_group = FindIncompleteGroup(steps_.front());
-    if (incomplete_group != nullptr) break;
-    RETURN_IF_ERROR(AddStep(steps_.front(), progress, batch));
+    const SourceStep& step = steps_.front();
+    missing = FindMissingEntries(step);
+    if (missing) break;
+    // A promotion resets only the sequences of the Progress, so they join it a batch earlier.
+    if (!std::ranges::all_of(step.replaced_sequences, is_committed)) {
+      progress.sequences.insert(step.replaced_sequences.begin(), step.replaced_sequences.end());
+      batch.has_steps = true;
+      break;
+    }
+    status = ReadEarlyTransactions(step);
+    if (!status.IsOk()) break;
+    RETURN_IF_ERROR(AddStep(step, progress, batch));
   }
   progress.is_caught_up = steps_.empty() && !step_reader_->HasUnreadEntries();
-  if (incomplete_group != nullptr && !incomplete_group->HasUnreadEntries()) {
-    if (!batch.has_steps) RETURN_IF_ERROR(incomplete_group->GetGap());
-    progress.is_caught_up = !incomplete_group->MayHaveGap();
+  if (missing && !write_readers_[missing->group].HasUnreadEntries()) {
+    status = CheckAwaitsUpload(*missing, batch);
+    progress.is_caught_up = status.IsOk() && !write_readers_[missing->group].MayHaveGap();
   }
+  if (!batch.has_steps) RETURN_IF_ERROR(status);
   std::ranges::transform(write_readers_, progress.restart_indexes.begin(),
                          &WriteReader::ComputeRestartIndex);
   ++progress.batch_count;
   return {};
 }
 
-const WriteReader* BatchReader::FindIncompleteGroup(const SourceStep& step) const {
+std::optional<BatchReader::MissingEntries> BatchReader::FindMissingEntries(
+    const SourceStep& step) const {
   for (const session_protocol::Commit& commit : step.commits) {
     for (const session_protocol::WritePosition& position : commit.write_positions) {
       const WriteReader& reader = write_readers_.at(position.group);
-      if (position.index > reader.GetIndex()) return &reader;
+      if (position.index > reader.GetIndex())
+        return MissingEntries{position.group, {reader.GetIndex() + 1, position.index}};
     }
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+Status BatchReader::CheckAwaitsUpload(const MissingEntries& missing, const Batch& batch) {
+  WriteReader& reader = write_readers_[missing.group];
+  if (!batch.has_steps) RETURN_IF_ERROR(reader.FindNewObjectsAndGap());
+  RETURN_IF_ERROR(reader.GetGap());
+  // This usual case needs no request.
+  if (!step_reader_->HasUnreadEntries() && steps_.back().time != 0 &&
+      std::chrono::microseconds(steps_.back().time - steps_.front().time) <=
+          archive::kMaxUploadDelay)
+    return {};
+  return CheckIsArchiveEnd(reader.GetArchive(), missing.range,
+                           {steps_.front().index, step_reader_->GetEndIndex()});
+}
+
+Status BatchReader::ReadEarlyTransactions(const SourceStep& step) {
+  for (const session_protocol::Commit& commit : step.commits) {
+    const TransactionId id = commit.transaction_id;
+    if (id >= step_reader_->GetBackupXmax()) continue;
+    for (const session_protocol::WritePosition& position : commit.write_positions) {
+      WriteReader& reader = write_readers_[position.group];
+      ASSIGN_OR_RETURN(const LogIndex index, FindIndexBefore(reader.GetArchive(), id));
+      const Status status = reader.ReadTransactionAgain(id, {index + 1, position.index});
+      if (!archive::IsDamageOrLoss(status)) RETURN_IF_ERROR(status);
+      if (status.IsOk()) continue;
+      return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                       "transaction {} of the source began before the standby's base backup, and "
+                       "{}; create a new standby",
+                       id, status.GetError().message);
+    }
+  }
+  return {};
 }
 
 Status BatchReader::AddStep(const SourceStep& step, Progress& progress, Batch& batch) {
@@ -122,6 +193,17 @@ Task<Result<std::vector<std::string>>> BatchReader::TakeWrites() {
     return {};
   }));
   co_return writes;
+}
+
+Task<Result<std::optional<TransactionId>>> BatchReader::ReserveHigherIds(TransactionId own_id) {
+  const TransactionId source_xmax = step_reader_->GetState().GetXmax();
+  std::optional<TransactionId> first_id;
+  if (own_id >= archive::ComputeMinFirstId(source_xmax)) co_return first_id;
+  CO_RETURN_IF_ERROR(co_await RunInParallel(1, [&](size_t) -> Status {
+    ASSIGN_OR_RETURN(first_id, archive::ReserveIdRange(store_, source_xmax, cluster_id_));
+    return {};
+  }));
+  co_return first_id;
 }
 
 Task<Status> BatchReader::RunInParallel(size_t count, std::function<Status(size_t)> job) {

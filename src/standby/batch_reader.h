@@ -36,12 +36,25 @@ class BatchReader {
   bool HasWrites() const;
   // Returns the next RowWrites of each group.
   Task<Result<std::vector<std::string>>> TakeWrites();
+  // Returns the first ID of a range of the standby that the source cannot reach, or nothing if that
+  // of `own_id` is one. The source can skip IDs.
+  Task<Result<std::optional<TransactionId>>> ReserveHigherIds(TransactionId own_id);
 
  private:
+  // The entries that a step needs, and that their group's reader has not read.
+  struct MissingEntries {
+    GroupId group = 0;
+    archive::IndexRange range;
+  };
+
   Status Open(Progress& progress);
   Status TakeSteps(Progress& progress, Batch& batch);
   Status AddStep(const SourceStep& step, Progress& progress, Batch& batch);
-  const WriteReader* FindIncompleteGroup(const SourceStep& step) const;
+  std::optional<MissingEntries> FindMissingEntries(const SourceStep& step) const;
+  // Fails unless the first of `steps_` only awaits the group's next upload.
+  Status CheckAwaitsUpload(const MissingEntries& missing, const Batch& batch);
+  // Completes the records of the step's transactions that began before the base backup.
+  Status ReadEarlyTransactions(const SourceStep& step);
   // Calls `job` with each index below `count`, and waits for all calls.
   Task<Status> RunInParallel(size_t count, std::function<Status(size_t)> job);
 

@@ -110,6 +110,8 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   CO_ASSIGN_OR_RETURN(Batch batch, co_await reader_->ReadBatch(standby.progress));
   if (!batch.has_steps && loop.GetTime() < next_empty_batch_time_) co_return Status();
 
+  CO_ASSIGN_OR_RETURN(const auto first_id, co_await reader_->ReserveHigherIds(transaction.GetId()));
+  if (first_id) CO_RETURN_IF_ERROR(co_await service_.SkipIds(*first_id));
   // A promotion must not wait for a table lock behind the lock of the Progress.
   CO_RETURN_IF_ERROR(co_await RecordTableWrites(transaction, batch));
   CO_RETURN_IF_ERROR(co_await standby.WriteProgress());

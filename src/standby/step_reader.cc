@@ -1,5 +1,7 @@
 #include "standby/step_reader.h"
 
+#include "common/logging.h"
+
 namespace snapshard::standby {
 namespace {
 
@@ -50,7 +52,7 @@ StepReader::StepReader(archive::ObjectStore& store, std::string checkpoint_key,
 
 Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
                              std::deque<SourceStep>& steps) {
-  RETURN_IF_ERROR(StoreCheckpoint(applied_index));
+  StoreCheckpoint(applied_index);
   RETURN_IF_ERROR(log_.FindNewObjects());
   size_t size = 0;
   for (const SourceStep& step : steps) size += step.size;
@@ -88,8 +90,13 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
         if (state.IsInFlight(commit.transaction_id))
           undecided_commits.try_emplace(commit.transaction_id, commit);
       }
-      for (const auto& operation : batch->sequence_operations)
+      for (const auto& operation : batch->sequence_operations) {
         counter_ids.push_back(operation.counter_id);
+        if (!operation.new_position) continue;
+        if (const auto position = state.GetCatalog().FindSequencePosition(operation.counter_id))
+          step.replaced_sequences[operation.counter_id] = {position->last_value,
+                                                           position->is_called};
+      }
     }
   }
   const manager::StepResult result = state.ApplyStep(commands);
@@ -119,27 +126,22 @@ Status StepReader::CheckStep(const SourceStep& step) const {
     return MakeError(sql_state::kDataCorrupted,
                      "the source's managers had lost committed entries at index {}", step.index);
   }
-  if (step.index <= start_index_) return {};  // The standby has its commits already.
-  for (const session_protocol::Commit& commit : step.commits) {
-    if (commit.transaction_id >= checkpoint_.backup_xmax || commit.write_positions.empty())
-      continue;
-    return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                     "transaction {} of the source began before the standby's base backup, and "
-                     "committed after its creation; create a new standby",
-                     commit.transaction_id);
-  }
   return {};
 }
 
-Status StepReader::StoreCheckpoint(LogIndex applied_index) {
+// Without it, a new reader only has more to replay.
+void StepReader::StoreCheckpoint(LogIndex applied_index) {
   if (!unstored_checkpoint_ && step_error_.IsOk() &&
       std::abs(time_ - checkpoint_time_) >= kCheckpointIntervalUs) {
     checkpoint_time_ = time_;
     unstored_checkpoint_.emplace(checkpoint_.index, Encode(checkpoint_));
   }
-  if (!unstored_checkpoint_ || unstored_checkpoint_->first > applied_index) return {};
-  return WriteObjectBody(store_, checkpoint_key_, std::exchange(unstored_checkpoint_, {})->second,
-                         archive::WriteMode::kReplace);
+  if (!unstored_checkpoint_ || unstored_checkpoint_->first > applied_index) return;
+  const Status status =
+      WriteObjectBody(store_, checkpoint_key_, std::exchange(unstored_checkpoint_, {})->second,
+                      archive::WriteMode::kReplace);
+  if (!std::exchange(has_store_failed_, !status.IsOk()) && has_store_failed_)
+    LogWarning("the standby cannot store the state of its source: {}", status.ToString());
 }
 
 }  // namespace snapshard::standby

@@ -17,6 +17,7 @@ struct SourceStep {
   archive::Timestamp time = 0;                    // 0 if it has none.
   std::vector<session_protocol::Commit> commits;  // In no particular order.
   SequencePositions sequences;
+  SequencePositions replaced_sequences;  // Before the step, those that it may have moved back.
   uint64_t object_counter = 0;
   std::optional<Snapshot> snapshot;  // After the step. Only the last step of each read has it.
 };
@@ -37,6 +38,9 @@ class StepReader {
   bool HasUnreadEntries() const {
     return checkpoint_.index < log_.GetEndIndex() || log_.MayHaveGap() || !step_error_.IsOk();
   }
+  LogIndex GetEndIndex() const { return log_.GetEndIndex(); }
+  // A transaction with a lower ID may have records before the standby's base backup.
+  TransactionId GetBackupXmax() const { return checkpoint_.backup_xmax; }
 
   // After the last of `steps`, which all have its HistoryId.
   const manager::ManagerState& GetState() const { return checkpoint_.state; }
@@ -60,7 +64,7 @@ class StepReader {
   const Status& GetEndError() const { return step_error_.IsOk() ? log_.GetGap() : step_error_; }
   Result<SourceStep> ApplyEntry(std::span<const manager::Command> commands);
   Status CheckStep(const SourceStep& step) const;
-  Status StoreCheckpoint(LogIndex applied_index);
+  void StoreCheckpoint(LogIndex applied_index);
 
   archive::ObjectStore& store_;
   std::string checkpoint_key_;
@@ -73,6 +77,7 @@ class StepReader {
   archive::Timestamp time_ = 0;
   archive::Timestamp checkpoint_time_ = 0;
   std::optional<std::pair<LogIndex, std::string>> unstored_checkpoint_;
+  bool has_store_failed_ = false;
 };
 
 }  // namespace snapshard::standby

@@ -35,7 +35,7 @@ Status WriteReader::ConfirmHistory(const manager::ManagerState& state) {
 
 void WriteReader::AddEntry(std::string_view payload) {
   const auto add_record = [&](TransactionId id, Record record, std::string_view writes = {}) {
-    if (finished_.IsVisible(id)) return;
+    if (finished_.IsVisible(id) || selected_id_.value_or(id) != id) return;
     LoggedTransaction& transaction = transactions_[id];
     record.index = log_.GetIndex();
     record.offset = writes.empty() ? 0 : writes.data() - payload.data();
@@ -82,6 +82,19 @@ LogIndex WriteReader::ComputeRestartIndex() const {
   for (const auto& [id, transaction] : transactions_)
     index = std::min(index, transaction.records.front().index - 1);
   return index;
+}
+
+Status WriteReader::ReadTransactionAgain(TransactionId transaction_id, archive::IndexRange range) {
+  WriteReader reader(archive_, range.first_index - 1, /*batch_size=*/0);
+  reader.selected_id_ = transaction_id;
+  RETURN_IF_ERROR(reader.FindNewObjects());
+  while (reader.GetIndex() < range.last_index) {
+    ASSIGN_OR_RETURN(const std::string_view payload, reader.log_.ReadEntry());
+    reader.AddEntry(payload);
+  }
+  for (auto& [id, transaction] : reader.transactions_)
+    transactions_[id].records = std::move(transaction.records);
+  return {};
 }
 
 Status WriteReader::QueueCommit(TransactionId transaction_id, LogIndex write_index) {

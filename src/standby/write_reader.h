@@ -17,6 +17,8 @@ class WriteReader {
       : archive_(archive), log_(archive, restart_index), batch_size_(batch_size) {}
 
   Status FindNewObjects() { return log_.FindNewObjects(); }
+  Status FindNewObjectsAndGap() { return log_.FindNewObjectsAndGap(); }
+  const archive::GroupArchive& GetArchive() const { return archive_; }
   // Reads about `batch_size` bytes of the entries that `state` needs.
   Status ReadEntries(const manager::ManagerState& state);
   // Of the last entry that was read.
@@ -29,6 +31,8 @@ class WriteReader {
   // It precedes each record that has been neither queued nor discarded.
   LogIndex ComputeRestartIndex() const;
 
+  // Reads the records of one transaction in `range`, which may precede the restart index.
+  Status ReadTransactionAgain(TransactionId transaction_id, archive::IndexRange range);
   // Queues the rows of a commit. Requires: `write_index` <= GetIndex().
   Status QueueCommit(TransactionId transaction_id, LogIndex write_index);
   size_t GetQueuedSize() const { return queued_size_; }
@@ -63,6 +67,7 @@ class WriteReader {
   size_t batch_size_;
   LogIndex confirmed_index_ = 0;
   Snapshot finished_;
+  std::optional<TransactionId> selected_id_;  // The records of all others are ignored.
   HashMap<TransactionId, LoggedTransaction> transactions_;
   size_t buffered_size_ = 0;  // Of `transactions_`.
   std::deque<Record> queue_;

@@ -67,9 +67,20 @@ Task<Status> StandbyTransaction::AssignSequences(const SequencePositions& sequen
   SequenceOperation operation{
       .sequence_id = kStandbyMarkerId,
       .sequence_version = transaction->GetCatalog()->GetDefinitionVersion(kStandbyMarkerId)};
+  // Started together, they share their round trips.
+  std::vector<std::pair<SequenceOperation, Task<Result<SequencePosition>>>> assignments;
   for (const auto& sequence : sequences) {
     std::tie(operation.counter_id, operation.new_position) = sequence;
-    CO_RETURN_IF_ERROR((co_await service->UpdateSequence(operation)).GetStatus());
+    assignments.emplace_back(operation, service->UpdateSequence(operation)).second.Start();
+  }
+  for (auto& [started_operation, task] : assignments) {
+    // A started task cannot be awaited. Its repetition has the same effect, and follows all others.
+    if (task.IsDone()) {
+      CO_RETURN_IF_ERROR(task.TakeResult().GetStatus());
+    } else {
+      task = service->UpdateSequence(started_operation);
+      CO_RETURN_IF_ERROR((co_await task).GetStatus());
+    }
   }
   co_return Status();
 }
