@@ -4,6 +4,7 @@
 #include "simulation/base_cluster/random_run.h"
 #include "simulation/cluster/archived_run.h"
 #include "simulation/environment/seeds.h"
+#include "standby/batch_reader.h"
 #include "standby/promotion/promotion.h"
 #include "storage/key_range.h"
 #include "txn/standby_marker.h"
@@ -283,22 +284,35 @@ TEST(StandbyTest, AppliesTheLastCommitBeforeAFailoverThatNoGroupHasSeen) {
   EXPECT_EQ(standby.rows, expected_rows);
 }
 
-TEST(StandbyTest, StopsAtACommitThatBeganBeforeItsBaseBackup) {
-  ArchivedRun source({});
+TEST(StandbyTest, AppliesACommitThatBeganBeforeItsBaseBackup) {
+  ArchivedRun source({.data_node = {.spill_threshold = 0}});
   size_t upload_count = 0;
+  Rows expected_rows;
   {
     SimulatedCluster cluster(source.options);
     WaitForBaseBackup(cluster, source);
     RecordedTransaction& transfer = StartTransfer(cluster);
+    // The checkpoint has the spilled row, and the log after it does not.
+    CHECK_OK(
+        cluster.Run(0, transfer.Execute({{OperationType::kInsert, {0, kAccountCountPerGroup}}})));
     CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
     cluster.simulation.RunFor(10s);
     upload_count = source.store.uploads.size();
     CHECK_OK(cluster.Run(0, transfer.Commit()));
     FinishSource(cluster, source);
+    expected_rows = ReadRows(cluster);
   }
   StandbyRun standby(source, upload_count, 1 << 20);
   standby.RepeatUploads(SIZE_MAX);
+  auto& objects = standby.run.store.objects;
+  const auto all_objects = objects;
+  const archive::GroupArchive group = standby.run.archive.GetDataArchive(0, 0);
+  CHECK_OK(group.RemoveObjectsBefore(0, group.ListManifests()->back().index + 1));
   EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("began before the standby's base backup"));
+  objects.insert(all_objects.begin(), all_objects.end());
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, expected_rows);
 }
 
 TEST(StandbyTest, FollowsAfterACommitBetweenItsBaseBackupAndItsCreation) {
@@ -320,6 +334,84 @@ TEST(StandbyTest, FollowsAfterACommitBetweenItsBaseBackupAndItsCreation) {
   standby.RepeatUploads(SIZE_MAX);
   ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
   standby.CheckPromotedCluster();
+}
+
+TEST(StandbyTest, IsNotPromotedIfAGroupEndsLongBeforeTheManagers) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster.GetNode(GetDataNodeId(1, index)).GetLoop().HangWorker("archive-log", 1h);
+    CHECK_OK(cluster.Run(0, StartTransfer(cluster).Commit()));
+    cluster.simulation.RunFor(10s);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("data-1 lacks indexes"));
+  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(), HasSubstr("the end of the archive"));
+}
+
+TEST(StandbyTest, FollowsWhileItCannotWriteToTheArchive) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  Rows expected_rows;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    cluster.StartWorkload();
+    cluster.simulation.RunFor(5s);
+    FinishSource(cluster, source);
+    expected_rows = ReadRows(cluster);
+  }
+  StandbyRun standby(source, upload_count, 4096);
+  standby.run.store.is_full = true;
+  standby.RepeatUploads(SIZE_MAX);
+  standby.cluster->simulation.RunFor(20s);
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, expected_rows);
+}
+
+// Reads batches, and fails if one assigns a sequence that the previous Progress cannot reset.
+Task<Status> CheckAssignmentIsReversible(EventLoop& loop, ArchivedRun& run,
+                                         int64_t previous_value) {
+  std::array<std::unique_ptr<Worker>, 1> workers = {loop.CreateWorker({.name = "standby"})};
+  standby::BatchReader reader(loop, workers, run.store, run.last_cluster_id, 1 << 20);
+  for (standby::Progress progress; !progress.is_caught_up;) {
+    standby::SequencePositions committed = progress.sequences;
+    CO_ASSIGN_OR_RETURN(const standby::Batch batch, co_await reader.ReadBatch(progress));
+    if (!batch.sequences.contains(kSequenceCounterId)) continue;
+    EXPECT_EQ(committed[kSequenceCounterId].last_value, previous_value);
+    co_return Status();
+  }
+  co_return MakeViolation("no batch assigns the sequence");
+}
+
+TEST(StandbyTest, RecordsASequenceBeforeABatchMovesItBack) {
+  const auto reset_sequence = [](TransactionService& service) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto transaction, co_await service.Begin());
+    const SequenceOperation operation{
+        .counter_id = kSequenceCounterId,
+        .sequence_id = kTableId,
+        .sequence_version = transaction->GetCatalog()->GetDefinitionVersion(kTableId),
+        .new_position = SequencePosition{1, true}};
+    co_return (co_await service.UpdateSequence(operation)).GetStatus();
+  };
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    DrawSequenceValues(cluster, 7);
+    upload_count = WaitForBaseBackup(cluster, source);
+    CHECK_OK(cluster.Run(0, reset_sequence(cluster.GetCoordinator(0).GetClient().service)));
+    FinishSource(cluster, source);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  EventLoop& loop = standby.cluster->GetCoordinator(0).GetClient().loop;
+  CHECK_OK(standby.cluster->Run(0, CheckAssignmentIsReversible(loop, standby.run, 7)));
 }
 
 TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {
