@@ -24,6 +24,10 @@ struct CatalogChange {
   std::vector<ObjectId> consumed_table_ids;
   // The version of the catalog that was edited. Not encoded. By default, that of the snapshot.
   std::optional<SnapshotVersion> base_version;
+  // By table ID: the other IDs under which concurrent transactions write rows that a read of that
+  // table returns. It covers the partitioned tables of `definitions` and their partitions. Not
+  // encoded.
+  std::map<ObjectId, std::vector<ObjectId>> related_table_ids;
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
 };

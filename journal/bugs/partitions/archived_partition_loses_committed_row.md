@@ -1,7 +1,9 @@
 # A transaction that copies a partition and then drops or truncates it loses a row that was committed through the parent
 
-Found at 3f5e11b6 by the model-run tests of the area `commit` (loss, plain use). The test's docstring has the promise, the symptom and the cause.
+Found at 3f5e11b6 by the model-run tests of the area `commit` (loss, plain use). The test's docstring has the promise and the symptom.
 
-Fix: none yet.
+Cause: a read or a write recorded only the ID of the table that its statement names, so a parent and its partition never conflicted.
+
+Fix: the `Catalog` records the committed parent of each partition, and each attachment, and `BuildCommitRequest()` consumes every ID under which the rows of a read table are written. Cost: a transaction that reads a partition and changes it or its busy parent gets 40001, unless it locks the table first.
 
 Test: `tests/regressions/partitions/archived_partition_loses_committed_row.py`.

@@ -165,6 +165,8 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   catalog->image_ = image;
   catalog->changed_definitions_ = {};
   catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ = {};
+  catalog->committed_parent_ids_ = {};
+  catalog->stored_partition_ids_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
   const std::vector<ObjectId> ids = changed_ids.ListKeys();
@@ -181,15 +183,27 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
 }
 
 Status Catalog::Apply(const CatalogChange& change) {
-  for (const auto& [id, bytes] : change.definitions) RemoveEntry(id);
+  for (const auto& [id, bytes] : change.definitions) {
+    if (changed_definitions_.Find(id) == nullptr) RecordCommittedPartitions(id);
+    RemoveEntry(id);
+  }
   for (auto [id, bytes] : change.definitions) {
     if (bytes) bytes = AddDatabaseTag(database_id_, *bytes);
     changed_definitions_.Set(id, std::make_shared<std::optional<std::string>>(bytes));
     if (bytes) RETURN_IF_ERROR(AddEntry(id, *bytes));
+    if (const auto* table = Find<TableDefinition>(id); table != nullptr && table->parent_id != 0)
+      stored_partition_ids_.Set({table->parent_id, id});
   }
   for (const StorageId id : change.dropped_storage_ids) dropped_storage_ids_.Set(id);
   for (const ObjectId id : change.consumed_table_ids) consumed_table_ids_.Set(id);
   return {};
+}
+
+void Catalog::RecordCommittedPartitions(ObjectId id) {
+  const auto* table = Find<TableDefinition>(id);
+  if (table == nullptr) return;
+  for (const TableDefinition& partition : table->partitions)
+    committed_parent_ids_.Set(partition.id, id);
 }
 
 bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpty(); }
@@ -243,6 +257,17 @@ CatalogChange Catalog::GetUncommittedChange() const {
                        .base_version = GetVersion()};
   changed_definitions_.VisitAll(
       [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });
+  committed_parent_ids_.VisitAll([&](ObjectId partition_id, ObjectId parent_id) {
+    change.related_table_ids[partition_id].push_back(parent_id);
+    change.related_table_ids[parent_id].push_back(partition_id);
+  });
+  // Other transactions write the rows of an attached table under its ID and its former parent's.
+  for (const auto& [parent_id, partition_id] : stored_partition_ids_.ListKeys()) {
+    const ObjectId former_parent_id = committed_parent_ids_.FindOrDefault(partition_id);
+    if (former_parent_id == parent_id) continue;
+    change.related_table_ids[parent_id].push_back(partition_id);
+    if (former_parent_id != 0) change.related_table_ids[parent_id].push_back(former_parent_id);
+  }
   return change;
 }
 

@@ -177,6 +177,8 @@ class Catalog {
   Status AddEntry(ObjectId id, std::string_view bytes);
   void RemoveEntry(ObjectId id);
   void UpdateIndexes(ObjectId id, const Entry& entry, bool is_added);
+  // Requires: the object `id` has its committed definition.
+  void RecordCommittedPartitions(ObjectId id);
 
   CatalogImage image_;
   ObjectId database_id_ = kDatabaseId;
@@ -184,6 +186,9 @@ class Catalog {
   PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
   PersistentSet<StorageId> dropped_storage_ids_;
   PersistentSet<ObjectId> consumed_table_ids_;
+  // The committed parent of each partition of a changed table. It remains after DETACH PARTITION.
+  PersistentMap<ObjectId, ObjectId> committed_parent_ids_;
+  PersistentSet<std::pair<ObjectId, ObjectId>> stored_partition_ids_;  // Parent, then partition.
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
   size_t encoded_size_ = 0;

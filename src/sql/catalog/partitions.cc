@@ -8,6 +8,13 @@
 
 namespace snapshard::sql {
 
+std::vector<ObjectId> ListRelatedTableIds(const TableDefinition& table) {
+  std::vector<ObjectId> ids = {table.id};
+  if (table.parent_id != 0) ids.push_back(table.parent_id);
+  for (const TableDefinition& partition : table.partitions) ids.push_back(partition.id);
+  return ids;
+}
+
 bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value) {
   using enum Comparison;
   const bool accepts_less =

@@ -6,6 +6,10 @@
 
 namespace snapshard::sql {
 
+// The IDs under which statements read and write rows of `table`: its own, its parent's and those of
+// its partitions.
+std::vector<ObjectId> ListRelatedTableIds(const TableDefinition& table);
+
 // Whether some value within `bound`, which is not the default, satisfies `comparison` with `value`.
 bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value);
 bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right);

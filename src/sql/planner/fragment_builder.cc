@@ -1,9 +1,13 @@
 #include "sql/planner/fragment_builder.h"
 
+#include "sql/catalog/partitions.h"
 #include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
 namespace {
+
+// A commit sends the list of ListReadTables() to the manager.
+constexpr size_t kMaxReadTableCount = 64;
 
 // Calls `visit` on each member of type Target in the operations of a tree.
 template <typename Target>
@@ -27,16 +31,19 @@ bool UsesSettings(const PhysicalNode& root) {
 // A write reads too: it can fail on a row that it has not locked, such as a duplicate key.
 std::vector<ObjectId> ListReadTables(const PhysicalNode& root) {
   std::vector<ObjectId> table_ids;
+  const auto add_table = [&](const TableDefinition& table) {
+    std::ranges::copy(ListRelatedTableIds(table), std::back_inserter(table_ids));
+  };
   bool has_search = false;
   VisitNodes(root, [&](const PhysicalNode& node) {
     const auto* scan = std::get_if<physical::Scan>(&node.operation);
-    if (scan != nullptr) table_ids.push_back(scan->table->id);
+    if (scan != nullptr) add_table(*scan->table);
     has_search |= scan != nullptr || std::holds_alternative<physical::FindConflict>(node.operation);
   });
   if (!has_search) return {};
-  VisitTreeFields<StoredTable>(
-      root, [&](const StoredTable& table) { table_ids.push_back(table.GetDefinition().id); });
-  return table_ids;
+  VisitTreeFields<StoredTable>(root,
+                               [&](const StoredTable& table) { add_table(table.GetDefinition()); });
+  return table_ids.size() > kMaxReadTableCount ? std::vector<ObjectId>() : table_ids;
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 """A transaction that copies a partition and then drops or truncates it loses a row that was committed through the parent.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: D5; docs/locks.md: a transaction that ran a query may not read, truncate or drop a table that others have written since

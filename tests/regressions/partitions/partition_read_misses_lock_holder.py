@@ -1,6 +1,5 @@
 """A whole transaction that reads a partition which is written through its parent, or the reverse, sees half of a commit.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: P2, G9

@@ -1,6 +1,5 @@
 """A migration that has run any query, and then changes a partitioned table before it copies the rows, loses a committed row or value.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: docs/locks.md, "A transaction ran a query, and afterwards changes a table that others have written since ... not read, truncate or drop it"
@@ -24,6 +23,10 @@ CASES = [
     ("entries", "entries_1", ["ALTER TABLE entries DETACH PARTITION entries_1", "INSERT INTO archive SELECT * FROM entries_1", "DROP TABLE entries_1"]),
     ("entries_1", "entries", ["ALTER TABLE entries ADD cents int", "UPDATE entries SET cents = amount", "ALTER TABLE entries DROP amount",
                               "ALTER TABLE entries RENAME cents TO amount"]),
+    ("entries", "entries_1", ["ALTER TABLE entries DETACH PARTITION entries_1", "CREATE TABLE moved (LIKE entries) PARTITION BY LIST (month)",
+                              "ALTER TABLE moved ATTACH PARTITION entries_1 FOR VALUES IN (1)", "INSERT INTO archive SELECT * FROM moved", "DROP TABLE moved"]),
+    ("entries", "entries_1", ["INSERT INTO archive SELECT * FROM entries_1", "ALTER TABLE entries RENAME TO old_entries",
+                              "CREATE TABLE entries (LIKE archive)"]),
 ]
 
 

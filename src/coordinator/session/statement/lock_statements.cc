@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/session/query/query_execution.h"
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl.h"
 #include "sql/functions/registry.h"
 
@@ -36,11 +37,9 @@ Status CollectRelations(const sql::Catalog& catalog, const sql::AccessContext& a
     }
     RETURN_IF_ERROR(sql::CheckPrivilege(catalog, role_access, relation.GetOwnedObject(),
                                         GetRequiredPrivileges(mode), relation.GetKindName()));
-    if (relation.IsTable()) {  // A row can be reached through its partition and through the parent.
-      if (relation.table->parent_id != 0)
-        keys.insert(GlobalLockKey::ForTable(relation.table->parent_id));
-      for (const sql::TableDefinition& partition : relation.table->partitions)
-        keys.insert(GlobalLockKey::ForTable(partition.id));
+    if (relation.IsTable()) {
+      for (const ObjectId id : sql::ListRelatedTableIds(*relation.table))
+        keys.insert(GlobalLockKey::ForTable(id));
     }
     if (!keys.insert(GlobalLockKey::ForTable(relation.GetId())).second || !relation.view) continue;
     const sql::AccessContext owner_access{
