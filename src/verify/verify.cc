@@ -116,6 +116,10 @@ Task<Status> RunChecks(VerificationState& state, Session& session, GroupId group
   for (const auto& table : session.plan.tables) {
     TableVerifier verifier(state, table);
     CO_RETURN_IF_ERROR(co_await verifier.RunChecks());
+    for (const std::string& description : table.definition_defects)
+      state.ReportProblem(description);
+    CO_RETURN_IF_ERROR(
+        co_await CheckConstraints(state, session, table.checks, "rows violate it\n  example: row"));
   }
   for (const std::string& description : session.plan.stale_indexes)
     state.ReportProblem(description + ": its rebuild after an upgrade has not finished");

@@ -27,12 +27,13 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   auto completed_change = std::make_shared<CatalogChange>(*change);
   for (const TableAccess& access : accesses.GetAccesses()) {
     if ((access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) == 0) continue;
-    std::vector<ObjectId>& consumed_ids = completed_change->consumed_table_ids;
     const auto related = change->related_table_ids.find(access.table_id);
-    const bool has_related_tables = related != change->related_table_ids.end();
-    if (has_related_tables) std::ranges::copy(related->second, std::back_inserter(consumed_ids));
-    if (has_related_tables || change->definitions.contains(access.table_id))
-      consumed_ids.push_back(access.table_id);
+    if (related != change->related_table_ids.end()) {
+      std::ranges::copy(related->second, std::back_inserter(completed_change->consumed_table_ids));
+    } else if (!change->definitions.contains(access.table_id)) {
+      continue;
+    }
+    completed_change->consumed_table_ids.push_back(access.table_id);
   }
   commit.catalog_change = std::move(completed_change);
   return commit;

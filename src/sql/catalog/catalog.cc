@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
+#include "sql/catalog/partition_defects.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/system_view_ids.h"
 #include "sql/catalog/triggers.h"
@@ -353,6 +354,7 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
     if (view->IsText()) PrepareTextView(*view);
   } else if (auto* table = std::get_if<TableDefinition>(&object)) {
     UpgradeSystemViewIds(*table);
+    if (changed_definitions_.Find(id) == nullptr) RepairStoredTable(image_, *table);
     for (IndexDefinition& index : table->indexes) {
       if (index.state == BuildState::kValid && UsesChangedFunction(index))
         index.state = BuildState::kStale;
@@ -413,8 +415,10 @@ void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {
           [&](const SequenceDefinition& sequence) { update_relation({.sequence = &sequence}); },
           [&](const TableDefinition& table) {
             update_relation({.table = &table});
+            update(used_storage_ids_, table.storage_id);
             for (const auto& index : table.indexes) {
               update_relation({&table, &index});
+              if (index.storage_id != table.storage_id) update(used_storage_ids_, index.storage_id);
               if (index.NeedsRebuild() && index.parent_id == 0)
                 update(rebuild_index_ids_, index.id);
             }

@@ -162,6 +162,8 @@ class Catalog {
   }
   // The tables of which an index or a constraint has a `builder_id`, in order of ID.
   std::vector<const TableDefinition*> ListTablesWithBuilds() const;
+  // Whether a table or an index has its rows in that storage.
+  bool IsStorageUsed(StorageId id) const { return used_storage_ids_.Find(id) != nullptr; }
   std::vector<ObjectId> ListIndexesToRebuild() const { return rebuild_index_ids_.ListKeys(); }
   // The views that are text, or have an unresolved literal.
   std::vector<ObjectId> ListUnresolvedViews() const { return unresolved_view_ids_.ListKeys(); }
@@ -201,6 +203,7 @@ class Catalog {
   PersistentMap<ObjectId, Relation> relations_by_id_;
   PersistentMap<std::pair<std::string_view, ObjectId>, const RoutineDefinition*> routines_;
   PersistentSet<std::pair<ObjectId, ObjectId>> dependencies_;  // Referenced object, then dependent.
+  PersistentSet<StorageId> used_storage_ids_;
   PersistentSet<ObjectId> building_table_ids_;
   PersistentSet<ObjectId> rebuild_index_ids_;
   PersistentSet<ObjectId> unresolved_view_ids_;

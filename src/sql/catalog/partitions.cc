@@ -70,17 +70,33 @@ ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const Partit
                                                            : condition;
 }
 
-ExpressionPtr MakePartitionName(const TableDefinition& parent, const ExpressionPtr& value) {
-  Expression name{.kind = ExpressionKind::kCase, .type = TypeId::kName};
+ExpressionPtr MakePartitionAttribute(
+    const TableDefinition& parent, const ExpressionPtr& value, Type type,
+    absl::FunctionRef<Value(const TableDefinition&)> get_attribute) {
+  const Value parent_attribute = get_attribute(parent);
+  Expression choice{.kind = ExpressionKind::kCase, .type = type};
   for (const TableDefinition& partition : parent.partitions) {
-    name.arguments.push_back(
+    const Value attribute = get_attribute(partition);
+    if (CompareValues(attribute, parent_attribute) == 0) continue;
+    choice.arguments.push_back(
         RewriteExpression(partition.partition_condition, [&](const ExpressionPtr& node) {
           return node->kind == ExpressionKind::kColumn ? value : nullptr;
         }));
-    name.arguments.push_back(MakeConstant(Value::FromString(partition.name), name.type));
+    choice.arguments.push_back(MakeConstant(attribute, type));
   }
-  name.arguments.push_back(MakeConstant(Value::FromString(parent.name), name.type));
-  return parent.partitions.empty() ? name.arguments[0] : MakeExpression(std::move(name));
+  choice.arguments.push_back(MakeConstant(parent_attribute, type));
+  return choice.arguments.size() == 1 ? choice.arguments[0] : MakeExpression(std::move(choice));
+}
+
+void VisitForeignKeys(
+    const Catalog& catalog,
+    absl::FunctionRef<void(const TableDefinition&, const ForeignKeyDefinition&, ObjectId)> visit) {
+  // Above every assigned ID, and below kFirstGenerationCheckId.
+  ObjectId next_inherited_id = 0xfe000000;
+  for (const TableDefinition* table : catalog.List<TableDefinition>()) {
+    for (const ForeignKeyDefinition& key : table->foreign_keys)
+      visit(*table, key, table->OwnsKey(key) ? key.id : next_inherited_id++);
+  }
 }
 
 Status CheckIncludesPartitions(const ast::QualifiedName& name, const Relation& relation) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/catalog/access.h"
 
 // The bounds of partitions: look-ups, conditions and their printed form.
@@ -35,8 +37,16 @@ const Partition* FindPartition(const std::vector<Partition>& partitions, const V
 
 // Holds for the rows of the partition of `parent` with that bound.
 ExpressionPtr MakePartitionCondition(const TableDefinition& parent, const PartitionBound& bound);
-// The name of the partition for the partition column's `value`.
-ExpressionPtr MakePartitionName(const TableDefinition& parent, const ExpressionPtr& value);
+// Yields get_attribute(partition), of `type`, for the partition of the partition column's `value`.
+ExpressionPtr MakePartitionAttribute(
+    const TableDefinition& parent, const ExpressionPtr& value, Type type,
+    absl::FunctionRef<Value(const TableDefinition&)> get_attribute);
+
+// Calls visit(table, key, oid) for each foreign key of each table. An inherited key has no stored
+// ID of its own, so its `oid` is unique only within `catalog`.
+void VisitForeignKeys(
+    const Catalog& catalog,
+    absl::FunctionRef<void(const TableDefinition&, const ForeignKeyDefinition&, ObjectId)> visit);
 
 // Fails with 0A000 if `name` has ONLY and denotes a partitioned table.
 Status CheckIncludesPartitions(const ast::QualifiedName& name, const Relation& relation);

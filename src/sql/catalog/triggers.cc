@@ -156,6 +156,13 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
   Row arguments;
   for (const std::string& argument : trigger.arguments)
     arguments.push_back(Value::FromString(argument));
+  const auto get_id = [](const TableDefinition& target) { return Value::FromInteger(target.id); };
+  const auto get_name = [](const TableDefinition& target) {
+    return Value::FromString(target.name);
+  };
+  const auto get_schema_name = [&](const TableDefinition& target) {
+    return Value::FromString(catalog.Find<SchemaDefinition>(target.schema_id)->name);
+  };
   const Value values[] = {
       {},
       {},
@@ -163,10 +170,10 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
       Value::FromString(trigger.Has(kBefore) ? "BEFORE" : "AFTER"),
       Value::FromString(trigger.Has(kRow) ? "ROW" : "STATEMENT"),
       Value::FromString(GetEventName(event)),
-      Value::FromInteger(table.id),
-      Value::FromString(table.name),
-      Value::FromString(table.name),
-      Value::FromString(catalog.Find<SchemaDefinition>(table.schema_id)->name),
+      get_id(table),
+      get_name(table),
+      get_name(table),
+      get_schema_name(table),
       Value::FromInteger(std::ssize(arguments)),
       arguments.empty() ? Value() : Value::FromArray(arguments, /*lower_bound=*/0)};
   std::vector<ExpressionPtr> inputs;
@@ -177,9 +184,11 @@ ExpressionPtr MakeTriggerCall(const Catalog& catalog, const TableDefinition& tab
   if (old_row != nullptr) inputs[1] = old_row;
   if (table.IsPartitioned() && trigger.Has(kRow)) {
     const ExpressionPtr& row = event == kInsert ? new_row : old_row;
-    // TG_RELNAME and TG_TABLE_NAME.
-    inputs[7] = inputs[8] =
-        MakePartitionName(table, ListTriggerRowValues(table, row)[*table.partition_column]);
+    const ExpressionPtr key = ListTriggerRowValues(table, row)[*table.partition_column];
+    // TG_RELID, TG_RELNAME, TG_TABLE_NAME and TG_TABLE_SCHEMA.
+    inputs[6] = MakePartitionAttribute(table, key, inputs[6]->type, get_id);
+    inputs[7] = inputs[8] = MakePartitionAttribute(table, key, inputs[7]->type, get_name);
+    inputs[9] = MakePartitionAttribute(table, key, inputs[9]->type, get_schema_name);
   }
   for (const auto& [name, input] : {std::pair(trigger.old_table_name, kOldTableInput),
                                     std::pair(trigger.new_table_name, kNewTableInput)}) {

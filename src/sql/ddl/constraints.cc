@@ -273,18 +273,19 @@ Status DdlEditor::Apply(const ast::Reindex& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    OpenRelation(statement.object.relation, statement.object.kind));
   const TableDefinition& root = *relation.table;
+  std::vector<std::pair<ObjectId, ObjectId>> rebuilt_ids;  // Table, then index.
   for (TableDefinition table : root.IsPartitioned() ? root.partitions : std::vector{root}) {
-    std::vector<ObjectId> index_ids;
+    const size_t previous_count = rebuilt_ids.size();
     for (IndexDefinition& index : table.indexes) {
       if (index.is_clustered || index.state != BuildState::kValid ||
           (relation.index != nullptr && table.FindIndex(relation.GetId()) != &index))
         continue;
       ApplyChange({.dropped_storage_ids = {std::exchange(index.storage_id, AllocateId())}});
-      index_ids.push_back(index.id);
+      rebuilt_ids.emplace_back(table.id, index.id);
     }
-    if (!index_ids.empty()) StoreTable(table);
-    for (const ObjectId id : index_ids) AddValidation(table.id, id);
+    if (rebuilt_ids.size() > previous_count) StoreTable(table);
   }
+  for (const auto& [table_id, index_id] : rebuilt_ids) AddValidation(table_id, index_id);
   return {};
 }
 

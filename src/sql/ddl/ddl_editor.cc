@@ -43,13 +43,15 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   ApplyChange(PlanViewResolution(*catalog_).change);
   const size_t max_size = std::max(kMaxCatalogSize, catalog_->GetEncodedSize());
   const Catalog old_catalog = *catalog_;
-  const Status status = std::visit([&](const auto& node) { return Apply(node); }, statement.node);
+  Status status = std::visit([&](const auto& node) { return Apply(node); }, statement.node);
   // The statement may have created the object of a literal.
   if (status.IsOk()) ApplyChange(PlanViewResolution(*catalog_).change);
+  if (status.IsOk()) UpdatePartitionCopies();
   // A release after the computation would not lower the share of its transaction.
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(CheckPartitionedTables());
+  RETURN_IF_ERROR(CheckPartitionedTables(old_catalog));
+  RETURN_IF_ERROR(FinishChange());
   RETURN_IF_ERROR(CheckPublishedWrites(old_catalog));
   if (catalog_->GetEncodedSize() <= max_size) return {};
   return MakeError(
@@ -76,7 +78,18 @@ BindContext DdlEditor::GetBindContext() const {
           .settings = &options_.evaluation.settings};
 }
 
+Status DdlEditor::FinishChange() {
+  UpdatePartitionCopies();
+  for (const StorageId id : dropped_storage_ids_) {
+    if (!catalog_->IsStorageUsed(id)) continue;
+    return MakeError(sql_state::kInternalError,
+                     "the change would drop storage {}, which a table or an index still uses", id);
+  }
+  return {};
+}
+
 void DdlEditor::ApplyChange(const CatalogChange& change) {
+  std::ranges::copy(change.dropped_storage_ids, std::back_inserter(dropped_storage_ids_));
   for (const auto& [id, bytes] : change.definitions) {
     replaced_definitions_.push_back(catalog_->Retain(id));
     if (bytes && replaced_definitions_.back() != nullptr)
@@ -103,10 +116,8 @@ void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
   }
   StoreUnchanged(id, object);
   if (table == nullptr || table->parent_id == 0) return;
-  TableDefinition parent = CopyTable(table->parent_id);
-  *std::ranges::find(parent.partitions, id, &TableDefinition::id) = *table;
-  changed_parent_ids_.insert(parent.id);
-  StoreUnchanged(parent.id, parent);
+  changed_parent_ids_.insert(table->parent_id);
+  outdated_parent_ids_.insert(table->parent_id);
 }
 
 void DdlEditor::StoreUnchanged(ObjectId id, const CatalogObject& object) {
@@ -128,22 +139,29 @@ void DdlEditor::StoreTable(TableDefinition table) {
   std::set<ObjectId> parent_ids;
   for (const auto* version : {catalog_->Find<TableDefinition>(table.id), &std::as_const(table)}) {
     if (version == nullptr) continue;
-    for (const auto& key : version->foreign_keys) parent_ids.insert(key.referenced_table_id);
+    for (const ForeignKeyDefinition& key : version->foreign_keys) {
+      if (version->OwnsKey(key)) parent_ids.insert(key.referenced_table_id);
+    }
   }
   std::ranges::sort(table.checks, {}, &CheckDefinition::name);
   ApplyDomains(table);
   Store(table.id, table);
   for (const ObjectId parent_id : parent_ids) {
-    TableDefinition parent = CopyTable(parent_id);
-    auto& keys = parent.incoming_foreign_keys;
-    const std::string previous_keys = Encode(keys);
-    std::erase_if(keys, [&](const ForeignKeyDefinition& key) { return key.table_id == table.id; });
-    std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys), [&](const auto& key) {
+    const auto referenced = catalog_->GetTable(parent_id);
+    std::vector<ForeignKeyDefinition> keys = referenced->incoming_foreign_keys;
+    const auto is_replaced = [&](const ForeignKeyDefinition& key) {
       return table.OwnsKey(key) && key.referenced_table_id == parent_id;
-    });
+    };
+    std::erase_if(keys, is_replaced);
+    std::ranges::copy_if(table.foreign_keys, std::back_inserter(keys), is_replaced);
     std::ranges::sort(keys, {}, &ForeignKeyDefinition::id);
     // A needless change would abort the parent's writers.
-    if (Encode(keys) != previous_keys) Store(parent_id, parent);
+    if (Encode(keys) == Encode(referenced->incoming_foreign_keys)) continue;
+    TableDefinition parent = *referenced;
+    parent.incoming_foreign_keys = std::move(keys);
+    // In earlier releases, a direct reference to a partition has replaced its inherited ones.
+    if (parent.parent_id != 0) InheritForeignKeys(*catalog_->GetTable(parent.parent_id), parent);
+    Store(parent_id, parent);
   }
 }
 
@@ -276,7 +294,7 @@ Result<ColumnPosition> DdlEditor::ResolveColumn(const TableDefinition& table,
                    name, table.name);
 }
 
-void DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
+Status DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
   const auto is_built = [&](const auto& member) { return member.builder_id == builder_id; };
   for (const TableDefinition* listed : catalog_->ListTablesWithBuilds()) {
     bool is_affected = false;
@@ -303,9 +321,10 @@ void DdlEditor::FinishBuild(TransactionId builder_id, bool is_successful) {
     });
     StoreTable(std::move(table));
   }
+  return FinishChange();
 }
 
-void DdlEditor::AdvanceRebuild(ObjectId index_id) {
+Status DdlEditor::AdvanceRebuild(ObjectId index_id) {
   TableDefinition table = *catalog_->FindRelation(index_id).table;
   IndexDefinition& index = *std::ranges::find(table.indexes, index_id, &IndexDefinition::id);
   CHECK(index.NeedsRebuild());
@@ -317,6 +336,7 @@ void DdlEditor::AdvanceRebuild(ObjectId index_id) {
     index.state = BuildState::kValid;
   }
   StoreTable(std::move(table));
+  return FinishChange();
 }
 
 }  // namespace snapshard::sql

@@ -41,9 +41,9 @@ class DdlEditor {
 
   Status Apply(const ast::Ddl& statement);
   // Makes the indexes and constraints of `builder_id` valid, or removes them.
-  void FinishBuild(TransactionId builder_id, bool is_successful);
+  Status FinishBuild(TransactionId builder_id, bool is_successful);
   // Gives a stale index new storage, or makes one that is being rebuilt valid.
-  void AdvanceRebuild(ObjectId index_id);
+  Status AdvanceRebuild(ObjectId index_id);
 
   // The editor must not be used to make a change afterwards.
   std::shared_ptr<const Catalog> GetCatalog() const { return catalog_; }
@@ -67,7 +67,9 @@ class DdlEditor {
   Status Apply(const ast::DoBlock& block);
   ObjectId AllocateId() { return next_id_++; }
   BindContext GetBindContext() const;
-  // Also updates the partitions or the parent of a table.
+  // Ends each public method that changes the catalog. Fails if a definition uses dropped storage.
+  Status FinishChange();
+  // Also updates the partitions of a table. UpdatePartitionCopies() updates its parent.
   void Store(ObjectId id, const CatalogObject& object);
   // Derives only the `published_actions` of a table.
   void StoreUnchanged(ObjectId id, const CatalogObject& object);
@@ -82,7 +84,8 @@ class DdlEditor {
   void ApplyChange(const CatalogChange& change);
   void AddAffectedTable(ObjectId id);
   TableDefinition CopyTable(ObjectId id) const { return *catalog_->Find<TableDefinition>(id); }
-  std::shared_ptr<const Catalog> CopyCatalog() const {
+  std::shared_ptr<const Catalog> CopyCatalog() {
+    UpdatePartitionCopies();
     return std::make_shared<Catalog>(*catalog_);
   }
   void AddNotice(SqlState code, std::string message);
@@ -149,21 +152,25 @@ class DdlEditor {
   Status AttachPartition(ObjectId parent_id, ObjectId table_id, const ast::Partition& node);
   // Gives `table` the column positions and the layout of `parent`, and stores it.
   Status ConformToParent(const TableDefinition& parent, TableDefinition table);
-  void DetachPartition(ObjectId id);
+  void DetachPartitions(ObjectId parent_id, const std::set<ObjectId>& ids);
 
   // partition_members.cc
-  // Stores `parent`, and applies to its partitions what has changed since its stored definition.
+  // Stores `parent`, and gives its partitions its columns and a copy of each of its members.
   void StorePartitionedTable(TableDefinition parent);
-  void InheritColumns(const TableDefinition& old_parent, const TableDefinition& parent,
-                      TableDefinition& partition);
+  // Stores each parent whose copies of its partitions are outdated. Doing that for each changed
+  // partition would take quadratic time.
+  void UpdatePartitionCopies();
+  std::vector<ObjectId> ListPartitionIds(ObjectId table_id) const;
+  static void InheritColumns(const TableDefinition& parent, TableDefinition& partition);
+  static void InheritForeignKeys(const TableDefinition& parent, TableDefinition& partition);
   void InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent,
                       TableDefinition& partition);
   // Returns whether `table` has an unnamed index that equals `index`, which then takes its name.
   bool NameInheritedIndex(TableDefinition& table, const IndexDefinition& index);
   static ColumnDefinition CopyForPartition(ColumnDefinition column);
   static bool IsSameIndex(const IndexDefinition& left, const IndexDefinition& right);
-  // Fails if the statement has left a partition inconsistent with its parent.
-  Status CheckPartitionedTables() const;
+  // Fails if a partition has a PartitionDefect that it does not have in `old_catalog`.
+  Status CheckPartitionedTables(const Catalog& old_catalog) const;
 
   // constraints.cc
   Status Apply(const ast::CreateIndex& statement);
@@ -212,11 +219,11 @@ class DdlEditor {
                                   std::span<const ast::AlterTableAction> actions);
   Status SetColumnType(TableDefinition& table, ColumnPosition position,
                        const ast::AlterTableAction& action);
-  void StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table);
+  void ValidateWidenedTable(const TableDefinition& old_table);
   Result<ExpressionPtr> ConvertToNewType(ExpressionPtr value, const ColumnDefinition& column,
                                          std::string_view description) const;
   Status RecheckForeignKeys(const TableDefinition& table, ColumnPosition position,
-                            bool changes_values);
+                            bool changes_values, bool includes_inherited);
   Status RebindExpressions(const TableDefinition& old_table, TableDefinition& table) const;
   Status ValidateConstraint(TableDefinition table, const std::string& name);
   Status SetOwner(const Relation& relation, const std::string& owner);
@@ -228,6 +235,10 @@ class DdlEditor {
   Status DropConstraint(ObjectId table_id, const ast::AlterTableAction& action);
   // Reports `dependents_`: as a notice if `is_cascade`, and otherwise as the reason of 2BP01.
   Status CheckDependents(const std::string& description, bool is_cascade);
+  // Whether the statement drops `table` by its name or with its schema.
+  bool IsDropTarget(const TableDefinition& table) const {
+    return drop_targets_.contains(table.id) || drop_targets_.contains(table.schema_id);
+  }
   void RemoveObject(ObjectId id);
   void RemoveDependent(ObjectId id);
   void RemoveTable(ObjectId id);
@@ -236,6 +247,8 @@ class DdlEditor {
                              std::vector<ObjectId> (*list_used_ids)(const ExpressionPtr&));
   void RemoveIndex(ObjectId id);
   void RemoveColumn(ObjectId table_id, ColumnPosition position);
+  // Removes the policies, triggers, views and own foreign keys that use the column.
+  void RemoveColumnDependents(ObjectId table_id, ColumnPosition position);
   void RemoveForeignKeysIf(ObjectId referenced_table_id,
                            absl::FunctionRef<bool(const ForeignKeyDefinition&)> predicate);
   void RemoveOwnedSequences(ObjectId table_id, std::optional<ColumnPosition> position);
@@ -405,9 +418,11 @@ class DdlEditor {
   // The ADD COLUMN actions that were not skipped.
   std::map<const ast::AlterTableAction*, std::optional<UniformColumn>> added_columns_;
   std::optional<UniformColumn> uniform_column_;  // While a constraint is added for it.
+  std::vector<StorageId> dropped_storage_ids_;
   std::set<ObjectId> changed_parent_ids_;
-  Status inheritance_status_;  // An error of StorePartitionedTable().
-  bool has_only_ = false;      // The statement names its table with ONLY.
+  std::set<ObjectId> outdated_parent_ids_;  // For UpdatePartitionCopies().
+  Status inheritance_status_;               // An error of StorePartitionedTable().
+  bool has_only_ = false;                   // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/planner/deferrable_keys.h"
 #include "sql/planner/planner.h"
 
@@ -76,6 +77,13 @@ Status CollectKeyIds(const ast::QualifiedName& name, bool must_be_deferrable,
   return MakeError(sql_state::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
 }
 
+Error MakePendingEventsError(std::string_view action, const std::string& table_name) {
+  return {.code = sql_state::kObjectInUse,
+          .message = fmt::format(R"(cannot {} "{}" because it has pending trigger events)", action,
+                                 table_name),
+          .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
+}
+
 }  // namespace
 
 Status SetConstraintModes(const ast::SetConstraints& statement, const Catalog& catalog,
@@ -112,24 +120,27 @@ Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
                                 const Catalog& after) {
   for (const TriggerEvent& event : checks.GetEvents()) {
     const ObjectId id = event.trigger.check->table_id;
-    if (event.firing_number != 0 || before.GetTable(id) == after.GetTable(id)) continue;
-    return Error{
-        .code = sql_state::kObjectInUse,
-        .message = fmt::format(R"(cannot change "{}" because it has pending trigger events)",
-                               before.GetTable(id)->name),
-        .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
+    if (event.firing_number != 0 || before.GetTable(id) == nullptr ||
+        before.GetTable(id) == after.GetTable(id))
+      continue;
+    return MakePendingEventsError("change", before.GetTable(id)->name);
   }
   for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
+    const auto old_table = before.GetTable(check.table_id);
+    if (old_table == nullptr) continue;
     const auto key = FindKey(after, check);
+    // The table's rows would no longer be checked under the ID of their key.
+    for (const ObjectId id : ListRelatedTableIds(*old_table)) {
+      const auto table = after.GetTable(id);
+      const bool is_moved = table != nullptr && table->parent_id != before.GetTable(id)->parent_id;
+      if (is_moved && (id != check.table_id || !key))
+        return MakePendingEventsError("attach or detach", table->name);
+    }
     if (!key) continue;
     for (const ObjectId id : {key->table_id, key->referenced_table_id}) {
-      const auto& table = *before.Find<TableDefinition>(id);
-      if (table.storage_id == after.Find<TableDefinition>(id)->storage_id) continue;
-      return Error{.code = sql_state::kObjectInUse,
-                   .message = fmt::format(
-                       R"(cannot truncate or rewrite "{}" because it has pending trigger events)",
-                       table.name),
-                   .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
+      const auto table = before.GetTable(id);
+      if (table != nullptr && table->storage_id != after.GetTable(id)->storage_id)
+        return MakePendingEventsError("truncate or rewrite", table->name);
     }
   }
   return {};

@@ -20,6 +20,7 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
 
 // Fails with 55006 if DDL has truncated or rewritten a table of a key with pending checks, whose
 // values would then be outdated.
+// A table that `before` lacks was created by the DDL or by one of its triggers, and is skipped.
 Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after);
 
 }  // namespace snapshard::sql

@@ -130,8 +130,10 @@ void DdlEditor::StoreDomain(const UserTypeDefinition& domain, bool validates_row
   std::erase_if(validated.checks,
                 [](const auto& check) { return check.state == BuildState::kNotValid; });
   Store(domain.id, domain);
-  for (const TableDefinition* table : catalog_->ListDependents<TableDefinition>(domain.id)) {
-    StoreTable(CopyTable(table->id));
+  const auto tables = catalog_->ListDependents<TableDefinition>(domain.id);
+  for (const TableDefinition* table : tables) StoreTable(CopyTable(table->id));
+  for (const TableDefinition* table : tables) {
+    if (table->IsPartitioned()) continue;  // Its partitions are among `tables`.
     for (ColumnPosition position = 0; position < table->columns.size(); ++position) {
       if (validates_rows && table->columns[position].domain_id == domain.id)
         AddRowWork(PlanDomainValidation(CopyCatalog(), table->id, position, validated));

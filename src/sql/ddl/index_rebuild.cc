@@ -27,7 +27,7 @@ Task<Status> LeaveState(const DdlContext& context, CatalogPointer& catalog, Obje
   DdlEditor::Options options{context.access, context.evaluation};
   CO_ASSIGN_OR_RETURN(options.first_id, co_await ReserveObjectIds(context.service, 1));
   DdlEditor editor(*catalog, options);
-  editor.AdvanceRebuild(index_id);
+  CO_RETURN_IF_ERROR(editor.AdvanceRebuild(index_id));
   catalog = editor.GetCatalog();
   co_return Status();
 }

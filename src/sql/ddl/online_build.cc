@@ -100,6 +100,16 @@ Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id) 
   co_return Status();
 }
 
+Task<Status> ApplyBuildResult(CatalogPointer& catalog, TransactionId builder_id,
+                              bool is_successful) {
+  const AccessContext access;
+  const EvaluationContext evaluation;
+  DdlEditor editor(*catalog, {access, evaluation});
+  CO_RETURN_IF_ERROR(editor.FinishBuild(builder_id, is_successful));
+  catalog = editor.GetCatalog();
+  co_return Status();
+}
+
 Task<Status> EndBuild(Transaction& transaction, CatalogPointer& catalog, TransactionId builder_id,
                       bool is_successful) {
   // Otherwise RemoveAbandonedBuilds() may have removed the result. If it does so after this
@@ -108,12 +118,8 @@ Task<Status> EndBuild(Transaction& transaction, CatalogPointer& catalog, Transac
     co_return MakeError(sql_state::kConnectionFailure,
                         "the online build was abandoned because its coordinator lost its session");
   }
-  const AccessContext access;
-  const EvaluationContext evaluation;
-  DdlEditor editor(*catalog, {access, evaluation});
-  editor.FinishBuild(builder_id, is_successful);
-  catalog = editor.GetCatalog();
-  co_return Status();
+  co_return co_await transaction.RunComputation(
+      ApplyBuildResult(catalog, builder_id, is_successful));
 }
 
 Task<Status> FinishBuild(StepRunner runner, TransactionId builder_id, bool is_successful) {

@@ -1,26 +1,47 @@
 // What a partition inherits from its partitioned table.
 
 #include "sql/catalog/format.h"
+#include "sql/catalog/partition_defects.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
 namespace {
 
-// Makes the checks or the triggers of a partition follow `originals`. It adopts one of equal name.
+// Whether the own check `check` of a partition can become the copy of `original`.
+bool CanAdopt(const CheckDefinition& original, const CheckDefinition& check) {
+  return check.parent_id == 0 && check.builder_id == kInvalidTransactionId &&
+         !original.not_null_column && check.name == original.name &&
+         *check.condition == *original.condition;
+}
+
+// Makes the checks or the triggers of a partition follow `originals`. Returns an error if a check
+// that it adopts is not valid, although its original is or will be.
 template <typename Member>
-void InheritMembers(const std::vector<Member>& originals, std::vector<Member>& members,
-                    absl::FunctionRef<ObjectId()> allocate_id) {
+Status InheritMembers(const std::vector<Member>& originals, std::vector<Member>& members,
+                      absl::FunctionRef<ObjectId()> allocate_id) {
+  Status status;
   std::vector<Member> result;
   for (const Member& original : originals) {
     auto existing = std::ranges::find(members, original.id, &Member::parent_id);
-    if (existing == members.end()) {
-      existing = std::ranges::find_if(members, [&](const Member& member) {
-        return std::same_as<Member, CheckDefinition> && member.name == original.name &&
-               *member.condition == *original.condition;
-      });
-    }
     Member& copy = result.emplace_back(original);
+    if constexpr (std::same_as<Member, CheckDefinition>) {
+      if (existing == members.end()) {
+        existing = std::ranges::find_if(members, std::bind_front(CanAdopt, std::cref(original)));
+        if (existing != members.end() && existing->state == BuildState::kNotValid &&
+            original.state != BuildState::kNotValid) {
+          status =
+              MakeError(sql_state::kInvalidObjectDefinition,
+                        R"(constraint "{}" conflicts with NOT VALID constraint on a partition)",
+                        original.name);
+        }
+      }
+      // An adopted check is no part of the build of `original`.
+      if (existing != members.end() && existing->builder_id == kInvalidTransactionId) {
+        copy.builder_id = kInvalidTransactionId;
+        if (existing->state == BuildState::kValid) copy.state = BuildState::kValid;
+      }
+    }
     copy.parent_id = original.id;
     copy.id = existing == members.end() ? allocate_id() : existing->id;
     copy.comment = existing == members.end() ? "" : existing->comment;
@@ -30,74 +51,29 @@ void InheritMembers(const std::vector<Member>& originals, std::vector<Member>& m
                        [](const Member& member) { return member.parent_id == 0; });
   std::ranges::sort(result, {}, &Member::name);
   members = std::move(result);
+  return status;
 }
 
-void InheritForeignKeys(const TableDefinition& parent, TableDefinition& partition) {
-  std::erase_if(partition.foreign_keys,
-                [&](const ForeignKeyDefinition& key) { return !partition.OwnsKey(key); });
-  std::ranges::copy(parent.foreign_keys, std::back_inserter(partition.foreign_keys));
-  std::erase_if(partition.incoming_foreign_keys, [&](const ForeignKeyDefinition& key) {
-    return key.referenced_table_id == parent.id;
-  });
-  std::ranges::copy(parent.incoming_foreign_keys,
-                    std::back_inserter(partition.incoming_foreign_keys));
-}
-
-Error MakeUnsupportedError(const TableDefinition& partition, std::string_view feature) {
-  return MakeError(sql_state::kFeatureNotSupported, R"({} is not supported for partition "{}")",
-                   feature, partition.name);
-}
-
-Status CheckPartition(const TableDefinition& parent, const TableDefinition& partition) {
-  const auto follows_column = [](const ColumnDefinition& original, const ColumnDefinition& copy) {
-    return original.name == copy.name && original.type == copy.type &&
-           original.domain_id == copy.domain_id && (copy.is_not_null || !original.is_not_null);
-  };
-  if (!std::ranges::equal(parent.columns, partition.columns, follows_column) ||
-      parent.distribution_column != partition.distribution_column)
-    return MakeError(sql_state::kInvalidTableDefinition,
-                     R"(cannot change the inherited columns or the distribution of partition "{}")",
-                     partition.name);
-  const auto count_copies = [](const auto& members) {
-    return std::ranges::count_if(members, [](const auto& member) { return member.parent_id != 0; });
-  };
-  if (count_copies(partition.indexes) != std::ssize(parent.indexes) ||
-      count_copies(partition.triggers) !=
-          std::ranges::count_if(parent.triggers, [](const auto& trigger) {
-            return trigger.Has(TriggerDefinition::kRow);
-          }))
-    return MakeError(sql_state::kDependentObjectsStillExist,
-                     R"(cannot drop an inherited index or trigger of partition "{}")",
-                     partition.name);
-  std::vector<ForeignKeyDefinition> inherited_keys = partition.foreign_keys;
-  std::erase_if(inherited_keys, [&](const auto& key) { return partition.OwnsKey(key); });
-  if (count_copies(partition.checks) != std::ssize(parent.checks) ||
-      Encode(inherited_keys) != Encode(parent.foreign_keys))
-    return MakeError(sql_state::kInvalidTableDefinition,
-                     R"(cannot change an inherited constraint of partition "{}")", partition.name);
-  if (std::ranges::adjacent_find(partition.checks, {}, &CheckDefinition::name) !=
-          partition.checks.end() ||
-      std::ranges::adjacent_find(partition.triggers, {}, &TriggerDefinition::name) !=
-          partition.triggers.end())
-    return MakeError(sql_state::kDuplicateObject,
-                     R"(partition "{}" has another constraint or trigger of that name)",
-                     partition.name);
-  // A write through the parent plans none of these.
-  for (const TriggerDefinition& trigger : partition.triggers) {
-    const auto original =
-        std::ranges::find(parent.triggers, trigger.parent_id, &TriggerDefinition::id);
-    if (trigger.Has(TriggerDefinition::kRow) &&
-        (original == parent.triggers.end() || original->firing_mode != trigger.firing_mode))
-      return MakeUnsupportedError(partition, "a row trigger that differs from the parent's");
+// A failed build leaves the indexes or checks that it has adopted.
+template <typename Member>
+void ReleaseAdoptedMembers(const std::vector<Member>& old_originals,
+                           const std::vector<Member>& originals, std::vector<Member>& members) {
+  for (Member& member : members) {
+    const auto original = std::ranges::find(old_originals, member.parent_id, &Member::id);
+    if (original != old_originals.end() && original->builder_id != member.builder_id &&
+        std::ranges::count(originals, member.parent_id, &Member::id) == 0)
+      member.parent_id = 0;
   }
-  if (std::ranges::any_of(partition.indexes, [](const auto& index) {
-        return index.is_deferrable || (index.is_global && index.parent_id == 0);
-      }))
-    return MakeUnsupportedError(
-        partition, "a deferrable unique key, or an own one without the distribution column,");
-  if (partition.incoming_foreign_keys.size() != parent.incoming_foreign_keys.size())
-    return MakeUnsupportedError(partition, "a direct reference by a foreign key");
-  return {};
+}
+
+bool HasDefect(const Catalog& catalog, ObjectId table_id, const PartitionDefect& defect) {
+  const auto* table = catalog.Find<TableDefinition>(table_id);
+  return table != nullptr && table->parent_id != 0 &&
+         std::ranges::any_of(ListPartitionDefects(*catalog.GetTable(table->parent_id), *table),
+                             [&](const PartitionDefect& other) {
+                               return other.kind == defect.kind &&
+                                      other.subject_id == defect.subject_id;
+                             });
 }
 
 }  // namespace
@@ -121,6 +97,7 @@ bool DdlEditor::IsSameIndex(const IndexDefinition& left, const IndexDefinition& 
 
 void DdlEditor::StorePartitionedTable(TableDefinition parent) {
   changed_parent_ids_.insert(parent.id);
+  outdated_parent_ids_.erase(parent.id);
   const auto old_parent = catalog_->GetTable(parent.id);
   const ColumnDefinition& key = parent.columns[*parent.partition_column];
   if (old_parent != nullptr &&
@@ -137,10 +114,15 @@ void DdlEditor::StorePartitionedTable(TableDefinition parent) {
     partition.parent_id = parent.id;
     partition.bound = copy.bound;
     partition.partition_condition = MakePartitionCondition(parent, copy.bound);
-    InheritColumns(*old_parent, parent, partition);
+    ReleaseAdoptedMembers(old_parent->indexes, parent.indexes, partition.indexes);
+    ReleaseAdoptedMembers(old_parent->checks, parent.checks, partition.checks);
+    InheritColumns(parent, partition);
     InheritIndexes(*old_parent, parent, partition);
-    InheritMembers(parent.checks, partition.checks, [&] { return AllocateId(); });
-    InheritMembers(row_triggers, partition.triggers, [&] { return AllocateId(); });
+    const auto allocate_id = [&] { return AllocateId(); };
+    for (const Status& status : {InheritMembers(parent.checks, partition.checks, allocate_id),
+                                 InheritMembers(row_triggers, partition.triggers, allocate_id)}) {
+      if (!status.IsOk()) inheritance_status_ = status;
+    }
     InheritForeignKeys(parent, partition);
     ApplyDomains(partition);
     if (Encode(partition) != Encode(*catalog_->GetTable(copy.id)))
@@ -150,33 +132,39 @@ void DdlEditor::StorePartitionedTable(TableDefinition parent) {
   StoreUnchanged(parent.id, parent);
 }
 
-void DdlEditor::InheritColumns(const TableDefinition& old_parent, const TableDefinition& parent,
-                               TableDefinition& partition) {
+void DdlEditor::UpdatePartitionCopies() {
+  for (const ObjectId id : std::exchange(outdated_parent_ids_, {})) {
+    if (catalog_->Find<TableDefinition>(id) == nullptr) continue;
+    TableDefinition parent = CopyTable(id);
+    for (TableDefinition& copy : parent.partitions) copy = CopyTable(copy.id);
+    StoreUnchanged(id, std::move(parent));
+  }
+}
+
+std::vector<ObjectId> DdlEditor::ListPartitionIds(ObjectId table_id) const {
+  std::vector<ObjectId> ids;
+  for (const TableDefinition& partition : catalog_->Find<TableDefinition>(table_id)->partitions)
+    ids.push_back(partition.id);
+  return ids;
+}
+
+// A partition keeps its own default, identity, comment and NOT NULL. An action that changes those
+// is applied to each partition.
+void DdlEditor::InheritColumns(const TableDefinition& parent, TableDefinition& partition) {
   for (ColumnPosition position = 0; position < parent.columns.size(); ++position) {
     ColumnDefinition column = CopyForPartition(parent.columns[position]);
     if (position >= partition.columns.size()) {
       partition.columns.push_back(std::move(column));
       continue;
     }
-    const ColumnDefinition& previous = old_parent.columns[position];
     ColumnDefinition& own = partition.columns[position];
-    const auto uses_column = [&](const ForeignKeyDefinition& key) {
-      return partition.OwnsKey(key) && std::ranges::count(key.columns, position) > 0;
-    };
-    if ((column.is_dropped != own.is_dropped || column.type != own.type) &&
-        (!ListDependentViews(partition.id, position).empty() || !partition.policies.empty() ||
-         std::ranges::any_of(partition.foreign_keys, uses_column)))
-      inheritance_status_ = MakeUnsupportedError(
-          partition, "changing a column that its own view, policy or foreign key may use");
     if (column.is_dropped) {
       std::erase_if(partition.checks,
                     [&](const auto& check) { return UsesColumn(check.condition, position); });
     } else {
       column.comment = own.comment;
-      if (column.is_not_null == previous.is_not_null) column.is_not_null = own.is_not_null;
-      if (has_only_ || own.identity != IdentityKind::kNone ||
-          (column.type == own.type &&
-           Encode(parent.columns[position].default_value) == Encode(previous.default_value))) {
+      column.is_not_null |= own.is_not_null;
+      if (column.is_generated == own.is_generated) {
         column.identity = own.identity;
         column.default_value = own.default_value;
         column.has_domain_default = own.has_domain_default;
@@ -184,21 +172,22 @@ void DdlEditor::InheritColumns(const TableDefinition& old_parent, const TableDef
     }
     own = std::move(column);
   }
-  if (const Status status = RebindExpressions(*catalog_->GetTable(partition.id), partition);
-      !status.IsOk())
-    inheritance_status_ = status;
+}
+
+void DdlEditor::InheritForeignKeys(const TableDefinition& parent, TableDefinition& partition) {
+  std::erase_if(partition.foreign_keys,
+                [&](const ForeignKeyDefinition& key) { return !partition.OwnsKey(key); });
+  std::ranges::copy(parent.foreign_keys, std::back_inserter(partition.foreign_keys));
+  std::erase_if(partition.incoming_foreign_keys, [&](const ForeignKeyDefinition& key) {
+    return key.referenced_table_id == parent.id;
+  });
+  std::ranges::copy(parent.incoming_foreign_keys,
+                    std::back_inserter(partition.incoming_foreign_keys));
 }
 
 void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent,
                                TableDefinition& partition) {
   const bool is_rewritten = parent.storage_id != old_parent.storage_id;
-  for (IndexDefinition& index : partition.indexes) {
-    // A failed build leaves the index that it has adopted.
-    const IndexDefinition* original = old_parent.FindIndex(index.parent_id);
-    if (original != nullptr && parent.FindIndex(original->id) == nullptr &&
-        original->builder_id != index.builder_id)
-      index.parent_id = 0;
-  }
   std::erase_if(partition.indexes, [&](const IndexDefinition& index) {
     bool is_removed = index.parent_id != 0 && parent.FindIndex(index.parent_id) == nullptr;
     for (ColumnPosition position = 0; position < parent.columns.size(); ++position)
@@ -224,8 +213,12 @@ void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDef
       copy.storage_id = copy.is_clustered ? partition.storage_id : copy.id;
       if (copy.constraint_id != 0) copy.constraint_id = AllocateId();
       copy.is_unnamed = has_only_;
+      // The catalog does not have the parent's new indexes yet.
+      TableDefinition name_scope = partition;
+      if (partition.schema_id == parent.schema_id)
+        std::ranges::copy(parent.indexes, std::back_inserter(name_scope.indexes));
       copy.name =
-          has_only_ ? ChooseName(partition, "", "unnamed") : ChooseIndexName(partition, copy);
+          has_only_ ? ChooseName(name_scope, "", "unnamed") : ChooseIndexName(name_scope, copy);
       copy.comment = copy.constraint_comment = "";
       partition.indexes.push_back(std::move(copy));
       continue;
@@ -260,7 +253,7 @@ bool DdlEditor::NameInheritedIndex(TableDefinition& table, const IndexDefinition
   return false;
 }
 
-Status DdlEditor::CheckPartitionedTables() const {
+Status DdlEditor::CheckPartitionedTables(const Catalog& old_catalog) const {
   for (const ObjectId id : changed_parent_ids_) {
     const auto* parent = catalog_->Find<TableDefinition>(id);
     if (parent == nullptr) continue;
@@ -273,8 +266,14 @@ Status DdlEditor::CheckPartitionedTables() const {
             R"(unique constraint on partitioned table "{}" must include its partition column)",
             parent->name);
     }
-    for (const TableDefinition& partition : parent->partitions)
-      RETURN_IF_ERROR(CheckPartition(*parent, partition));
+    for (const TableDefinition& partition : parent->partitions) {
+      for (const PartitionDefect& defect : ListPartitionDefects(*parent, partition)) {
+        // The backup of an earlier release can have that defect.
+        const bool is_restored =
+            options_.access.is_restoring && defect.kind == PartitionDefect::Kind::kGeneration;
+        if (!is_restored && !HasDefect(old_catalog, partition.id, defect)) return defect.error;
+      }
+    }
   }
   return {};
 }

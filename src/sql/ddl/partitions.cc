@@ -2,6 +2,7 @@
 
 #include "sql/catalog/partitions.h"
 
+#include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/expression/bounded_evaluation.h"
 
@@ -55,17 +56,12 @@ void RenumberColumns(const TableDefinition& parent, std::span<const ExpressionPt
   const auto renumber_list = [&](std::vector<ColumnPosition>& positions) {
     for (ColumnPosition& position : positions) position = columns[position]->index;
   };
-  for (ColumnDefinition& column : std::exchange(table.columns, parent.columns)) {
-    renumber(column.default_value);
+  VisitStoredExpressions(table, renumber);
+  for (const ColumnDefinition& column : std::exchange(table.columns, parent.columns)) {
     if (!column.is_dropped) table.columns[*parent.FindColumn(column.name)] = column;
   }
-  for (CheckDefinition& check : table.checks) renumber(check.condition);
   for (ForeignKeyDefinition& key : table.foreign_keys) renumber_list(key.columns);
-  for (IndexDefinition& index : table.indexes) {
-    renumber(index.predicate);
-    renumber_list(index.included_columns);
-    for (IndexKey& key : index.keys) renumber(key.expression);
-  }
+  for (IndexDefinition& index : table.indexes) renumber_list(index.included_columns);
 }
 
 bool IsSameForeignKey(const ForeignKeyDefinition& left, ForeignKeyDefinition right) {
@@ -145,11 +141,12 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
     return MakeError(sql_state::kUndefinedTable,
                      R"(relation "{}" is not a partition of relation "{}")", partition.GetName(),
                      parent->name);
-  DetachPartition(partition.GetId());
+  DetachPartitions(parent->id, {partition.GetId()});
   TableDefinition table = CopyTable(partition.GetId());
   for (ForeignKeyDefinition key : parent->foreign_keys) {
     key.id = AllocateId();
     key.table_id = table.id;
+    if (HasConstraint(table, key.name)) key.name = ChooseName(table, "", "fkey");
     table.foreign_keys.push_back(std::move(key));
   }
   StoreTable(table);
@@ -173,8 +170,13 @@ Status DdlEditor::ConformToParent(const TableDefinition& parent, TableDefinition
     RenumberColumns(parent, columns, table);
   }
   for (const CheckDefinition& check : parent.checks) {
-    if (table.id != new_table_id_ && check.state == BuildState::kValid &&
-        std::ranges::count(table.checks, check.name, &CheckDefinition::name) == 0)
+    const auto own = std::ranges::find(table.checks, check.name, &CheckDefinition::name);
+    if (own != table.checks.end() && !(*own->condition == *check.condition) &&
+        table.id != new_table_id_)
+      return MakeError(sql_state::kDatatypeMismatch,
+                       R"(child table "{}" has different definition for check constraint "{}")",
+                       table.name, check.name);
+    if (own == table.checks.end() && table.id != new_table_id_ && check.state == BuildState::kValid)
       return MakeError(sql_state::kDatatypeMismatch, R"(child table is missing constraint "{}")",
                        check.name);
   }
@@ -221,6 +223,9 @@ Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id,
                      "a partition that is partitioned itself is not supported");
   if (table.parent_id != 0)
     return MakeError(sql_state::kWrongObjectType, R"("{}" is already a partition)", table.name);
+  VisitMembers(table, [&](const auto& member) {
+    depends_on_build_ |= member.builder_id != kInvalidTransactionId;
+  });
   RETURN_IF_ERROR(ConformToParent(*catalog_->GetTable(parent_id), std::move(table)));
   const auto standalone_table = catalog_->GetTable(table_id);
   table = *standalone_table;
@@ -266,21 +271,26 @@ Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id,
   return {};
 }
 
-void DdlEditor::DetachPartition(ObjectId id) {
-  TableDefinition table = CopyTable(id);
-  TableDefinition parent = CopyTable(std::exchange(table.parent_id, 0));
-  std::erase_if(parent.partitions, [&](const TableDefinition& other) { return other.id == id; });
-  table.bound = {};
-  table.partition_condition = nullptr;
-  table.incoming_foreign_keys.clear();
-  std::erase_if(table.foreign_keys, [&](const auto& key) { return !table.OwnsKey(key); });
-  std::erase_if(table.triggers, [](const auto& trigger) { return trigger.parent_id != 0; });
-  for (IndexDefinition& index : table.indexes) index.parent_id = 0;
-  for (CheckDefinition& check : table.checks) check.parent_id = 0;
+void DdlEditor::DetachPartitions(ObjectId parent_id, const std::set<ObjectId>& ids) {
+  for (const ObjectId id : ids) {
+    TableDefinition table = CopyTable(id);
+    table.parent_id = 0;
+    table.bound = {};
+    table.partition_condition = nullptr;
+    std::erase_if(table.incoming_foreign_keys,
+                  [&](const auto& key) { return key.referenced_table_id != id; });
+    std::erase_if(table.foreign_keys, [&](const auto& key) { return !table.OwnsKey(key); });
+    std::erase_if(table.triggers, [](const auto& trigger) { return trigger.parent_id != 0; });
+    for (IndexDefinition& index : table.indexes) index.parent_id = 0;
+    for (CheckDefinition& check : table.checks) check.parent_id = 0;
+    StoreUnchanged(id, table);
+  }
+  TableDefinition parent = CopyTable(parent_id);
+  std::erase_if(parent.partitions,
+                [&](const auto& partition) { return ids.contains(partition.id); });
   VisitMembers(parent, [&](const auto& member) {
     depends_on_build_ |= member.builder_id != kInvalidTransactionId;
   });
-  StoreUnchanged(id, table);
   StorePartitionedTable(parent);
   for (const ForeignKeyDefinition& key : parent.incoming_foreign_keys)
     AddValidation(key.table_id, key.id);

@@ -127,7 +127,12 @@ void DdlEditor::RemoveObject(ObjectId id) {
   const Relation relation = catalog_->FindRelation(id);
   if (!relation.Exists()) return;  // It was a dependent of an earlier object.
   if (relation.index != nullptr) return RemoveIndex(id);
-  if (relation.table != nullptr) RemoveTable(id);
+  if (relation.table != nullptr) {
+    // Detaching it first would validate the foreign keys that reference the parent.
+    const auto* parent = catalog_->Find<TableDefinition>(relation.table->parent_id);
+    if (parent != nullptr && IsDropTarget(*parent)) return RemoveDependent(parent->id);
+    RemoveTable(id);
+  }
   if (relation.sequence != nullptr) RemoveSequence(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
@@ -153,7 +158,13 @@ void DdlEditor::RemoveDependent(ObjectId id) {
 // Removes everything but the definition itself.
 void DdlEditor::RemoveTable(ObjectId id) {
   drop_targets_.insert(id);
-  if (catalog_->GetTable(id)->parent_id != 0) DetachPartition(id);
+  if (const auto parent = catalog_->GetTable(catalog_->GetTable(id)->parent_id)) {
+    std::set<ObjectId> ids;
+    for (const TableDefinition& partition : parent->partitions) {
+      if (IsDropTarget(*catalog_->GetTable(partition.id))) ids.insert(partition.id);
+    }
+    DetachPartitions(parent->id, ids);
+  }
   for (const auto original = catalog_->GetTable(id);
        const IndexDefinition& index : original->indexes) {
     for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
@@ -208,6 +219,11 @@ void DdlEditor::RemoveDefaultsThatUse(
 void DdlEditor::RemoveIndex(ObjectId id) {
   for (const ObjectId view_id : ListDependentViews(id)) RemoveDependent(view_id);
   const ObjectId table_id = catalog_->FindRelation(id).table->id;
+  for (const ObjectId partition_id : ListPartitionIds(table_id)) {
+    const IndexDefinition* copy = catalog_->Find<TableDefinition>(partition_id)->FindIndex(id);
+    if (copy == nullptr) continue;
+    for (const ObjectId view_id : ListDependentViews(copy->id)) RemoveDependent(view_id);
+  }
   RemoveForeignKeysIf(table_id, [&](const auto& key) { return key.referenced_index_id == id; });
   TableDefinition table = CopyTable(table_id);
   const IndexDefinition index = *table.FindIndex(id);
@@ -268,11 +284,27 @@ Status DdlEditor::DropColumn(ObjectId table_id, ColumnPosition position, bool is
       fmt::format("column {} of table {}", table->columns[position].name, table->name), is_cascade);
 }
 
-void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
+void DdlEditor::RemoveColumnDependents(ObjectId table_id, ColumnPosition position) {
   RemovePoliciesIf(table_id,
                    [&](const auto& expression) { return UsesColumn(expression, position); });
   RemoveTriggersIf(table_id, [&](const auto& trigger) { return UsesColumn(trigger, position); });
   for (const ObjectId view_id : ListDependentViews(table_id, position)) RemoveDependent(view_id);
+  const auto original = catalog_->GetTable(table_id);
+  for (const IndexDefinition& index : original->indexes) {
+    if (!IsIndexedColumn(index, position)) continue;
+    for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
+  }
+  TableDefinition table = CopyTable(table_id);
+  const auto is_removed = [&](const ForeignKeyDefinition& key) {
+    return table.OwnsKey(key) && std::ranges::count(key.columns, position) > 0;
+  };
+  if (std::erase_if(table.foreign_keys, is_removed) > 0) StoreTable(std::move(table));
+}
+
+void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
+  const std::vector<ObjectId> partition_ids = ListPartitionIds(table_id);
+  RemoveColumnDependents(table_id, position);
+  for (const ObjectId id : partition_ids) RemoveColumnDependents(id, position);
   const auto original = catalog_->GetTable(table_id);
   for (ColumnPosition other = 0; other < original->columns.size(); ++other) {
     if (!UsesColumn(original->columns[other].default_value, position)) continue;
@@ -292,15 +324,12 @@ void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
   std::vector<StorageId> storage_ids;
   for (const IndexDefinition& index : table.indexes) {
     if (!is_removed(index)) continue;
-    for (const ObjectId view_id : ListDependentViews(index.id)) RemoveDependent(view_id);
     needs_rewrite |= index.is_clustered;
     storage_ids.push_back(index.storage_id);
   }
   std::erase_if(table.indexes, is_removed);
   std::erase_if(table.checks,
                 [&](const auto& check) { return UsesColumn(check.condition, position); });
-  std::erase_if(table.foreign_keys,
-                [&](const auto& key) { return std::ranges::count(key.columns, position) > 0; });
   table.columns[position] = {.name = fmt::format("........pg.dropped.{}........", position + 1),
                              .type = table.columns[position].type,
                              .is_dropped = true};
@@ -311,6 +340,7 @@ void DdlEditor::RemoveColumn(ObjectId table_id, ColumnPosition position) {
     StoreTable(std::move(table));
   }
   RemoveOwnedSequences(table_id, position);
+  for (const ObjectId id : partition_ids) RemoveOwnedSequences(id, position);
 }
 
 Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction& action) {
@@ -331,7 +361,10 @@ Status DdlEditor::DropConstraint(ObjectId table_id, const ast::AlterTableAction&
   const auto index = std::ranges::find_if(table.indexes, is_named);
   RemoveIndex(index->id);
   if (index->constraint == IndexConstraint::kPrimaryKey) {
-    for (const ObjectId view_id : ListDependentViews(table_id)) {
+    std::vector<ObjectId> view_ids = ListDependentViews(table_id);
+    for (const ObjectId id : ListPartitionIds(table_id))
+      std::ranges::copy(ListDependentViews(id), std::back_inserter(view_ids));
+    for (const ObjectId view_id : view_ids) {
       const Relation view = catalog_->FindRelation(view_id);
       if (view.Exists() && HasUngroupedColumn(view.IsTable() ? view.table->MakeView() : *view.view,
                                               GetBindContext()))

@@ -209,7 +209,14 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
     return {};
   }
   if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
-  return AlterColumn(std::move(table), *position, action);
+  RETURN_IF_ERROR(AlterColumn(std::move(table), *position, action));
+  // As in PostgreSQL 15, a partition does not inherit an identity.
+  if (action.kind != ActionKind::kDropNotNull &&
+      (action.kind != ActionKind::kSetDefault || has_only_))
+    return {};
+  for (const ObjectId id : ListPartitionIds(table_id))
+    RETURN_IF_ERROR(AlterColumn(CopyTable(id), *position, action));
+  return {};
 }
 
 // The actions that read no rows.
@@ -372,13 +379,29 @@ Status DdlEditor::ApplyDropsAndTypeChanges(ObjectId table_id,
     needs_rewrite |= changes_values(position) || IsInComputedIndex(table, position);
   }
   RETURN_IF_ERROR(RebindExpressions(*old_table, table));
+  std::vector<std::shared_ptr<const TableDefinition>> old_tables = {old_table};
+  for (const ObjectId id : ListPartitionIds(table_id)) {
+    const TableDefinition& old_partition = *old_tables.emplace_back(catalog_->GetTable(id));
+    TableDefinition partition = old_partition;
+    for (const auto& [position, action] : changes) {
+      RETURN_IF_ERROR(SetColumnType(partition, position, *action));
+      needs_rewrite |= IsInComputedIndex(partition, position);
+    }
+    RETURN_IF_ERROR(RebindExpressions(old_partition, partition));
+    StoreTable(std::move(partition));
+  }
   if (needs_rewrite) {
     RewriteTable(table, values);
   } else {
-    StoreWidenedTable(*old_table, table);
+    StoreTable(table);
   }
-  for (const auto& [position, value] : values)
-    RETURN_IF_ERROR(RecheckForeignKeys(table, position, changes_values(position)));
+  for (const auto& old_definition : old_tables) {
+    if (!needs_rewrite) ValidateWidenedTable(*old_definition);
+    for (const auto& [position, value] : values) {
+      RETURN_IF_ERROR(RecheckForeignKeys(*old_definition, position, changes_values(position),
+                                         /*includes_inherited=*/old_definition == old_table));
+    }
+  }
   for (const auto* action : later_actions) RETURN_IF_ERROR(ApplyAction(table_id, *action));
   return {};
 }
@@ -422,8 +445,9 @@ Status DdlEditor::SetColumnType(TableDefinition& table, ColumnPosition position,
 }
 
 // The values stay, but an operator can have another result for the new type.
-void DdlEditor::StoreWidenedTable(const TableDefinition& old_table, const TableDefinition& table) {
-  StoreTable(table);
+void DdlEditor::ValidateWidenedTable(const TableDefinition& old_table) {
+  const TableDefinition& table = *catalog_->Find<TableDefinition>(old_table.id);
+  if (table.IsPartitioned()) return;  // Each partition has the domains and a copy of each check.
   for (ColumnPosition position = 0; position < table.columns.size(); ++position) {
     const auto* domain = catalog_->Find<UserTypeDefinition>(table.columns[position].domain_id);
     if (domain != nullptr && domain->id != old_table.columns[position].domain_id)
@@ -448,12 +472,14 @@ Result<ExpressionPtr> DdlEditor::ConvertToNewType(ExpressionPtr value,
 }
 
 Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPosition position,
-                                     bool changes_values) {
+                                     bool changes_values, bool includes_inherited) {
   for (const auto& [keys, columns] :
        {std::pair(&table.foreign_keys, &ForeignKeyDefinition::columns),
         std::pair(&table.incoming_foreign_keys, &ForeignKeyDefinition::referenced_columns)}) {
     for (const ForeignKeyDefinition& key : *keys) {
-      if (std::ranges::count(key.*columns, position) == 0) continue;
+      const bool is_inherited = !table.OwnsKey(key) && key.referenced_table_id != table.id;
+      if (std::ranges::count(key.*columns, position) == 0 || (is_inherited && !includes_inherited))
+        continue;
       RETURN_IF_ERROR(CheckForeignKeyTypes(key));
       if (changes_values && key.state != BuildState::kNotValid) AddValidation(key.table_id, key.id);
     }

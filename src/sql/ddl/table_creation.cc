@@ -188,6 +188,7 @@ void DdlEditor::DropStorage(const TableDefinition& table) {
 
 void DdlEditor::RewriteTable(TableDefinition table,
                              const std::map<ColumnPosition, ExpressionPtr>& values) {
+  if (table.IsPartitioned()) UpdatePartitionCopies();
   auto old_table = catalog_->GetTable(table.id);
   ChooseLayout(table);
   ReplaceStorage(table);

@@ -62,7 +62,8 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
     for (IndexKey& key : index.keys) key.expression = translate(key.expression);
     for (ColumnPosition& position : index.included_columns) position = columns[position]->index;
     index.predicate = translate(index.predicate);
-    index.is_clustered = false;
+    index.is_clustered = index.is_unnamed = false;
+    index.parent_id = 0;
     index.name = ChooseIndexName(table, index);
     if (index.constraint != IndexConstraint::kNone) index.constraint_id = AllocateId();
     if (!like.includes_comments) index.comment.clear();

@@ -174,7 +174,13 @@ void DdlEditor::StoreEnum(UserTypeDefinition definition, const EnumType& type,
     for (CheckDefinition& check : domain.checks) update(check.condition);
     StoreDomain(domain, /*validates_rows=*/false);
   }
-  for (const auto* listed : catalog_->ListDependents<TableDefinition>(type.oid)) {
+  // The rewrite of a parent covers its partitions, which must have their new expressions by then.
+  auto tables = catalog_->ListDependents<TableDefinition>(type.oid);
+  std::set<ObjectId> table_ids;
+  for (const TableDefinition* table : tables) table_ids.insert(table->id);
+  std::ranges::sort(tables, {},
+                    [](const auto* table) { return std::pair(table->IsPartitioned(), table->id); });
+  for (const auto* listed : tables) {
     TableDefinition table = CopyTable(listed->id);
     VisitStoredExpressions(table, update);
     std::map<ColumnPosition, ExpressionPtr> values;
@@ -186,7 +192,7 @@ void DdlEditor::StoreEnum(UserTypeDefinition definition, const EnumType& type,
           MakeCall({FindOverloads(kUpdateLabelsFunctionName)[0], {column.type}, column.type},
                    {MakeColumn(position, column.type)});
     }
-    if (changes_label_text) {
+    if (changes_label_text && !table_ids.contains(table.parent_id)) {
       RewriteTable(std::move(table), values);
     } else {
       StoreTable(std::move(table));
@@ -213,8 +219,11 @@ void DdlEditor::RemoveType(ObjectId id) {
   for (const auto* table : catalog_->ListDependents<TableDefinition>(id)) {
     if (table->IsMaterializedView()) RemoveDependent(table->id);
   }
-  for (const auto* table : catalog_->ListDependents<TableDefinition>(id))
-    RemoveTypeUses(table->id, id);
+  // A partition loses an inherited column or member through its parent.
+  auto tables = catalog_->ListDependents<TableDefinition>(id);
+  std::ranges::sort(
+      tables, {}, [](const auto* table) { return std::pair(!table->IsPartitioned(), table->id); });
+  for (const auto* table : tables) RemoveTypeUses(table->id, id);
   RemoveDependentRoutines(id);
   ApplyChange({.definitions = {{id, std::nullopt}}});
 }

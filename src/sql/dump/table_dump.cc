@@ -28,7 +28,10 @@ class TableDumper {
     }
     // Indexes exist while the rows load, which spreads their cost over all connections.
     std::vector<std::string> index_statements;
-    for (const IndexDefinition& index : table_.indexes) {
+    for (IndexDefinition index : table_.indexes) {
+      // Earlier releases could drop NOT NULL from a partition's own primary key.
+      if (index.constraint == IndexConstraint::kPrimaryKey && HasNullableKey(index))
+        index.constraint = IndexConstraint::kUnique;
       if (index.state != BuildState::kBuilding) AddIndex(index, index_statements);
     }
     for (const CheckDefinition& check : table_.checks) {
@@ -96,6 +99,12 @@ class TableDumper {
                          FormatSequenceOptions(*sequence));
     }
     Panic(fmt::format("identity column {} of table {} has no sequence", position, table_.id));
+  }
+
+  bool HasNullableKey(const IndexDefinition& index) const {
+    return std::ranges::any_of(index.keys, [&](const IndexKey& key) {
+      return !table_.columns[*key.GetColumn()].is_not_null;
+    });
   }
 
   void AddIndex(const IndexDefinition& index, std::vector<std::string>& index_statements) {

@@ -1,5 +1,8 @@
 #include "sql/dump/verification_plan.h"
 
+#include "common/cluster_version.h"
+#include "sql/catalog/format.h"
+#include "sql/catalog/partition_defects.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/dump/violation_queries.h"
@@ -18,6 +21,28 @@ std::string FormatLabelQuery(const Catalog& catalog, const TableDefinition& tabl
       name, FormatQualifiedName(catalog, table),
       column.type.is_array ? name : "ARRAY[" + name + "]",
       QualifyType(catalog, {.search_path = {}}, column.type.GetElementType()).ToSql());
+}
+
+// Earlier releases have stored such definitions, and have marked checks valid without a scan.
+void AddDefinitionChecks(const Catalog& catalog, const TableDefinition& table,
+                         VerificationPlan::Table& plan) {
+  const auto* parent = catalog.Find<TableDefinition>(table.parent_id);
+  if (parent != nullptr && parent->partitions[0].id == table.id)
+    AddDefinitionChecks(catalog, *parent, plan);
+  const std::string name = FormatQualifiedName(catalog, table);
+  for (const std::string& description : DescribeStoredDefects(catalog, table))
+    plan.definition_defects.push_back(fmt::format("definition of table {}: {}", name, description));
+  for (const CheckDefinition& check : table.checks) {
+    if (table.parent_id == 0 || check.state != BuildState::kValid ||
+        check.condition->Has(Expression::kUsesSettings | Expression::kVolatile))
+      continue;
+    plan.checks.push_back(
+        {fmt::format("check {} of table {}", QuoteIdentifier(check.name), name),
+         fmt::format(
+             "SELECT count(*), min(ROW({0}.*)::text) FROM {1} WHERE NOT ({2})",
+             QuoteIdentifier(table.name), name,
+             FormatStoredExpression(catalog, {.search_path = {}}, table, check.condition))});
+  }
 }
 
 }  // namespace
@@ -47,6 +72,7 @@ VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapsh
     std::erase_if(definition.indexes,
                   [](const IndexDefinition& index) { return index.state != BuildState::kValid; });
     plan.tables.push_back({name, StoredTable(std::move(definition))});
+    if (GetActiveClusterVersion() >= 5) AddDefinitionChecks(catalog, *table, plan.tables.back());
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       if (key.state != BuildState::kValid) continue;
       plan.foreign_keys.push_back(

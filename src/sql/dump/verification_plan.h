@@ -11,16 +11,20 @@ namespace snapshard::sql {
 
 // What `snapshard cluster verify` checks under one snapshot.
 struct VerificationPlan {
-  struct Table {
-    std::string qualified_name;
-    StoredTable stored_table;  // Without the indexes that are not valid yet.
-    SNAPSHARD_FIELDS(qualified_name, stored_table)
-  };
-
   struct Constraint {
     std::string description;
     std::string query;  // Returns one row: the number of violations, and an example.
     SNAPSHARD_FIELDS(description, query)
+  };
+
+  struct Table {
+    std::string qualified_name;
+    StoredTable stored_table;        // Without the indexes that are not valid yet.
+    std::vector<Constraint> checks;  // Of a partition: the valid ones that are immutable.
+    // A first partition also has those of its parent.
+    std::vector<std::string> definition_defects;
+    SNAPSHARD_FIELDS(qualified_name, stored_table)
+    SNAPSHARD_ADDED_FIELDS(AddedIn<5>(checks), AddedIn<5>(definition_defects))
   };
 
   Snapshot snapshot;

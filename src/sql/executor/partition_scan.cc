@@ -49,6 +49,8 @@ class MergingCursor final : public RowCursor {
       const int order = left.rows[0]
                             .key.substr(sizeof(StorageId))
                             .compare(right.rows[0].key.substr(sizeof(StorageId)));
+      // A repeated read must return equal keys of two partitions in the same order.
+      if (order == 0) return left.rows[0].key > right.rows[0].key;
       return is_reverse_ ? order < 0 : order > 0;
     };
     const size_t input_count = heap_.size() + drained_inputs_.size();

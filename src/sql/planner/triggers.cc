@@ -138,11 +138,14 @@ class EventPlanner {
                  trigger.flags != (kRow | kBefore | kUpdate);
         }))
       return;
-    const auto make_name = [&](const RowImage& row) {
-      return MakePartitionName(table_, builder_.GetAnalysis().MakeReference(row.columns[position]));
+    const auto make_partition_id = [&](const RowImage& row) {
+      return MakePartitionAttribute(
+          table_, builder_.GetAnalysis().MakeReference(row.columns[position]), TypeId::kInt8,
+          [](const TableDefinition& table) { return Value::FromInteger(table.id); });
     };
-    const ExpressionPtr is_moved = MakeComparison(
-        Comparison::kNotEqual, make_name(*change_.old_row), make_name(*change_.new_row));
+    const ExpressionPtr is_moved =
+        MakeComparison(Comparison::kNotEqual, make_partition_id(*change_.old_row),
+                       make_partition_id(*change_.new_row));
     builder_.AddApply(
         plan_, physical::ApplyKind::kLeft,
         ApplyGuard(change_.is_update, is_moved, MakeBoolConstant(false)), [&] {

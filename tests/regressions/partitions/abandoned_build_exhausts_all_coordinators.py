@@ -1,6 +1,5 @@
 """After one CREATE INDEX on a table with 365 partitions, every coordinator blocks its first event loop again and again, also after a restart of the cluster.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: D3 (a failed, canceled or orphaned build is removed); L14; P5

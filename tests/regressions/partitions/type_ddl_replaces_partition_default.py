@@ -1,6 +1,5 @@
 """ALTER TYPE ... ADD VALUE and ALTER DOMAIN replace a partition's own default, and ALTER TABLE ONLY leaves it one of the wrong type.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: docs/partitions.md, "ONLY prevents only a column's default from reaching the partitions"

@@ -7,6 +7,7 @@
 
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partition_defects.h"
 #include "sql/parser/parser.h"
 
 namespace snapshard::sql {
@@ -39,9 +40,24 @@ class Database {
 
   void FinishBuild(TransactionId builder_id, bool is_successful) {
     DdlEditor editor(*catalog, {access, evaluation_});
-    editor.FinishBuild(builder_id, is_successful);
+    CHECK_OK(editor.FinishBuild(builder_id, is_successful));
     catalog = editor.GetCatalog();
     Commit();
+  }
+
+  // Commits a definition that no statement produces, as an earlier release can have stored it.
+  void CorruptTable(std::string_view name, absl::FunctionRef<void(TableDefinition&)> edit) {
+    TableDefinition table = *Find(name).table;
+    edit(table);
+    CatalogChange change{.definitions = {{table.id, Encode(CatalogObject(table))}}};
+    if (table.parent_id != 0) {
+      TableDefinition parent = *catalog->GetTable(table.parent_id);
+      *std::ranges::find(parent.partitions, table.id, &TableDefinition::id) = table;
+      change.definitions[parent.id] = Encode(CatalogObject(parent));
+    }
+    image.ApplyChange(change, image.version + 1);
+    catalog = *Catalog::Decode(image, catalog.get());
+    live_storage_ids.clear();
   }
 
   Relation Find(std::string_view name) const {
@@ -112,6 +128,71 @@ TEST(DdlEditorTest, ChoosesTheLayout) {
     EXPECT_EQ(database.DescribeLayout("t"), expected_layout) << definition << alteration;
     CHECK_OK(database.Run("DROP TABLE t"));
     EXPECT_THAT(database.image.definitions.ListKeys(), testing::IsEmpty());
+  }
+}
+
+constexpr std::string_view kPartitionedSchema = R"(
+    CREATE TABLE parent (id int, month int, amount int CONSTRAINT is_positive CHECK (amount > 0),
+                         note text DEFAULT 'none', PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+    CREATE TABLE part PARTITION OF parent FOR VALUES IN (1);
+    CREATE POLICY own_rows ON part USING (note = current_user);
+    CREATE TABLE copied (LIKE part INCLUDING ALL);
+    CREATE TABLE child (id int, month int, CONSTRAINT link FOREIGN KEY (id, month) REFERENCES parent))";
+
+TEST(DdlEditorTest, RefusesToDropStorageThatIsInUse) {
+  Database database;
+  CHECK_OK(database.Run("CREATE TABLE t (a int PRIMARY KEY, b int); CREATE INDEX by_b ON t (b)"));
+  database.CorruptTable("t", [](auto& table) { table.indexes[1].storage_id = table.storage_id; });
+  EXPECT_TRUE(database.Run("DROP INDEX by_b").HasCode(sql_state::kInternalError));
+}
+
+TEST(DdlEditorTest, RepairsStoredDefinitions) {
+  Database database;
+  CHECK_OK(database.Run(kPartitionedSchema));
+  const ObjectId index_id = database.Find("parent_pkey").GetId();
+  database.CorruptTable("copied", [&](auto& table) { table.indexes[0].parent_id = index_id; });
+  const StorageId storage_id = database.Find("copied").table->storage_id;
+  CHECK_OK(
+      database.Run(R"(CREATE TABLE archive (LIKE parent INCLUDING ALL) PARTITION BY LIST (month);
+                           ALTER TABLE archive ATTACH PARTITION copied DEFAULT)"));
+  EXPECT_EQ(database.Find("copied").table->storage_id, storage_id);
+  EXPECT_THAT(database.last_change.dropped_storage_ids, testing::IsEmpty());
+
+  database.CorruptTable("child", [](auto& table) {
+    ForeignKeyDefinition key = table.foreign_keys[0];
+    key.id = key.referenced_table_id = 1'000'000;
+    table.foreign_keys.push_back(key);
+  });
+  EXPECT_THAT(database.Find("child").table->foreign_keys, testing::SizeIs(1));
+}
+
+TEST(DdlEditorTest, ReportsStoredDefectsUntilDdlCorrectsThem) {
+  const struct {
+    std::function<void(TableDefinition&)> edit;
+    std::string_view expected_description, correction;
+  } kTestCases[] = {
+      {[](auto& table) { table.checks[0].name = "other"; }, "inherited constraint",
+       "ALTER TABLE part RENAME CONSTRAINT other TO is_positive"},
+      {[](auto& table) { table.columns[3].default_value = MakeBoolConstant(true); },
+       "default of another type", "ALTER TABLE part ALTER note SET DEFAULT 'none'"},
+      {[](auto& table) { table.policies[0].condition = MakeIsNull(MakeColumn(4, TypeId::kText)); },
+       "admits no row", "ALTER POLICY own_rows ON part USING (note = current_user)"},
+      {[](auto& table) { table.policies[0].condition = MakeIsNull(MakeColumn(2, TypeId::kText)); },
+       "admits no row", "DROP POLICY own_rows ON part"},
+  };
+  for (const auto& [edit, expected_description, correction] : kTestCases) {
+    SCOPED_TRACE(correction);
+    Database database;
+    const auto describe_defects = [&] {
+      return DescribeStoredDefects(*database.catalog, *database.Find("part").table);
+    };
+    CHECK_OK(database.Run(kPartitionedSchema));
+    EXPECT_THAT(describe_defects(), testing::IsEmpty());
+    database.CorruptTable("part", edit);
+    CHECK_OK(database.Run("COMMENT ON TABLE part IS 'other DDL is accepted'"));
+    EXPECT_THAT(describe_defects(), testing::ElementsAre(testing::HasSubstr(expected_description)));
+    CHECK_OK(database.Run(correction));
+    EXPECT_THAT(describe_defects(), testing::IsEmpty());
   }
 }
 
