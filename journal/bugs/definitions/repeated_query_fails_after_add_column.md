@@ -1,7 +1,9 @@
-# At READ COMMITTED, an unprepared SELECT * ... FOR UPDATE OF gives 0A000 if a joined table gets a column while it waits for its row
+# A repeated READ COMMITTED query fails after ADD COLUMN
 
-Found at 3f5e11b6 by the model-run tests of the area `isolation` (promise, rare use). The test's docstring has the promise, the symptom and the cause.
+Found by a model-run tester, on 3f5e11b6. An unprepared `SELECT * ... FOR UPDATE OF` gave 0A000 if a joined table got a column while it waited.
 
-Fix: none yet.
+Cause: the next run was planned under the new catalog, and refused for its other columns.
+
+Fix: a repeated run returns the columns of the first one. If DDL has dropped one or changed its type, the statement gives 40001. Cost: none without DDL.
 
 Test: `tests/regressions/definitions/repeated_query_fails_after_add_column.py`.

@@ -1,7 +1,9 @@
-# At READ COMMITTED, a report's cursor gives 40001 after a REFRESH, GRANT or CREATE INDEX on a table that its stable function reads
+# A stable function in a READ COMMITTED cursor fails after DDL
 
-Found at 3f5e11b6 by the model-run tests of the area `isolation` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
+Found by a model-run tester, on 3f5e11b6. `FETCH` gave 40001 after a `REFRESH`, `GRANT` or `CREATE INDEX` on a table that the function reads.
 
-Fix: none yet.
+Cause: its query was planned under the catalog of the transaction's latest statement, but read under the cursor's snapshot.
+
+Fix: a stable routine plans under the catalog of its calling statement. Cost: an open cursor keeps its catalog allocated.
 
 Test: `tests/regressions/definitions/stable_function_in_cursor_fails_after_ddl.py`.

@@ -59,10 +59,13 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
   if (action == RepetitionPolicy::Action::kAccept) {
     // A failed online build is removed without a table lock. Newer versions can violate its
     // constraints, and lack its index entries. The manager checks only a run that commits.
-    const bool may_be_false_error = run.has_newer_version && MayDependOnRows(outcome);
-    if (run.needs_later_snapshot || may_be_false_error) RequestConfirmation();
+    // The writer of a newer version may also have replaced a routine or a view.
+    const bool needs_current_catalog =
+        run.has_newer_version &&
+        (MayDependOnRows(outcome) || (run.has_read_catalog && is_repeatable_));
+    if (run.needs_later_snapshot || needs_current_catalog) RequestConfirmation();
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
-    if (!(uses_cached_snapshot_ || may_be_false_error) || !HasCatalogChanged()) co_return true;
+    if (!(uses_cached_snapshot_ || needs_current_catalog) || !HasCatalogChanged()) co_return true;
     action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
   }
   confirmation_task_ = {};

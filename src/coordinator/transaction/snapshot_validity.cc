@@ -96,6 +96,7 @@ SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
   return {.has_outdated_read = reads.unlocked_version &&
                                (reads.needs_new_snapshot || run.cached_snapshot != nullptr),
           .has_newer_version = reads.needs_new_snapshot,
+          .has_read_catalog = reads.has_read_catalog,
           .needs_later_snapshot = reads.needs_new_snapshot && run.has_several_keys,
           .lost_lock = run.lost_lock,
           .may_miss_awaited_holder = (reads.unlocked_version || run.has_nested_unlocked_read) &&

@@ -44,6 +44,8 @@ class SnapshotValidity {
   struct RunSummary {
     bool has_outdated_read = false;
     bool has_newer_version = false;  // It has locked a row that changed after its snapshot.
+    // It has used a definition that no table lock protects, such as a routine or a view.
+    bool has_read_catalog = false;
     // Its results belong to one snapshot only if its primaries were still current after its locks.
     bool needs_later_snapshot = false;
     // The request with which it has lost a deadlock with reordered locks, as in

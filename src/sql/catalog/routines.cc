@@ -81,9 +81,12 @@ DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
   if (type_id == kEventTriggerTypeId) return {TypeId::kVoid};
   if (type_id == kTriggerTypeId) return {TypeId::kRecord};
   if (type_id >= kFirstUserObjectId && catalog.FindRelation(type_id).Exists())
-    return {.type = TypeId::kRecord, .fields = ListColumnTypes(catalog.FindRelation(type_id))};
+    return {.type = TypeId::kRecord,
+            .fields = ListColumnTypes(catalog.FindRelation(type_id)),
+            .row_type_id = type_id};
   if (const UserTypeDefinition* composite = FindCompositeType(catalog, type_id)) {
-    DataType result{*ResolveTypeOid(catalog, type_id)};
+    DataType result{.type = *ResolveTypeOid(catalog, type_id),
+                    .row_type_id = composite->id == type_id ? type_id : 0};
     for (const NamedColumn& field : composite->fields)
       result.fields.push_back({.type = field.type, .name = field.name});
     return result;

@@ -13,6 +13,8 @@ struct DataType {
   std::vector<DataType>
       fields;        // Of a row type or its array. Empty for `record`, which takes any row.
   std::string name;  // Of a field.
+  ObjectId row_type_id =
+      0;  // The relation or the composite type that has `fields`, if it is known.
 
   bool IsRow() const { return !fields.empty() && !type.is_array; }
   // These convert between a row type and a record of NULLs. A type without fields is NULL.

@@ -4,6 +4,8 @@
 
 namespace snapshard::sql {
 
+class Catalog;
+
 struct ExecutablePlan;
 
 // Writes that routines have sent, and whose outcomes are still to be read.
@@ -21,7 +23,7 @@ class CallingStatement {
   struct ReadView {
     CommandId command_id = 0;
     std::shared_ptr<const RetainedSnapshot> snapshot;  // Null for that of the transaction.
-    SnapshotVersion catalog_version = 0;               // Of `snapshot`.
+    std::shared_ptr<const Catalog> catalog;            // That of the statement. Null within DDL.
   };
 
   virtual const ExecutablePlan& GetPlan() const = 0;

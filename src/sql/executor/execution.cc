@@ -60,8 +60,7 @@ class StatementExecution final : public Execution, private CallingStatement {
     state_.context.parameters = state_.parameters;
     state_.context.command_id = coordinator_.command_id;
     state_.context.statement = this;
-    if (arguments.retained_snapshot != nullptr)
-      catalog_version_ = arguments.transaction.GetCatalog()->version;
+    catalog_ = arguments.catalog;
     state_.context.is_statement_reading_tables =
         plan_->table_accesses.HasRead() || plan_->reads_system_tables;
     state_.memory_budget_bytes = arguments.memory_budget_bytes;
@@ -115,7 +114,7 @@ class StatementExecution final : public Execution, private CallingStatement {
  private:
   const ExecutablePlan& GetPlan() const override { return *plan_; }
   ReadView GetReadView() const override {
-    return {state_.context.command_id, coordinator_.retained_snapshot, catalog_version_};
+    return {state_.context.command_id, coordinator_.retained_snapshot, catalog_};
   }
   bool IsLastStatement() const override { return coordinator_.is_last_statement; }
   bool IsPartOfDdl() const override { return is_part_of_ddl_; }
@@ -342,7 +341,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   std::unique_ptr<PendingChecks>* transaction_checks_ = nullptr;
   PendingChecks* pending_checks_ = nullptr;
   uint32_t remaining_ordered_lock_count_ = 0;
-  SnapshotVersion catalog_version_ = 0;  // Of the retained snapshot.
+  std::shared_ptr<const Catalog> catalog_;
   bool is_row_work_;
   bool is_part_of_ddl_;
   bool has_current_snapshot_;

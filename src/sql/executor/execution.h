@@ -19,6 +19,8 @@
 
 namespace snapshard::sql {
 
+class Catalog;
+
 // The result of PlanStatement(). Immutable, and shared by any number of executions.
 struct ExecutablePlan;
 class PendingChecks;
@@ -80,6 +82,8 @@ struct ExecutionArguments {
   // The first rows are locked one at a time, in the order of the result. Requires:
   // HasOnDemandVariant(), and the first read has no row limit.
   bool locks_in_order = false;
+  std::shared_ptr<const Catalog>
+      catalog;  // Of the plan, for the routines that it calls. May be null.
 };
 
 // One run of a plan. It calls Transaction::StartCommand() and RecordTableAccess() itself. After an

@@ -4,6 +4,7 @@
 #include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routine/lookahead.h"
+#include "sql/routine/type_changes.h"
 #include "sql/routine/validation.h"
 #include "sql/types/container_text.h"
 
@@ -84,8 +85,9 @@ class Interpreter {
               ProgramHost& host)
       : program_(program),
         routine_(routine),
-        result_type_(result_type),
+        caller_result_type_(result_type),
         host_(host),
+        catalog_(host.GetCallerCatalog()),
         variables_(program) {}
 
   Task<Result<Value>> RunCall(RowView inputs) {
@@ -94,25 +96,26 @@ class Interpreter {
     const auto& parameters = GetBodyParameters(routine_);
     for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
       const RoutineParameter& parameter = parameters[index];
-      const DataType type = GetDataType(host_.GetCatalog(), parameter.type_id);
+      const DataType type = GetDataType(*catalog_, parameter.type_id);
       variables_.Declare(
-          index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? result_type_ : type);
+          index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? GetResultType() : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
     }
     for (size_t index = parameters.size(); routine_.IsTrigger() && index < inputs.size();
          index += 2)
       variables_.AddTransitionTable(std::string(inputs[index].AsString()), inputs[index + 1],
-                                    result_type_);
+                                    GetResultType());
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
     if (results_.empty() && !program_.is_sql) {
-      if (result_type_.type.Is(TypeId::kVoid)) co_return Value::FromString("");
+      if (GetResultType().type.Is(TypeId::kVoid)) co_return Value::FromString("");
       CO_RETURN_IF_ERROR(AddOutputs());
     }
-    co_return results_.empty() ? (routine_.is_procedure ? result_type_.MakeNullRow() : Value())
-                               : results_[0];
+    co_return results_.empty()
+        ? (routine_.is_procedure ? caller_result_type_.MakeNullRow() : Value())
+        : results_[0];
   }
 
   Error AddLocation(const Status& error) const {
@@ -131,6 +134,50 @@ class Interpreter {
     std::span<const Statement> statements;  // From the current one on.
     bool ends_call = false;                 // No statement follows the list.
   };
+
+  // The target of a loop, and the catalog in which the loop's rows were computed.
+  struct LoopOrigin {
+    DataType target_type;
+    std::shared_ptr<const Catalog> catalog;
+  };
+
+  const DataType& GetResultType() const {
+    return result_type_ ? *result_type_ : caller_result_type_;
+  }
+
+  // Precedes each binding of an expression or a query, and each declaration. It does not follow
+  // them: their values have the types of the catalog in which they were bound.
+  void UpdateTypes() {
+    const std::shared_ptr<const Catalog>& catalog = host_.GetCatalog();
+    if (catalog == catalog_) [[likely]]
+      return;
+    const auto old_catalog = std::exchange(catalog_, catalog);
+    variables_.UpdateTypes(old_catalog, *catalog_);
+    result_type_ = UpdateDataType(caller_result_type_, *host_.GetCallerCatalog(), *catalog_);
+  }
+
+  QueryInputs GetInputs(QueryIndex index) {
+    UpdateTypes();
+    return variables_.GetInputs(program_.queries[index]);
+  }
+
+  Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) {
+    co_return co_await host_.RunQuery(requests, [&] { return UpdateInputs(requests); });
+  }
+
+  bool UpdateInputs(std::span<QueryRequest> requests) {
+    UpdateTypes();
+    bool has_changed = false;
+    for (QueryRequest& request : requests) {
+      QueryInputs& inputs = request.inputs;
+      for (size_t index = 0; index < inputs.values.size(); ++index)
+        has_changed |= UpdateEnums(*catalog_, inputs.types[index], inputs.values[index]);
+      if (request.dynamic_text) continue;
+      has_changed |= inputs.HasRows();
+      inputs = GetInputs(request.index);
+    }
+    return has_changed;
+  }
 
   Task<Status> RunStatements(std::span<const Statement> statements, bool ends_call) {
     AddWork(kStatementCost);
@@ -174,13 +221,13 @@ class Interpreter {
     using enum Variable::TypeSource;
     const Variable& variable = program_.variables[index];
     TypedValue value;
+    UpdateTypes();
     if (variable.initial_value) {
       CO_ASSIGN_OR_RETURN(value, co_await Evaluate(*variable.initial_value));
     }
     if (variable.type_source == kName) {
-      CO_ASSIGN_OR_RETURN(
-          ResolvedType resolved,
-          ResolveDeclaredType(host_.GetCatalog(), host_.GetAccessContext(), variable.type));
+      CO_ASSIGN_OR_RETURN(ResolvedType resolved,
+                          ResolveDeclaredType(*catalog_, host_.GetAccessContext(), variable.type));
       variables_.Declare(index, std::move(resolved.type));
     } else {
       variables_.Declare(index, variable.type_source == kValue
@@ -192,15 +239,16 @@ class Interpreter {
 
   Task<Status> Run(const Assignment& assignment, Position /*position*/) {
     const Target& target = assignment.target;
-    CO_ASSIGN_OR_RETURN(const TypedValue value, co_await Evaluate(assignment.value));
+    CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(assignment.value));
     if (!target.subscript) co_return Assign(target, value);
-    TypedValue array = variables_.Read(target);
-    if (!array.type.is_array)
+    if (!variables_.Read(target).type.is_array)
       co_return MakeError(sql_state::kFeatureNotSupported,
                           "assignment to a subscript is supported only for an array");
     CO_ASSIGN_OR_RETURN(
         const int64_t subscript,
         co_await EvaluateInteger(*target.subscript, "array subscript in assignment"));
+    TypedValue array = variables_.Read(target);
+    UpdateEnums(*catalog_, value.type, value.value);
     CO_ASSIGN_OR_RETURN(Value element, Convert(value, {array.type.GetElementType()}));
     CO_ASSIGN_OR_RETURN(array.value, ReplaceElement(array.value, subscript, std::move(element)));
     co_return Assign(target, array);
@@ -273,10 +321,10 @@ class Interpreter {
                           "FOREACH expression must yield an array, not type {}",
                           array.type.ToString());
     const Row& elements = array.value.AsArray().elements;
+    const LoopOrigin origin{variables_.GetType(loop.targets[0].variable), catalog_};
     for (size_t index = 0; index < elements.size() && flow_ == Flow::kNext; ++index) {
-      const TypedValue element{elements[index], array.type.GetElementType()};
-      CO_RETURN_IF_ERROR(element.type.Is(TypeId::kRecord) ? AssignRow(loop.targets, element)
-                                                          : Assign(loop.targets[0], element));
+      CO_RETURN_IF_ERROR(
+          AssignLoopTargets(loop, {elements[index], array.type.GetElementType()}, origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
     co_return !elements.empty();
@@ -287,9 +335,10 @@ class Interpreter {
     if (!result.returns_rows)
       co_return MakeError(sql_state::kInvalidCursorDefinition,
                           "the query of a FOR loop must return rows");
+    const LoopOrigin origin{variables_.GetType(loop.targets[0].variable), catalog_};
     for (size_t index = 0; index < result.rows.GetRowCount() && flow_ == Flow::kNext; ++index) {
-      CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, index));
-      CO_RETURN_IF_ERROR(AssignRow(loop.targets, row));
+      CO_ASSIGN_OR_RETURN(TypedValue row, GetRow(result, index));
+      CO_RETURN_IF_ERROR(AssignLoopTargets(loop, std::move(row), origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
     if (result.row_count == 0) {
@@ -297,6 +346,19 @@ class Interpreter {
       CO_RETURN_IF_ERROR(AssignRow(loop.targets, row));
     }
     co_return result.row_count > 0;
+  }
+
+  Status AssignLoopTargets(const Loop& loop, TypedValue value, const LoopOrigin& origin) {
+    const Target& target = loop.targets[0];
+    const bool is_outdated = origin.catalog != catalog_;
+    const bool has_old_columns =
+        is_outdated && origin.target_type.row_type_id != 0 && target.field.empty();
+    if (is_outdated) UpdateEnums(*catalog_, value.type, value.value);
+    if (has_old_columns) variables_.Declare(target.variable, origin.target_type);
+    Status status =
+        value.type.Is(TypeId::kRecord) ? AssignRow(loop.targets, value) : Assign(target, value);
+    if (has_old_columns) variables_.UpdateType(target.variable, origin.catalog, *catalog_);
+    return status;
   }
 
   Task<Status> Run(const Jump& jump, Position /*position*/) {
@@ -319,8 +381,8 @@ class Interpreter {
 
   Task<Status> Run(const ReturnQuery& statement, Position position) {
     const Command& command = statement.command;
-    if (program_.is_sql && !result_type_.type.Is(TypeId::kRecord)) {
-      const QueryInputs inputs = variables_.GetInputs(program_.queries[command.query]);
+    if (program_.is_sql && !GetResultType().type.Is(TypeId::kRecord)) {
+      const QueryInputs inputs = GetInputs(command.query);
       if (const ExpressionPtr expression = host_.FindExpression(command.query, inputs)) {
         CO_ASSIGN_OR_RETURN(const TypedValue value, co_await Evaluate(*expression, inputs));
         co_return AddResult(value);
@@ -330,15 +392,15 @@ class Interpreter {
         QueryResult result,
         co_await RunCommand(command, routine_.returns_set ? QueryRequest::kAllRows : 1,
                             position.IsLast()));
-    const bool is_row = program_.is_sql ? !IsWholeResult(result.types, result_type_)
-                                        : result_type_.type.Is(TypeId::kRecord);
+    const bool is_row = program_.is_sql ? !IsWholeResult(result.types, GetResultType())
+                                        : GetResultType().type.Is(TypeId::kRecord);
     const auto expected =
-        is_row ? std::span<const DataType>(result_type_.fields) : std::span(&result_type_, 1);
+        is_row ? std::span<const DataType>(GetResultType().fields) : std::span(&GetResultType(), 1);
     const auto is_matching = [&](Type type, const DataType& field) {
       return program_.is_sql || type.GetOid() == field.type.GetOid();
     };
     if (!result.returns_rows ||
-        (expected.empty() ? !result_type_.type.Is(TypeId::kRecord)
+        (expected.empty() ? !GetResultType().type.Is(TypeId::kRecord)
                           : !std::ranges::equal(result.types, expected, is_matching)))
       co_return MakeError(sql_state::kDatatypeMismatch,
                           "structure of query does not match function result type");
@@ -402,6 +464,7 @@ class Interpreter {
     if (command.is_dynamic) {
       CO_ASSIGN_OR_RETURN(result, co_await RunCommand(command));
     } else {
+      UpdateTypes();
       std::vector<QueryRequest> requests =
           !host_.NeedsLookahead() ? std::vector{MakeRequest(program_, variables_, execution)}
                                   : ListCertainRequests(program_, variables_, position.statements,
@@ -413,7 +476,7 @@ class Interpreter {
       } else {
         if (!program_.is_sql && !program_.reads_row_counts && execution.targets.empty())
           requests[0].deferrable_line_number = line_number_;
-        CO_ASSIGN_OR_RETURN(result, co_await host_.RunQuery(requests));
+        CO_ASSIGN_OR_RETURN(result, co_await RunQuery(requests));
       }
     }
     row_count_ = result.row_count;
@@ -487,14 +550,15 @@ class Interpreter {
         co_return MakeError(sql_state::kNullValueNotAllowed,
                             "query string argument of EXECUTE is null");
     } else {
-      request.inputs = variables_.GetInputs(program_.queries[command.query]);
+      request.inputs = GetInputs(command.query);
     }
     for (const QueryIndex argument : command.arguments) {
       CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(argument));
       request.inputs.values.push_back(std::move(value.value));
       request.inputs.types.push_back(value.type.WithoutModifier());
     }
-    co_return co_await host_.RunQuery({&request, 1});
+    if (command.is_dynamic) UpdateInputs({&request, 1});  // An argument may have run a query.
+    co_return co_await RunQuery({&request, 1});
   }
 
   Task<Result<TypedValue>> Evaluate(const Expression& expression, const QueryInputs& inputs) {
@@ -505,12 +569,10 @@ class Interpreter {
   }
 
   Task<Result<TypedValue>> Evaluate(QueryIndex index) {
-    QueryRequest request{.index = index,
-                         .inputs = variables_.GetInputs(program_.queries[index]),
-                         .max_row_count = 2};
+    QueryRequest request{.index = index, .inputs = GetInputs(index), .max_row_count = 2};
     if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs))
       co_return co_await Evaluate(*expression, request.inputs);
-    CO_ASSIGN_OR_RETURN(QueryResult result, co_await host_.RunQuery({&request, 1}));
+    CO_ASSIGN_OR_RETURN(QueryResult result, co_await RunQuery({&request, 1}));
     if (result.types.size() != 1)
       co_return MakeError(sql_state::kSyntaxError, "query returned {} columns",
                           result.types.size());
@@ -549,11 +611,11 @@ class Interpreter {
   }
 
   Result<Value> Convert(const TypedValue& value, const DataType& type) {
-    return ConvertValue(value, type, host_.GetCatalog(), host_.GetEvaluationContext());
+    return ConvertValue(value, type, *catalog_, host_.GetEvaluationContext());
   }
 
   Status Assign(const Target& target, const TypedValue& value) {
-    return variables_.Assign(target, value, host_.GetCatalog(), host_.GetEvaluationContext());
+    return variables_.Assign(target, value, *catalog_, host_.GetEvaluationContext());
   }
 
   // All rows have the type `record`, so the binder has not checked their fields.
@@ -586,12 +648,33 @@ class Interpreter {
   }
 
   Status AddResult(const TypedValue& value) {
-    RETURN_IF_ERROR(CheckFieldCount(value.value, result_type_));
-    ASSIGN_OR_RETURN(Value result, Convert(value, result_type_));
+    RETURN_IF_ERROR(CheckFieldCount(value.value, GetResultType()));
+    ASSIGN_OR_RETURN(Value result, Convert(value, GetResultType()));
+    if (result_type_ && result_type_->row_type_id != 0 && !result.IsNull()) [[unlikely]] {
+      ASSIGN_OR_RETURN(result, SelectCallerFields(result.AsRecord()));
+    }
     results_.push_back(std::move(result));
     result_charge_.SetSize(static_cast<int64_t>(results_.capacity() * sizeof(Value)));
     AddWork(kStatementCost);
     return {};
+  }
+
+  // `row` has the current columns of the result's row type.
+  Result<Value> SelectCallerFields(const Record& row) {
+    const auto indexes =
+        MapFields({*result_type_, *catalog_}, {caller_result_type_, *host_.GetCallerCatalog()});
+    Record result = caller_result_type_.MakeNullRow().AsRecord();
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      const Type type = result.types[index];
+      if (!indexes[index] || row.types[*indexes[index]].GetOid() != type.GetOid()) {
+        if (!catalog_->HasUncommittedChange()) return MakeConcurrentSchemaChangeError();
+        return MakeError(sql_state::kDatatypeMismatch,
+                         R"(column "{}" of the function's result type was dropped or changed)",
+                         result.names[index]);
+      }
+      result.fields[index] = row.fields[*indexes[index]];
+    }
+    return MakeRecord(std::move(result));
   }
 
   Status AddOutputs() {
@@ -612,8 +695,11 @@ class Interpreter {
 
   const Program& program_;
   const RoutineDefinition& routine_;
-  const DataType& result_type_;
+  const DataType& caller_result_type_;
   ProgramHost& host_;
+  // The variables and `result_type_` have the types of this catalog.
+  std::shared_ptr<const Catalog> catalog_;
+  std::optional<DataType> result_type_;  // Empty until the catalog changes.
   Variables variables_;
   Row results_;
   MemoryCharge result_charge_;

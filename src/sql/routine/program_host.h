@@ -37,8 +37,10 @@ struct QueryResult {
 class ProgramHost {
  public:
   // A query can replace both.
-  virtual const Catalog& GetCatalog() = 0;
+  virtual const std::shared_ptr<const Catalog>& GetCatalog() = 0;
   virtual const AccessContext& GetAccessContext() = 0;
+  // The catalog under which the call was bound. The arguments and the result have its types.
+  virtual const std::shared_ptr<const Catalog>& GetCallerCatalog() = 0;
   virtual EvaluationContext GetEvaluationContext() = 0;
 
   // Returns the only output of the query as an expression over `inputs`, or null if the query needs
@@ -46,8 +48,12 @@ class ProgramHost {
   virtual ExpressionPtr FindExpression(QueryIndex index, const QueryInputs& inputs) = 0;
 
   // Runs the first of `requests`, and may start the others. Unless the call fails first, those
-  // must be its next queries.
-  virtual Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) = 0;
+  // must be its next queries. If the catalog changes before the query starts, it calls
+  // `update_inputs`, which carries the requests' inputs over and returns whether any has changed.
+  // So the inputs and the result belong to the catalog of its last call, or else to the initial
+  // one.
+  virtual Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
+                                             absl::FunctionRef<bool()> update_inputs) = 0;
   // Whether RunQuery() could use further requests, or QueryRequest::is_last.
   virtual bool NeedsLookahead() const = 0;
   // Whether many calls of the routine have succeeded since one failed by RAISE or ASSERT.

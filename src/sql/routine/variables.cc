@@ -3,6 +3,7 @@
 #include "sql/catalog/user_types.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
+#include "sql/routine/type_changes.h"
 #include "sql/types/container_text.h"
 
 namespace snapshard::sql::program {
@@ -90,6 +91,11 @@ TypedValue Variables::Read(const Target& target) const {
   if (target.field.empty())
     return {slot.value, slot.type.type.Is(TypeId::kUnknown) ? TypeId::kText : slot.type.type};
   if (!slot.type.type.Is(TypeId::kRecord)) return {{}, VariableNames::kMissingField};
+  if (slot.former_row != nullptr) [[unlikely]] {
+    const Record& former = slot.former_row->record;
+    if (const size_t index = FindField(former, target.field); index < former.fields.size())
+      return {former.fields[index], former.types[index]};
+  }
   const Value row = slot.GetRow();
   if (row.IsNull()) return {{}, VariableNames::kFieldOfUnassignedRecord};
   const Record& record = row.AsRecord();
@@ -108,6 +114,7 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                        R"(null value cannot be assigned to variable "{}" declared NOT NULL)",
                        variable.name);
     ASSIGN_OR_RETURN(slot.value, ConvertValue(value, slot.type, catalog, context));
+    slot.former_row.reset();
     return {};
   }
   const Type type = Read(target).type;
@@ -119,12 +126,70 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                      target.field);
   Record record = slot.GetRow().AsRecord();
   const size_t index = FindField(record, target.field);
-  ASSIGN_OR_RETURN(
-      record.fields[index],
-      ConvertValue(value, slot.type.fields.empty() ? DataType{type} : slot.type.fields[index],
-                   catalog, context));
+  const bool is_declared = index < slot.type.fields.size();
+  const DataType field_type = is_declared ? slot.type.fields[index] : DataType{type};
+  ASSIGN_OR_RETURN(const Value field, ConvertValue(value, field_type, catalog, context));
+  const auto store_field = [&](Record& row) {
+    const size_t field_index = FindField(row, target.field);
+    if (field_index == row.fields.size()) return;
+    row.fields[field_index] = field;
+    if (!field_type.type.Is(TypeId::kUnknown)) row.types[field_index] = field_type.type;
+  };
+  if (slot.former_row != nullptr) store_field(slot.former_row->record);
+  store_field(record);
   ASSIGN_OR_RETURN(slot.value, MakeRecord(std::move(record)));
   return {};
+}
+
+void Variables::UpdateTypes(const std::shared_ptr<const Catalog>& old_catalog,
+                            const Catalog& new_catalog) {
+  for (VariableIndex index = 0; index < slots_.size(); ++index)
+    UpdateType(index, old_catalog, new_catalog);
+  for (size_t index = 0; index < transition_tables_.values.size(); ++index)
+    UpdateEnums(new_catalog, transition_tables_.types[index], transition_tables_.values[index]);
+}
+
+void Variables::UpdateType(VariableIndex index, const std::shared_ptr<const Catalog>& old_catalog,
+                           const Catalog& new_catalog) {
+  Slot& slot = slots_[index];
+  UpdateEnums(new_catalog, slot.type.type, slot.value);
+  auto type_catalog =
+      slot.type_catalog != nullptr ? std::exchange(slot.type_catalog, nullptr) : old_catalog;
+  if (slot.type.row_type_id != 0 &&
+      FindSuccessorId(slot.type.row_type_id, *type_catalog, new_catalog) == 0) {
+    slot.type_catalog = std::move(type_catalog);
+    return;
+  }
+  DataType old_type =
+      std::exchange(slot.type, UpdateDataType(slot.type, *type_catalog, new_catalog));
+  if (old_type.row_type_id == 0 || slot.value.IsNull()) return;
+
+  const Record& old_row = slot.value.AsRecord();
+  Record row = slot.type.IsRow() ? slot.type.MakeNullRow().AsRecord() : Record();
+  // A field keeps the type of its value, since a change of the column's type may have a USING
+  // clause.
+  const auto copy_fields = [&](const Record& source, RowTypeVersion source_version) {
+    const auto indexes = MapFields(source_version, {slot.type, new_catalog});
+    bool is_identity = indexes.size() == source.fields.size();
+    for (size_t field_index = 0; field_index < indexes.size(); ++field_index) {
+      is_identity &= indexes[field_index] == field_index;
+      if (!indexes[field_index]) continue;
+      row.fields[field_index] = source.fields[*indexes[field_index]];
+      row.types[field_index] = source.types[*indexes[field_index]];
+    }
+    return is_identity && row.names == source.names;
+  };
+  // The rollback of a DROP COLUMN brings a former field back.
+  if (FormerRow* former = slot.former_row.get()) {
+    for (size_t field_index = 0; field_index < former->record.fields.size(); ++field_index)
+      UpdateEnums(new_catalog, former->record.types[field_index],
+                  former->record.fields[field_index]);
+    copy_fields(former->record, {former->type, *former->catalog});
+  }
+  if (!copy_fields(old_row, {old_type, *type_catalog}) && slot.former_row == nullptr)
+    slot.former_row = std::make_unique<FormerRow>(
+        FormerRow{old_row, std::move(old_type), std::move(type_catalog)});
+  slot.value = Value::FromRecord(std::move(row));
 }
 
 QueryInputs Variables::GetInputs(const Query& query) const {

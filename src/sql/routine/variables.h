@@ -20,6 +20,9 @@ struct QueryInputs {
   Row values;
   std::vector<Type> types;
   std::vector<ast::NameList> expanded_names;  // The fields for which each `name.*` stands.
+
+  // Whether the query may depend on the columns of a row type through its inputs.
+  bool HasRows() const { return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0; }
 };
 
 VariableNames ListVariableNames(const Program& program, const Query& query,
@@ -40,16 +43,32 @@ class Variables {
   Status Assign(const Target& target, const TypedValue& value, const Catalog& catalog,
                 const EvaluationContext& context);
 
+  // These carry variables from `old_catalog` to `new_catalog`. A row gets the columns of its type
+  // there, and its former fields stay accessible by name until it is assigned as a whole.
+  void UpdateTypes(const std::shared_ptr<const Catalog>& old_catalog, const Catalog& new_catalog);
+  void UpdateType(VariableIndex index, const std::shared_ptr<const Catalog>& old_catalog,
+                  const Catalog& new_catalog);
+
   void AddTransitionTable(const std::string& name, const Value& rows, const DataType& row_type);
   QueryInputs GetInputs(const Query& query) const;
 
  private:
+  // A row as it was before DDL has changed its columns.
+  struct FormerRow {
+    Record record;
+    DataType type;
+    std::shared_ptr<const Catalog> catalog;
+  };
+
   struct Slot {
     // A NULL of a row type has NULL fields. An unassigned `record` has none.
     Value GetRow() const { return value.IsNull() ? type.MakeNullRow() : value; }
 
     DataType type;
     Value value;
+    std::unique_ptr<FormerRow> former_row;
+    // While its row type is dropped and has no successor: the last catalog that had it.
+    std::shared_ptr<const Catalog> type_catalog;
   };
 
   const Program& program_;

@@ -1,6 +1,5 @@
 """A function or procedure that waits for ALTER TYPE ... RENAME VALUE stores its argument's old label, which no longer exists, at the default level too.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: D17, D4, Q1, O17

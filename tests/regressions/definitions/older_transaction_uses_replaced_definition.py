@@ -1,6 +1,5 @@
 """A transaction that has run any query writes under a replaced policy function, default function or view, and commits without an error.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: src/sql/ddl/README.md, "a request takes effect only if nothing that it depends on has changed since it was computed"
@@ -19,6 +18,7 @@ CREATE ROLE {role};
 CREATE FUNCTION get_open_period() RETURNS int STABLE LANGUAGE sql AS 'SELECT 1';
 CREATE FUNCTION get_fee() RETURNS int STABLE LANGUAGE sql AS 'SELECT 1';
 CREATE VIEW rates AS SELECT 1 AS rate;
+CREATE DOMAIN fee AS int;
 CREATE TABLE branches (id int PRIMARY KEY);
 CREATE TABLE entries (period int, amount int DEFAULT get_fee());
 ALTER TABLE entries ENABLE ROW LEVEL SECURITY;
@@ -32,6 +32,9 @@ CASES = [
     ("default_writer", "CREATE OR REPLACE FUNCTION get_fee() RETURNS int STABLE LANGUAGE sql AS 'SELECT 2'",
      "INSERT INTO entries (period) VALUES (1)", [(1, 2)]),
     ("view_writer", "CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate", "INSERT INTO entries SELECT 1, rate FROM rates", [(1, 2)]),
+    ("block_writer", "CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate",
+     "DO $$ DECLARE amount int := (SELECT rate FROM rates); BEGIN INSERT INTO entries VALUES (1, amount); END $$", [(1, 2)]),
+    ("domain_writer", "ALTER DOMAIN fee ADD CHECK (VALUE > 0)", "INSERT INTO entries VALUES (1, 0::fee)", []),
 ]
 
 

@@ -1,6 +1,5 @@
 """A migration's DO block that alters a table and then reads it into a %ROWTYPE variable stores wrong balances, without any other session.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: docs/functions.md lists %ROWTYPE as supported, and no such difference from PostgreSQL

@@ -5,9 +5,11 @@
 #include "common/stoppable_job.h"
 #include "coordinator/session/query/repeatable_execution.h"
 #include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/catalog/user_types.h"
 #include "sql/executor/executable_plan.h"
+#include "sql/routine/type_changes.h"
 #include "sql/types/enum_type.h"
 #include "txn/catalog_image.h"
 #include "txn/standby_marker.h"
@@ -23,6 +25,11 @@ std::string_view GetCommandName(sql::CommandKind command) {
   constexpr std::array<std::string_view, 7> kNames = {"SELECT", "INSERT", "UPDATE", "DELETE",
                                                       "MERGE",  "CALL",   "DO"};
   return kNames[static_cast<size_t>(command)];
+}
+
+const std::shared_ptr<const sql::Catalog>& GetPlanningCatalog(SessionState& session,
+                                                              const PreparedStatement& prepared) {
+  return prepared.pinned_catalog != nullptr ? prepared.pinned_catalog : session.block.GetCatalog();
 }
 
 sql::PlannerOptions GetPlannerOptions(SessionState& session) {
@@ -90,7 +97,7 @@ bool HasSameResult(const ParsedStatement& statement, const PlannedStatement& old
 // their inferred types or the result's, so that the transaction's retry parses the query again.
 Task<Status> CheckInferredTypes(SessionState& session, PreparedStatement& prepared) {
   auto inference = std::exchange(prepared.inference, std::nullopt);
-  if (!inference) co_return Status();
+  if (!inference || prepared.pinned_catalog != nullptr) co_return Status();
   for (sql::Type& type : inference->declared_types)
     type = sql::GetCurrentType(session.GetCatalog(), type);
   const PlanningInputs inputs{session.block.GetCatalog(), session.GetAccessContext(),
@@ -127,41 +134,71 @@ sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStat
 }
 
 Task<Status> ReplacePlan(SessionState& session, PreparedStatement& prepared) {
-  const std::shared_ptr<const sql::Catalog>& catalog = session.block.GetCatalog();
+  const std::shared_ptr<const sql::Catalog>& catalog = GetPlanningCatalog(session, prepared);
   const sql::AccessContext& access = session.GetAccessContext();
   for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
   const PlanningInputs inputs{catalog, access, prepared.parameter_types,
                               GetLiteralTimeZone(session, prepared)};
   CO_ASSIGN_OR_RETURN(auto plan, co_await GetPlan(session, prepared.statement, inputs));
-  if (prepared.plan != nullptr && !HasSameResult(*prepared.statement, *prepared.plan, *plan)) {
+  if (prepared.plan != nullptr && !prepared.accepts_other_result &&
+      !HasSameResult(*prepared.statement, *prepared.plan, *plan)) {
     co_return MakeError(sql_state::kFeatureNotSupported, "{}", pgwire::kChangedResultTypeMessage);
   }
   prepared.plan = std::move(plan);
   co_return Status();
 }
 
-// Fails if a privilege that `prepared` needs has been revoked since the transaction's snapshot.
+// Fails if `prepared` would lack a privilege, or get fewer rows, under `latest`.
+Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement& prepared,
+                                 const LatestPrivileges& latest) {
+  const std::shared_ptr<const sql::Catalog> catalog = GetPlanningCatalog(session, prepared);
+  const auto get_plan = [&](const std::shared_ptr<const sql::Catalog>& other_catalog)
+      -> Task<Result<std::shared_ptr<const PlannedStatement>>> {
+    const PlanningInputs inputs{other_catalog, session.GetAccessContext(), prepared.parameter_types,
+                                GetLiteralTimeZone(session, prepared)};
+    co_return co_await GetPlan(session, prepared.statement, inputs);
+  };
+  Result<std::shared_ptr<const PlannedStatement>> latest_plan = prepared.plan;
+  if (latest.catalog != catalog) latest_plan = co_await get_plan(latest.catalog);
+  // After a swap of two tables, a retry reads the one that the role may read.
+  if (latest_plan.GetStatus().HasCode(sql_state::kInsufficientPrivilege) &&
+      (co_await get_plan(latest.newest)).IsOk())
+    co_return MakeConcurrentSchemaChangeError();
+  // At READ COMMITTED, the statement precedes any DDL that its snapshot lacks.
+  if (!latest_plan.IsOk() || session.block.IsReadCommitted()) co_return latest_plan.GetStatus();
+  // Without USAGE on a schema, a name can denote a relation in another one.
+  const auto is_unrestricted = [&](const sql::RelationUse& use,
+                                   const sql::RelationUse& latest_use) {
+    return use.relation_id == latest_use.relation_id &&
+           !sql::IsRowAccessRestricted(use, *catalog, latest_use, *latest.catalog, *latest.newest);
+  };
+  if (std::ranges::equal(prepared.plan->relation_uses, (*latest_plan)->relation_uses,
+                         is_unrestricted))
+    co_return Status();
+  co_return MakeConcurrentSchemaChangeError();
+}
+
+// Fails if DDL since the transaction's snapshot has revoked a privilege that `prepared` needs, or
+// has tightened one of its policies.
 Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatement& prepared) {
   TableAccessSet accesses = sql::GetTableAccesses(*prepared.plan->plan);
   for (const ObjectId id : prepared.plan->view_ids) accesses.Add({id, TableAccess::kRead});
-  // The validation of the commit suffices for a write that reads nothing.
-  if (prepared.plan->result == nullptr && !accesses.HasRead()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto latest, co_await session.LoadNewerCatalog(accesses));
+  const bool reads_rows =
+      prepared.plan->result != nullptr ||
+      std::ranges::any_of(accesses.GetAccesses(), [](const TableAccess& access) {
+        return (access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0;
+      });
+  // The commit validates a write that reads nothing, so it does not ask the manager.
+  if (!reads_rows) accesses = {};
+  CO_ASSIGN_OR_RETURN(
+      const LatestPrivileges latest,
+      co_await LoadLatestPrivileges(session, GetPlanningCatalog(session, prepared), accesses));
   session.block.RecordPrivilegeCheck(accesses);
-  if (latest == nullptr) co_return Status();
-  const CatalogChange change = session.GetCatalog().ComputePrivilegeChange(*latest);
-  if (change.definitions.empty()) co_return Status();
-  sql::Catalog updated = session.GetCatalog();
-  CO_RETURN_IF_ERROR(updated.Apply(change));
-  const auto catalog = std::make_shared<const sql::Catalog>(std::move(updated));
-  const PlanningInputs inputs{catalog, session.GetAccessContext(), prepared.parameter_types,
-                              GetLiteralTimeZone(session, prepared)};
-  const Status status = (co_await GetPlan(session, prepared.statement, inputs)).GetStatus();
-  if (!status.HasCode(sql_state::kInsufficientPrivilege)) co_return status;
-  // After a swap of two tables, a retry reads the one that the role may read.
-  const PlanningInputs latest_inputs{latest, inputs.access, inputs.declared_types,
-                                     inputs.time_zone};
-  if (!(co_await GetPlan(session, prepared.statement, latest_inputs)).IsOk()) co_return status;
+  if (latest.newest == nullptr) co_return Status();
+  const Status status = co_await CheckPlanPrivileges(session, prepared, latest);
+  if (reads_rows || session.block.IsReadCommitted() ||
+      !status.HasCode(sql_state::kInsufficientPrivilege))
+    co_return status;
   co_return MakeConcurrentSchemaChangeError();
 }
 
@@ -225,13 +262,31 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
        .pending_checks = &session.block.GetPendingChecks(),
        .read_command_id = options.read_command_id,
        .retained_snapshot = std::move(retained_snapshot),
-       .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan)});
+       .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan),
+       .catalog = plan.catalog.lock()});
 }
 
-Task<Status> RefreshPlanForNextRun(SessionState& session, PreparedStatement& prepared) {
-  CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, prepared));
+// DDL can rename the label of an enum between two runs.
+sql::Row UpdateParameters(const sql::Catalog& catalog, const PlannedStatement& first_plan,
+                          sql::RowView parameters) {
+  sql::Row updated(parameters.begin(), parameters.end());
+  std::vector<sql::Type> types = first_plan.parameter_types;
+  for (size_t index = 0; index < std::min(updated.size(), types.size()); ++index)
+    sql::program::UpdateEnums(catalog, types[index], updated[index]);
+  return updated;
+}
+
+// `prepared` keeps its plan, since the result of the next run may have other columns.
+Task<Result<std::shared_ptr<const PlannedStatement>>> PlanNextRun(
+    SessionState& session, const PreparedStatement& prepared) {
+  PreparedStatement next{.statement = prepared.statement,
+                         .parameter_types = prepared.parameter_types,
+                         .plan = prepared.plan,
+                         .accepts_other_result = true};
+  CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, next));
   RecordEffectiveRoles(session);
-  co_return co_await RefreshPlan(session, prepared);
+  CO_RETURN_IF_ERROR(co_await RefreshPlan(session, next));
+  co_return next.plan;
 }
 
 }  // namespace
@@ -290,17 +345,20 @@ Error MakeFailedTransactionError() {
 
 Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
     SessionState& session, std::shared_ptr<ParsedStatement> statement,
-    std::vector<sql::Type> declared_types, bool allows_parameters) {
+    std::vector<sql::Type> declared_types, bool allows_parameters,
+    std::shared_ptr<const sql::Catalog> pinned_catalog) {
   CO_RETURN_IF_ERROR(CheckTransactionIsUsable(session, *statement));
   if (const auto* rejected = statement->GetNode().GetIf<ast::Rejected>()) co_return rejected->error;
   auto prepared = std::make_shared<PreparedStatement>(
       PreparedStatement{std::move(statement), std::move(declared_types)});
   if (prepared->statement->FindQuery() == nullptr) co_return prepared;
+  prepared->pinned_catalog = std::move(pinned_catalog);
 
   const auto get_inputs = [&] {
-    return PlanningInputs{session.block.GetCatalog(), session.GetAccessContext(),
-                          prepared->parameter_types, session.variables.GetValues().time_zone,
-                          allows_parameters};
+    const auto& catalog = GetPlanningCatalog(session, *prepared);
+    for (sql::Type& type : prepared->parameter_types) type = sql::GetCurrentType(*catalog, type);
+    return PlanningInputs{catalog, session.GetAccessContext(), prepared->parameter_types,
+                          session.variables.GetValues().time_zone, allows_parameters};
   };
   if (session.block.IsSnapshotExpired()) {
     auto plan = co_await GetPlan(session, prepared->statement, get_inputs());
@@ -330,8 +388,8 @@ Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
 }
 
 Task<Status> RefreshPlan(SessionState& session, PreparedStatement& prepared) {
-  if (prepared.plan != nullptr &&
-      prepared.plan->IsValidFor(session.block.GetCatalog(), session.GetAccessContext())) [[likely]]
+  if (prepared.plan != nullptr && prepared.plan->IsValidFor(GetPlanningCatalog(session, prepared),
+                                                            session.GetAccessContext())) [[likely]]
     co_return Status();
   co_return co_await ReplacePlan(session, prepared);
 }
@@ -376,10 +434,12 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                     ? "SELECT FOR UPDATE"
                                     : GetCommandName(plan.command));
   }
-  // A query within a computation belongs to a system view, whose reader has been checked.
-  if (!session.GetAccessContext().is_administrator && Computation::GetCurrent() == nullptr)
+  if (!session.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(co_await CheckLatestPrivileges(session, prepared));
+  for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
+  for (const ObjectId id : plan.domain_ids) session.block.RecordDefinitionUse(id);
   if (plan.acquires_locks) {
+    if (!options.is_explained_only) session.block.RecordLockingStatement();
     session.block.GetStageClock().RecordLockingStatement();
     RecordEffectiveRoles(session);
     if (WritesRows(*plan.plan)) RecordBindVisibility(session);
@@ -396,14 +456,19 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
   if (!IsRepeatable(session.block, plan))
     co_return StartRun(session, plan, options, has_current_snapshot);
-  // The caller may refer to the first plan's result description until the execution ends.
   co_return StartRepeatableExecution(
-      session,
-      [&session, &prepared, options, first_plan = prepared.plan] {
+      session, prepared.plan,
+      [&session, options, first_plan = &plan](const PlannedStatement& run_plan) {
         if (options.row_source != nullptr) options.row_source->Rewind();
-        return StartRun(session, *prepared.plan, options, /*has_current_snapshot=*/true);
+        ExecutionOptions run_options = options;
+        sql::Row parameters;
+        if (&run_plan != first_plan) {
+          parameters = UpdateParameters(session.GetCatalog(), *first_plan, options.parameters);
+          run_options.parameters = parameters;
+        }
+        return StartRun(session, run_plan, run_options, /*has_current_snapshot=*/true);
       },
-      [&session, &prepared] { return RefreshPlanForNextRun(session, prepared); });
+      [&session, &prepared] { return PlanNextRun(session, prepared); });
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {

@@ -43,7 +43,8 @@ Error MakeFailedTransactionError();
 // is known to be current. Parameters without a declared type are inferred.
 Task<Result<std::shared_ptr<PreparedStatement>>> PrepareStatement(
     SessionState& session, std::shared_ptr<ParsedStatement> statement,
-    std::vector<sql::Type> declared_types, bool allows_parameters);
+    std::vector<sql::Type> declared_types, bool allows_parameters,
+    std::shared_ptr<const sql::Catalog> pinned_catalog = nullptr);
 
 struct ExecutionOptions {
   sql::RowView parameters;

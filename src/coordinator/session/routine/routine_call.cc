@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/session/routine/routine_frame.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/variable_access.h"
 
 namespace snapshard {
@@ -36,12 +37,16 @@ Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefi
   CO_RETURN_IF_ERROR(check(session.GetCatalog()));
   TableAccessSet accesses;
   accesses.Add({routine.id, TableAccess::kRead});
-  CO_ASSIGN_OR_RETURN(const auto latest, co_await session.LoadNewerCatalog(accesses));
+  CO_ASSIGN_OR_RETURN(const LatestPrivileges latest,
+                      co_await LoadLatestPrivileges(session, session.block.GetCatalog(), accesses));
   session.block.RecordPrivilegeCheck(accesses);
-  if (latest == nullptr) co_return Status();
-  sql::Catalog updated = session.GetCatalog();
-  CO_RETURN_IF_ERROR(updated.Apply(updated.ComputePrivilegeChange(*latest)));
-  co_return check(updated);
+  if (latest.newest == nullptr) co_return Status();
+  CO_RETURN_IF_ERROR(check(*latest.catalog));
+  // Its body decides what the caller may do with the owner's privileges.
+  if (routine.is_security_definer && !session.block.IsReadCommitted() &&
+      sql::IsRoutineReplaced(routine, *latest.newest))
+    co_return MakeConcurrentSchemaChangeError();
+  co_return Status();
 }
 
 // After an error, the rollback restores the variables.
@@ -80,6 +85,7 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !routine.IsEventTrigger() &&
       !session.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
+  session.block.RecordDefinitionUse(routine.id);
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);
   const ScopedValue trigger_depth(session.trigger_depth,
@@ -92,7 +98,7 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   if (call[1].IsNull())
     result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
   RoutineFrame frame(session, *compiled, call.context.statement);
-  Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), result_type);
+  Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type));
   co_return co_await (routine.settings.empty()
                           ? std::move(body)
                           : RunWithSettings(session, routine, std::move(body)));

@@ -25,6 +25,14 @@ bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request
          (!plan->acquires_locks || sql::HasOnDemandVariant(*plan->plan));
 }
 
+// Whether a statement that has not run yet could have another outcome if it were bound again.
+bool MayDependOnBinding(const Status& status) {
+  if (status.IsOk()) return true;
+  const std::string_view code = status.GetError().code.GetText();
+  return code.starts_with("42") || code.starts_with("22") || code.starts_with("0A") ||
+         status.HasCode(sql_state::kSerializationFailure);
+}
+
 }  // namespace
 
 RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
@@ -64,6 +72,14 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
   may_suspend_run_ = is_volatile && !is_within_ddl_ && block_.IsInRun();
   block_.SetSnapshotShared(shares_run_);
   if (block_.IsInResumedRun()) SuspendRun();
+  if (caller != nullptr) {
+    caller_catalog_ = caller->GetReadView().catalog;
+  } else if (parent_ != nullptr) {
+    caller_catalog_ = parent_->expression_catalog_;
+  }
+  if (caller_catalog_ == nullptr ||
+      caller_catalog_->Find<sql::RoutineDefinition>(routine.GetDefinition().id) == nullptr)
+    caller_catalog_ = block_.GetCatalog();
   if (is_volatile) return;
   const bool shares_view =
       caller == nullptr && parent_ != nullptr && parent_->read_view_ != nullptr;
@@ -81,11 +97,19 @@ RoutineFrame::~RoutineFrame() {
   block_.SetSnapshotShared(parent_ != nullptr && parent_->shares_run_);
 }
 
-Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataType& result_type) {
+Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType result_type) {
   if (depth_ > kMaxDepth)
     co_return MakeError(sql_state::kStatementTooComplex,
                         "stack depth limit exceeded: more than {} nested function calls",
                         kMaxDepth);
+  if (const ObjectId type_id = routine_.GetDefinition().result_type_id;
+      type_id >= sql::kFirstUserObjectId && result_type.IsRow()) {
+    // A stored call can be older than its statement's catalog.
+    const sql::DataType declared = sql::GetDataType(*caller_catalog_, type_id);
+    constexpr auto kName = &sql::DataType::name;
+    if (std::ranges::equal(declared.fields, result_type.fields, {}, kName, kName))
+      result_type.row_type_id = declared.row_type_id;
+  }
   task_ = sql::program::RunProgram(routine_.GetProgram(), routine_.GetDefinition(), inputs,
                                    result_type, *this);
   Result<sql::Value> result = co_await task_;
@@ -98,10 +122,25 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, const sql::DataT
   co_return result;
 }
 
+const std::shared_ptr<const sql::Catalog>* RoutineFrame::FindPinnedCatalog() const {
+  if (read_view_ == nullptr || read_view_->catalog == nullptr) return nullptr;
+  // The transaction's own snapshot can have moved since the caller has started.
+  const bool has_same_snapshot =
+      read_view_->snapshot != nullptr ||
+      read_view_->catalog->GetVersion() == block_.GetCatalog()->GetVersion();
+  return has_same_snapshot ? &read_view_->catalog : nullptr;
+}
+
+const std::shared_ptr<const sql::Catalog>& RoutineFrame::GetCatalog() {
+  const auto* pinned_catalog = FindPinnedCatalog();
+  return pinned_catalog != nullptr ? *pinned_catalog : block_.GetCatalog();
+}
+
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
+  expression_catalog_ = GetCatalog();
   sql::ExpressionPtr expression =
-      routine_.FindExpression(index, inputs, block_.GetCatalog(), session_.GetAccessContext());
+      routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext());
   // As a query, it awaits those writes.
   if (expression != nullptr && sql::ReadsClock(*expression) && HasDeferredWrites()) return nullptr;
   return expression;
@@ -126,7 +165,9 @@ Task<Status> RoutineFrame::SuspendEnclosingStatements() {
   co_return co_await block_.MakeInteractive();
 }
 
-Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRequest> requests) {
+Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
+    std::span<QueryRequest> requests, absl::FunctionRef<bool()> update_inputs) {
+  expression_catalog_ = nullptr;
   QueryRequest& request = requests[0];
   if (portals_.empty()) CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
   Result<QueryResult> result = QueryResult();
@@ -135,9 +176,9 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRe
                         session_.host.GetStatementCache().Parse(*request.dynamic_text));
     request.is_last &= parsed->statements.size() == 1;
     for (size_t index = 0; index < parsed->statements.size() && result.IsOk(); ++index)
-      result = co_await RunStatement(parsed->statements[index], requests);
+      result = co_await RunStatement(parsed->statements[index], requests, update_inputs);
   } else {
-    result = co_await RunStatement(routine_.GetStatement(request.index, request.inputs), requests);
+    result = co_await RunStatement(nullptr, requests, update_inputs);
   }
   // The functions of a READ COMMITTED statement could not send theirs.
   if (result.IsOk() && block_.UsesStatementSnapshots() && session_.connection.IsOutputFull())
@@ -155,30 +196,15 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(std::span<QueryRe
 }
 
 Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
-    std::shared_ptr<ParsedStatement> statement, std::span<QueryRequest> requests) {
+    std::shared_ptr<ParsedStatement> dynamic_statement, std::span<QueryRequest> requests,
+    absl::FunctionRef<bool()> update_inputs) {
   constexpr size_t kStatementCost = 2000;
   AddWork(kStatementCost);
-  const bool is_started_early = !portals_.empty();
-  if (may_suspend_run_ && !is_started_early &&
-      (!(co_await AddPortal(statement, requests[0])).IsOk() ||
-       !CanDeferWrite(portals_.front(), requests[0]))) {
-    portals_.clear();
-    SuspendRun();
-  }
-  if (portals_.empty()) {
-    // Its snapshot must show the holders for which they wait.
-    if (block_.UsesStatementSnapshots()) CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
-    const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
-    if (needs_own_snapshot && !shares_run_) block_.ExpireStatementSnapshot();
-    if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
-    CO_RETURN_IF_ERROR(co_await AddPortal(std::move(statement), requests[0]));
-  }
+  CO_ASSIGN_OR_RETURN(const bool may_defer,
+                      co_await (portals_.empty() ? StartStatement(std::move(dynamic_statement),
+                                                                  requests, update_inputs)
+                                                 : AwaitEarlierWrites(requests[0])));
   Portal& portal = portals_.front();
-  const bool may_defer = CanDeferWrite(portal, requests[0]) && GetWriteWindow().AdmitWrite();
-  // Only the writes of one window overlap.
-  if (RoutineFrame* frame = may_defer ? parent_ : this)
-    CO_RETURN_IF_ERROR(co_await frame->AwaitDeferredWrites());
-  if (!is_started_early) CO_RETURN_IF_ERROR(co_await StartFirstPortal(requests));
   while (!session_.sending_statement.expired() && co_await WaitForLastRequest(session_, portal))
     StartEarlyQueries(requests);
   // The start may have replaced the plan.
@@ -189,13 +215,71 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
   co_return result;
 }
 
+Task<Result<bool>> RoutineFrame::StartStatement(std::shared_ptr<ParsedStatement> dynamic_statement,
+                                                std::span<QueryRequest> requests,
+                                                absl::FunctionRef<bool()> update_inputs) {
+  const QueryRequest& request = requests[0];
+  const auto get_statement = [&] {
+    return dynamic_statement != nullptr ? dynamic_statement
+                                        : routine_.GetStatement(request.index, request.inputs);
+  };
+  if (dynamic_statement != nullptr)
+    update_inputs();  // An earlier statement of its text may be DDL.
+  auto catalog = GetCatalog();
+  if (may_suspend_run_ && (!(co_await AddPortal(get_statement(), request)).IsOk() ||
+                           !CanDeferWrite(portals_.front(), request))) {
+    portals_.clear();
+    SuspendRun();
+  }
+  if (portals_.empty()) {
+    // Its snapshot must show the holders for which they wait.
+    if (block_.UsesStatementSnapshots()) CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
+    const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
+    if (needs_own_snapshot && !shares_run_) block_.ExpireStatementSnapshot();
+    if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
+  }
+  for (;; portals_.clear()) {
+    const auto has_new_catalog = [&](const Status& status) {
+      if (!block_.HasSnapshot() || GetCatalog() == catalog) return false;
+      catalog = GetCatalog();
+      return MayDependOnBinding(status);
+    };
+    Status status;
+    if (portals_.empty()) status = co_await AddPortal(get_statement(), request);
+    if (has_new_catalog(status) && update_inputs()) continue;
+    CO_RETURN_IF_ERROR(status);
+    CO_ASSIGN_OR_RETURN(const bool may_defer, co_await AwaitEarlierWrites(request));
+    const bool is_query =
+        portals_.front().prepared->statement->GetNode().GetIf<ast::Query>() != nullptr;
+    // A query sends no request yet, but it may wait for DDL. Any other statement runs to its end.
+    status = co_await StartFirstPortal(request);
+    if (is_query && has_new_catalog(status) && (update_inputs() || !status.IsOk())) continue;
+    CO_RETURN_IF_ERROR(status);
+    Portal& portal = portals_.front();
+    if (read_view_ == nullptr && requests.size() > 1 && !HasRowLimit(portal, request) &&
+        StartRequests(session_, portal))
+      StartEarlyQueries(requests);
+    co_return may_defer;
+  }
+}
+
+Task<Result<bool>> RoutineFrame::AwaitEarlierWrites(const QueryRequest& request) {
+  const bool may_defer = CanDeferWrite(portals_.front(), request) && GetWriteWindow().AdmitWrite();
+  // Only the writes of one window overlap.
+  if (RoutineFrame* frame = may_defer ? parent_ : this)
+    CO_RETURN_IF_ERROR(co_await frame->AwaitDeferredWrites());
+  co_return may_defer;
+}
+
 Task<Status> RoutineFrame::AddPortal(std::shared_ptr<ParsedStatement> statement,
                                      const QueryRequest& request) {
   Portal& portal = portals_.emplace_back(Portal{.parameters = request.inputs.values});
   const bool is_query = statement->GetNode().GetIf<ast::Query>() != nullptr;
-  CO_ASSIGN_OR_RETURN(portal.prepared,
-                      co_await PrepareStatement(session_, std::move(statement),
-                                                request.inputs.types, /*allows_parameters=*/true));
+  const auto* pinned_catalog = FindPinnedCatalog();
+  CO_ASSIGN_OR_RETURN(portal.prepared, co_await PrepareStatement(
+                                           session_, std::move(statement), request.inputs.types,
+                                           /*allows_parameters=*/true,
+                                           pinned_catalog != nullptr ? *pinned_catalog : nullptr));
   const PreparedStatement& prepared = *portal.prepared;
   if (prepared.parameter_types.size() > portal.parameters.size())
     co_return MakeError(sql_state::kUndefinedParameter, "there is no parameter ${}",
@@ -257,18 +341,14 @@ Status RoutineFrame::CheckPlan(const PlannedStatement& plan) const {
   return {};
 }
 
-Task<Status> RoutineFrame::StartFirstPortal(std::span<QueryRequest> requests) {
+Task<Status> RoutineFrame::StartFirstPortal(const QueryRequest& request) {
   Portal& portal = portals_.front();
-  if (read_view_ != nullptr) co_return co_await StartStableQuery(portal);
-  const bool has_row_limit = HasRowLimit(portal, requests[0]);
-  CO_RETURN_IF_ERROR(
-      co_await StartPortal(session_, portal,
-                           {.is_last = !has_row_limit && IsLastOfTransaction(requests[0]),
-                            .has_other_statements = true,
-                            .has_row_limit = has_row_limit}));
-  if (requests.size() > 1 && !has_row_limit && StartRequests(session_, portal))
-    StartEarlyQueries(requests);
-  co_return Status();
+  if (read_view_ != nullptr) return StartStableQuery(portal);
+  const bool has_row_limit = HasRowLimit(portal, request);
+  return StartPortal(session_, portal,
+                     {.is_last = !has_row_limit && IsLastOfTransaction(request),
+                      .has_other_statements = true,
+                      .has_row_limit = has_row_limit});
 }
 
 Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
@@ -279,7 +359,7 @@ Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
   if (view.command_id == 0) view.command_id = transaction.StartCommand();
   if (block_.IsReadCommitted() && !shares_run_ && view.snapshot == nullptr) {
     CO_RETURN_IF_ERROR(co_await block_.EnsureStatementSnapshot());
-    view = {view.command_id, transaction.RetainSnapshot(), transaction.GetCatalog()->version};
+    view = {view.command_id, transaction.RetainSnapshot(), block_.GetCatalog()};
   }
   if (view.snapshot != nullptr) {
     CO_RETURN_IF_ERROR(co_await RefreshPlan(session_, *portal.prepared));
@@ -287,11 +367,6 @@ Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
     ConfigureLockWaits(session_);
     if (!transaction.CanAccessTables(accesses))
       CO_RETURN_IF_ERROR(co_await transaction.WaitForTables(accesses));
-    // The snapshot would not see the rows of a newer table or index.
-    for (const TableAccess& access : accesses.GetAccesses()) {
-      if (transaction.GetCatalog()->GetDefinitionVersion(access.table_id) > view.catalog_version)
-        co_return MakeConcurrentSchemaChangeError();
-    }
   }
   co_return co_await StartQuery(session_, portal, *portal.prepared,
                                 {.parameters = portal.parameters, .read_view = &view});
@@ -405,7 +480,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
   if (std::exchange(outermost_->raised_code_, std::nullopt) != code && !sql::IsStatementError(code))
     co_return status;
   CO_RETURN_IF_ERROR(session_.interrupter.GetReason());
-  if (sql::MayStemFromUnfinishedBuild(GetCatalog(), status.GetError(),
+  if (sql::MayStemFromUnfinishedBuild(session_.GetCatalog(), status.GetError(),
                                       std::exchange(outermost_->failed_accesses_, {})))
     co_return MakeConcurrentSchemaChangeError();
   // The validation of the enclosing run covers the error.

@@ -19,18 +19,20 @@ class RoutineFrame final : private sql::program::ProgramHost {
   RoutineFrame(const RoutineFrame&) = delete;
   ~RoutineFrame();
 
-  Task<Result<sql::Value>> Run(sql::RowView inputs, const sql::DataType& result_type);
+  Task<Result<sql::Value>> Run(sql::RowView inputs, sql::DataType result_type);
 
  private:
   using QueryRequest = sql::program::QueryRequest;
   using QueryResult = sql::program::QueryResult;
 
-  const sql::Catalog& GetCatalog() override { return session_.GetCatalog(); }
+  const std::shared_ptr<const sql::Catalog>& GetCatalog() override;
+  const std::shared_ptr<const sql::Catalog>& GetCallerCatalog() override { return caller_catalog_; }
   const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
   sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
                                     const sql::program::QueryInputs& inputs) override;
-  Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) override;
+  Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
+                                     absl::FunctionRef<bool()> update_inputs) override;
   bool NeedsLookahead() const override {
     return !block_.HasSavepoints() && (portals_.empty() || !session_.sending_statement.expired());
   }
@@ -48,13 +50,24 @@ class RoutineFrame final : private sql::program::ProgramHost {
   Task<Status> SuspendEnclosingStatements();
   // Sends the notices if they fill the output, unless a repetition may still discard them.
   Task<Status> DrainNotices();
-  Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> statement,
-                                         std::span<QueryRequest> requests);
+  // Returns null unless the routine reads under a snapshot of which that is the catalog.
+  const std::shared_ptr<const sql::Catalog>* FindPinnedCatalog() const;
+  // `dynamic_statement` is null for a static query.
+  Task<Result<QueryResult>> RunStatement(std::shared_ptr<ParsedStatement> dynamic_statement,
+                                         std::span<QueryRequest> requests,
+                                         absl::FunctionRef<bool()> update_inputs);
+  // Adds and starts the first portal, with inputs of the catalog under which it runs. Returns
+  // whether its write may be deferred.
+  Task<Result<bool>> StartStatement(std::shared_ptr<ParsedStatement> dynamic_statement,
+                                    std::span<QueryRequest> requests,
+                                    absl::FunctionRef<bool()> update_inputs);
+  // Precedes the start of the first portal, or else the wait for its result. Returns the same.
+  Task<Result<bool>> AwaitEarlierWrites(const QueryRequest& request);
   // Appends an unstarted portal to `portals_`, even if it fails.
   Task<Status> AddPortal(std::shared_ptr<ParsedStatement> statement, const QueryRequest& request);
   Status CheckUtilityStatement(const ParsedStatement& statement) const;
   Status CheckPlan(const PlannedStatement& plan) const;
-  Task<Status> StartFirstPortal(std::span<QueryRequest> requests);
+  Task<Status> StartFirstPortal(const QueryRequest& request);
   Task<Status> StartStableQuery(Portal& portal);
   // Skips the requests that have a portal.
   void StartEarlyQueries(std::span<QueryRequest> requests);
@@ -93,6 +106,10 @@ class RoutineFrame final : private sql::program::ProgramHost {
   // What the queries of a stable or immutable routine see. Null for a volatile one.
   sql::CallingStatement::ReadView* read_view_ = nullptr;
   sql::CallingStatement::ReadView own_read_view_;
+
+  std::shared_ptr<const sql::Catalog> caller_catalog_;
+  // Of the expression that the program evaluates. Null while it runs a query.
+  std::shared_ptr<const sql::Catalog> expression_catalog_;
 
   // Each is a WriteWindow or null. An AFTER trigger uses that of its statement.
   std::unique_ptr<sql::DeferredWrites> own_writes_;

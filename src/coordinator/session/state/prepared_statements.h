@@ -30,6 +30,9 @@ struct PreparedStatement {
   };
   // The origin of `parameter_types`, until the first execution of a query that has no name.
   std::optional<TypeInference> inference;
+  // For a query of a stable routine: that of its snapshot. Null for the transaction's.
+  std::shared_ptr<const sql::Catalog> pinned_catalog;
+  bool accepts_other_result = false;  // A new plan may return other columns.
 };
 
 // The prepared statements of a session. The unnamed one has the empty name.

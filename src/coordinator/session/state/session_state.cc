@@ -70,28 +70,6 @@ Result<std::shared_ptr<const sql::Catalog>> SessionState::FindLatestPrivileges()
   return cache.ApplyPrivileges(block.GetCatalog(), *newest);
 }
 
-Task<CatalogCache::CatalogResult> SessionState::LoadNewerCatalog(const TableAccessSet& accesses) {
-  if (block.NeedsLatestPrivileges(accesses)) {
-    if (is_starting_early) {
-      co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                          "statement needs the latest privileges, and cannot start early");
-    }
-    // The reply brings the latest catalog.
-    CO_RETURN_IF_ERROR(
-        co_await interrupter.RunInterruptibly(block.GetTransaction().TakeLatestSnapshot()));
-  }
-  const auto& image = host.GetTransactionService().GetCachedCatalog();
-  if (image->version == GetCatalog().GetVersion()) co_return nullptr;
-  CatalogCache& cache = block.GetCatalogCache();
-  CO_ASSIGN_OR_RETURN(auto catalog, cache.FindCatalog(*image));
-  if (catalog != nullptr) co_return catalog;
-  if (is_starting_early) {
-    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                        "statement needs the latest catalog, and cannot start early");
-  }
-  co_return co_await interrupter.RunInterruptibly(cache.LoadCatalog(image));
-}
-
 Task<Status> SessionState::RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) {
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.
   if (GetCatalog().FindRole(owner) == nullptr) owner = GetAdministratorName();

@@ -61,9 +61,6 @@ class SessionState final : public sql::FunctionHost,
   Task<Status> RunAsOwner(std::string owner, bool is_restricted, Task<Status> task) override;
   // Returns a source whose system catalogs ignore the transaction's later DDL.
   std::shared_ptr<sql::VirtualTableSource> PinSystemCatalogs();
-  // Returns a newer catalog or null, for a check of the privileges that `accesses` need. It first
-  // asks the manager if block.NeedsLatestPrivileges(accesses).
-  Task<CatalogCache::CatalogResult> LoadNewerCatalog(const TableAccessSet& accesses);
 
   uint32_t GetLockClientId() const { return identity.process_id; }
   sql::SessionSettings GetSettings() const {

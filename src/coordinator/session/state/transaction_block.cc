@@ -170,6 +170,7 @@ bool TransactionBlock::BeginProvisionally() {
 void TransactionBlock::DiscardProvisionalTransaction() {
   portals_.VisitUnstartedPortals([](Portal& portal) { portal.bind_visibility.reset(); });
   snapshot_use_ = SnapshotUse::kNone;
+  used_definitions_.clear();
   catalog_.reset();
   transaction_.reset();
 }
@@ -273,6 +274,26 @@ void TransactionBlock::RecordPrivilegeCheck(const TableAccessSet& accesses) {
     checked_table_ids_.insert(access.table_id);
 }
 
+void TransactionBlock::RecordDefinitionUse(ObjectId id) {
+  if (IsReadCommitted()) {
+    transaction_->RecordCatalogRead();
+  } else if (catalog_->IsCommitted(id)) {
+    used_definitions_.try_emplace(id, catalog_->GetVersion());
+  }
+}
+
+Status TransactionBlock::AddDefinitionsToCommit() {
+  if (!has_locking_statement_) return {};
+  for (const auto& [id, version] : used_definitions_) {
+    // A call that has waited for a lock can be older than the snapshot.
+    if (transaction_->GetCatalog()->HasChangedSince(id, version))
+      return MakeConcurrentSchemaChangeError();
+    // As for a role, the manager checks only its definition.
+    transaction_->RecordTableAccess({id, TableAccess::kRole});
+  }
+  return {};
+}
+
 Task<Status> TransactionBlock::RefreshUnusedSnapshot() {
   co_return IsSnapshotUnused() ? co_await ConfirmSnapshot() : Status();
 }
@@ -350,6 +371,7 @@ Task<Status> TransactionBlock::Commit() {
   }
   portals_.CloseUnlessWithHold();
   if (HasSnapshot()) {
+    CO_RETURN_IF_ERROR(AddDefinitionsToCommit());
     if (catalog_->HasUncommittedChange()) {
       transaction_->SetCatalogChange(catalog_->GetUncommittedChange());
     }
@@ -396,11 +418,12 @@ void TransactionBlock::ResetState(bool is_committed) {
   pending_checks_.reset();
   channel_commands_ = {};
   checked_table_ids_.clear();
+  used_definitions_.clear();
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
   is_whole_ = has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
-  is_commit_requested_ = is_snapshot_expired_ = false;
+  is_commit_requested_ = is_snapshot_expired_ = has_locking_statement_ = false;
 }
 
 void TransactionBlock::End(bool is_committed) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -147,6 +148,11 @@ class TransactionBlock {
   // REVOKE that was acknowledged before the client sent the current statement.
   bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
   void RecordPrivilegeCheck(const TableAccessSet& accesses);
+  // A statement uses the routine, view or domain `id`. If the transaction also locks or writes, its
+  // commit fails unless that definition is still current. At READ COMMITTED, a run that misses an
+  // earlier holder of its locks is instead repeated after DDL.
+  void RecordDefinitionUse(ObjectId id);
+  void RecordLockingStatement() { has_locking_statement_ = true; }
   // Precedes expressions that are evaluated without RecordQuery(), so that
   // RefreshSnapshotWithinQuery() does not attribute their advisory locks to an earlier query.
   void FixUsedSnapshot() {
@@ -289,6 +295,7 @@ class TransactionBlock {
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
   void MarkWhole();
+  Status AddDefinitionsToCommit();
   void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
@@ -325,6 +332,8 @@ class TransactionBlock {
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
   int64_t start_timestamp_ = 0;
   std::set<ObjectId> checked_table_ids_;  // Of RecordPrivilegeCheck().
+  // Of RecordDefinitionUse(), each with the version of the catalog at its first use.
+  std::map<ObjectId, SnapshotVersion> used_definitions_;
   State state_ = State::kIdle;
   Modes modes_;
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
@@ -336,6 +345,7 @@ class TransactionBlock {
   uint32_t repeatable_run_count_ = 0;  // The innermost runs that have no irreversible effect.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
+  bool has_locking_statement_ = false;
   bool starts_with_non_waiting_lock_ = false;
   bool is_commit_requested_ = false;
   bool is_committing_ = false;
