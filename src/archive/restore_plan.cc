@@ -1,7 +1,6 @@
 #include "archive/restore_plan.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "archive/archive_end.h"
 #include "archive/log_reader.h"
@@ -17,6 +16,8 @@ using manager::ManagerState;
 constexpr TransactionId kIdRangeSize = TransactionId{1} << 48;
 // The clusters of an archive share the ranges, and may have different versions.
 constexpr ClusterVersion kIdRangeVersion = 4;
+// A longer time between two steps is a stop of the cluster, or a jump of the clock.
+constexpr Timestamp kMaxStepIntervalUs = 5'000'000;
 
 bool HasFinished(const ManagerState& state, const std::optional<TransactionId>& id) {
   return id && *id < state.GetXmax() && !state.IsInFlight(*id);
@@ -38,14 +39,43 @@ Result<Manifest> LoadBackup(const GroupArchive& archive, const RestoreTarget& ta
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      "the archive has no complete base backup{}",
                      target.backup_number ? " with that number" : "");
-  for (const Manifest& backup : backups | std::views::reverse) {
-    if (backup.time > target.time.value_or(backup.time)) continue;
+  for (size_t index = backups.size(); index-- > 0;) {
+    const Manifest& backup = backups[index];
+    // A clock that was set back can have given it a time before the target.
+    const bool has_clock_regressed = index > 0 && backup.time < backups[index - 1].time;
+    if (target.time && (backup.time > target.time || has_clock_regressed)) continue;
     ASSIGN_OR_RETURN(state,
                      ReadObject<ManagerState>(archive.GetStore(), archive.GetChunkKey(backup, 0)));
     if (!HasFinished(state, target.before_transaction_id)) return backup;
   }
   return MakeError(sql_state::kInvalidParameterValue, "the archive starts at {}, after {}",
                    FormatTimestamp(backups.front().time), FormatTarget(target));
+}
+
+// The step at `jump_index` is the first after `target_time`, and the clock has jumped to it.
+// Returns the index of the step at which the clock passed that time, or `jump_index` if it never
+// returned.
+Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, LogIndex jump_index,
+                                   Timestamp target_time) {
+  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, jump_index));
+  std::optional<Timestamp> last_earlier_time;
+  while (reader.GetIndex() < reader.GetEndIndex()) {
+    const Result<std::string_view> payload = reader.ReadEntry();
+    if (IsDamage(payload.GetStatus())) break;  // It must not prevent a restore of an earlier step.
+    RETURN_IF_ERROR(payload.GetStatus());
+    const std::optional<Timestamp> time = FindStepTime(manager::DecodeStep(*payload));
+    if (!time) continue;
+    if (*time <= target_time) {
+      last_earlier_time = time;
+    } else if (last_earlier_time && *time - *last_earlier_time <= kMaxStepIntervalUs) {
+      return reader.GetIndex();
+    }
+  }
+  if (!last_earlier_time) return jump_index;
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "the manager primary's clock has jumped across {} in both directions; the last "
+                   "step before that time has {}",
+                   FormatTimestamp(target_time), FormatTimestamp(*last_earlier_time));
 }
 
 class Planner {
@@ -115,12 +145,18 @@ class Planner {
   Result<bool> ReplaySteps(LogReader& reader, LogIndex last_index) {
     const RestoreTarget& target = plan_.target;
     bool is_time_known = true;
+    LogIndex target_index = 0;  // Of the first step after target.time, once that is known.
     while (reader.GetIndex() < std::min(last_index, reader.GetEndIndex())) {
       ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
       if (payload.empty()) continue;
       const std::vector<manager::Command> commands = manager::DecodeStep(payload);
       const std::optional<Timestamp> time = FindStepTime(commands);
-      if (target.time && time > target.time) {
+      const bool is_later = target.time && time > target.time;
+      if (is_later && target_index == 0 && *time - plan_.time > kMaxStepIntervalUs) {
+        ASSIGN_OR_RETURN(target_index,
+                         FindStepAfterTime(archive_, reader.GetIndex(), *target.time));
+      }
+      if (is_later && reader.GetIndex() >= target_index) {
         if (is_time_known) return true;
         return MakeError(
             sql_state::kInvalidParameterValue,
@@ -133,7 +169,7 @@ class Planner {
       ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
       if (!is_archived) return false;
       is_time_known = time.has_value();
-      plan_.time = std::max(plan_.time, time.value_or(0));
+      plan_.time = time.value_or(plan_.time);
     }
     if (reader.GetIndex() == reader.GetEndIndex()) RETURN_IF_ERROR(DescribeGap(reader.GetGap()));
     return false;

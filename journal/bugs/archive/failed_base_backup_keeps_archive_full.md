@@ -6,6 +6,6 @@ Result: with 12 MiB free, an attempt fills the volume with chunks that no manife
 
 Cause: BaseBackupWriter::RunRound() (src/archive/base_backup_writer.cc) draws a new attempt_id for each attempt, and removes only the local checkpoint after a failure. RemoveObjectsBefore() deletes chunks only below the number of a complete backup.
 
-Fix: none yet.
+Fix: see [failed_attempts_leave_chunks](failed_attempts_leave_chunks.md).
 
 Test: `tests/regressions/archive/failed_base_backup_keeps_archive_full.py`.

@@ -6,6 +6,6 @@ Result: none for as long as the clock was ahead, here a year, so no log expires 
 
 Cause: BaseBackupWriter::PlanBackup() (src/archive/base_backup_writer.cc) tests `now - manifest->time >= backup_interval`, which is false for a manifest from the future. The gauge has the same difference.
 
-Fix: none yet.
+Fix: a last base backup whose time is over one `archive_backup_interval_s` in the future counts as old.
 
 Test: `tests/regressions/archive/future_base_backup_stops_schedule.py`.

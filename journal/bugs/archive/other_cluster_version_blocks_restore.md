@@ -6,6 +6,6 @@ Result: "cluster version N is not supported". Testing the restore of a staging c
 
 Cause: the objects `id-ranges/N` belong to all clusters of a location, but have their writer's cluster version. CheckExclusiveCreation() and ReserveIdRange() (src/archive/restore_plan.cc) read them through ReadObjectBody(), which calls ActivateClusterVersion().
 
-Fix: none yet.
+Fix: the objects of `id-ranges` always have version 4, which every release reads.
 
 Test: `tests/regressions/archive/other_cluster_version_blocks_restore.py`.

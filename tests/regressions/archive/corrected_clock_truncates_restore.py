@@ -1,6 +1,5 @@
 """After the manager primary's clock has been ahead for a moment, `archive restore --time` silently omits all later commits.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: R7: `--time T` has "every commit that was acknowledged before T ... by the manager primary's clock". G1: no clock error gives a wrong answer.

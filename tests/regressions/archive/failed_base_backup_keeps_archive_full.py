@@ -1,6 +1,5 @@
 """A base backup that does not fit leaves its chunks, so the archive stays full, the log is no longer uploaded, and each retry takes the space that is freed.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: R6, R9: the log reaches the archive twice a second; for a full archive, "fix the cause ... The backlog is then uploaded".

@@ -1,6 +1,5 @@
 """After a base backup under a clock that was ahead, no further one is written until that time, and no alert fires.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R6: a base backup follows every `archive_backup_interval_s`. SnapshardOldBaseBackup reports one that is over two days old.

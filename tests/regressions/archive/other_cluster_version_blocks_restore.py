@@ -1,6 +1,5 @@
 """After a restore of a cluster of the next release, a cluster that shares its archive location cannot be restored with its own release.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: R8, O36; continuous-backup.md: "A restore ... needs only the archive", and several clusters can share a location.
