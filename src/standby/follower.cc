@@ -108,7 +108,10 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   }
   const uint64_t previous_object_counter = standby.progress.object_counter;
   CO_ASSIGN_OR_RETURN(Batch batch, co_await reader_->ReadBatch(standby.progress));
-  if (!batch.has_steps && loop.GetTime() < next_empty_batch_time_) co_return Status();
+  // A new reader replays without steps. Its commits would fail each slow batch of another follower.
+  const bool is_replaying = !standby.progress.is_caught_up && standby.progress.batch_count > 1;
+  if (!batch.has_steps && (is_replaying || loop.GetTime() < next_empty_batch_time_))
+    co_return Status();
 
   CO_ASSIGN_OR_RETURN(const auto first_id, co_await reader_->ReserveHigherIds(transaction.GetId()));
   if (first_id) CO_RETURN_IF_ERROR(co_await service_.SkipIds(*first_id));

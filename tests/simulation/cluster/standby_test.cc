@@ -374,6 +374,34 @@ TEST(StandbyTest, FollowsWhileItCannotWriteToTheArchive) {
   EXPECT_EQ(standby.rows, expected_rows);
 }
 
+TEST(StandbyTest, CommitsNoEmptyBatchDuringAReplay) {
+  ArchivedRun source({});
+  {
+    SimulatedCluster cluster(source.options);
+    WaitForBaseBackup(cluster, source);
+    cluster.StartWorkload();
+    cluster.simulation.RunFor(3s);
+    FinishSource(cluster, source);
+  }
+  StandbyRun standby(source, SIZE_MAX, 4096);
+  standby.run.store.is_full = true;  // So each new reader starts at the base backup.
+  SimulatedCluster& cluster = *standby.cluster;
+  cluster.simulation.RunFor(20s);
+  cluster.GetNode(GetCoordinatorId(1)).Kill();
+  cluster.GetNode(GetCoordinatorId(0)).Kill();
+  CHECK_OK(cluster.GetNode(GetCoordinatorId(0)).Start());
+  const auto check_progress = [](TransactionService& service, uint64_t id) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto state, co_await standby::StandbyTransaction::Begin(service, id));
+    EXPECT_TRUE(state->progress.is_caught_up);
+    co_return Status();
+  };
+  for (int count = 0; count < 100; ++count) {
+    cluster.simulation.RunFor(100ms);
+    CHECK_OK(cluster.Run(0, check_progress(cluster.GetCoordinator(0).GetClient().service,
+                                           standby.run.last_cluster_id)));
+  }
+}
+
 // Reads batches, and fails if one assigns a sequence that the previous Progress cannot reset.
 Task<Status> CheckAssignmentIsReversible(EventLoop& loop, ArchivedRun& run,
                                          int64_t previous_value) {
