@@ -15,6 +15,8 @@ constexpr int kTakeoverPollCount = 3;
 constexpr int kGapPollCount = 12;
 constexpr Duration kFinishPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kFinishRetryDelay = std::chrono::milliseconds(200);
+constexpr size_t kHistorySearchObjectCount = 8;
+constexpr LogIndex kHistorySearchEntryCount = 100'000;
 
 Gauge lag_gauge("archive_lag_seconds",
                 "On a primary, the time since the archive last had its whole committed log.");
@@ -22,6 +24,28 @@ Gauge lag_gauge("archive_lag_seconds",
 // An object's HistoryId is that of the applied state, which must therefore include its entries.
 LogIndex GetUploadableIndex(const LogBounds& bounds) {
   return std::min(bounds.committed_index, bounds.applied_index);
+}
+
+// Whether the managers' head has `id`, or one of their last `object_count` objects does.
+Result<bool> IsHistoryIdArchived(const GroupArchive& archive, HistoryId id, size_t object_count) {
+  ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
+  if (!head || id == 0) return false;
+  if (head->history_id == id || object_count == 0) return head->history_id == id;
+  ASSIGN_OR_RETURN(auto ranges,
+                   archive.ListLogRanges(head->last_index -
+                                         std::min(head->last_index, kHistorySearchEntryCount)));
+  for (; object_count > 0 && !ranges.empty(); --object_count, ranges.pop_back()) {
+    ASSIGN_OR_RETURN(const auto object,
+                     ReadObject<LogObject>(archive.GetStore(), archive.GetLogKey(ranges.back())));
+    if (object.history_id == id) return true;
+    for (const LogEntry& entry : object.entries) {
+      for (const manager::Command& command : manager::DecodeStep(entry.payload)) {
+        const auto* record = std::get_if<manager::RecordHistoryId>(&command);
+        if (record != nullptr && record->history_id == id) return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -71,7 +95,8 @@ Task<> LogUploader::FinishUploads() {
     if (log_.GetState() == MemberState::kPrimary) target_index = log_.GetBounds().committed_index;
     // Without a head, the archive has no base backup that the entries could continue.
     if (status_.IsOk() && (!stored_head_ || stored_head_->last_index >= target_index)) break;
-    co_await Sleep(loop_, status_.IsOk() ? kFinishPollInterval : kFinishRetryDelay);
+    co_await Sleep(loop_,
+                   status_.IsOk() && is_uploading_ ? kFinishPollInterval : kFinishRetryDelay);
   }
   has_finished_ = true;
 }
@@ -167,17 +192,17 @@ Task<Result<bool>> LogUploader::CheckHistory() {
         sql_state::kDataCorrupted,
         "the archive has another history of the managers; set a new archive_location");
   }
-  // A stop can start a term that no manager registers any more. A process that has had the archived
-  // history does not run on old copies, so the ID of an earlier term suffices for it.
-  const auto& get_history_id = is_finishing_ && archived_history_id_ != 0
-                                   ? options_.get_last_history_id
-                                   : options_.get_history_id;
-  if (get_history_id() != archived_history_id_) {
-    const auto read_head = [this] {
-      return FindObject<LogHead>(archive_.GetStore(), archive_.GetManagerArchive().GetHeadKey());
+  // A stop can start a term that no manager registers any more, and can give the managers an ID
+  // that this group never logs.
+  const auto& get_history_id =
+      is_finishing_ ? options_.get_last_history_id : options_.get_history_id;
+  if (const HistoryId id = get_history_id(); id != archived_history_id_) {
+    const auto find_id = [&, object_count = is_finishing_ ? kHistorySearchObjectCount : 0] {
+      return IsHistoryIdArchived(archive_.GetManagerArchive(), id, object_count);
     };
-    CO_ASSIGN_OR_RETURN(const auto head, co_await AwaitBlockingCall(loop_, *worker_, read_head));
-    if (head && head->history_id == get_history_id()) archived_history_id_ = head->history_id;
+    CO_ASSIGN_OR_RETURN(const bool is_archived,
+                        co_await AwaitBlockingCall(loop_, *worker_, find_id));
+    if (is_archived) archived_history_id_ = id;
   }
   co_return archived_history_id_ != 0 && get_history_id() == archived_history_id_;
 }

@@ -61,7 +61,7 @@ class LogUploader {
   std::optional<LogHead> head_;
   std::optional<LogHead> stored_head_;  // As last read or written.
   uint64_t verified_checksum_ = 0;      // Of the last entry that this process has uploaded.
-  HistoryId archived_history_id_ = 0;   // On a data node, the last own one in the managers' head.
+  HistoryId archived_history_id_ = 0;   // On a data node, the last own one in the managers' log.
   bool is_uploading_ = false;
   bool has_head_regressed_ = false;
   bool is_in_round_ = false;

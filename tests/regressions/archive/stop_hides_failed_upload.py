@@ -33,8 +33,13 @@ def reproduce(is_control):
         if nodes := [node["name"] for node in cluster.get_nodes() if node["pid"]]:
             violations.append(f"{nodes} still run")
 
+        # The groups have not yet compared the managers' history with the archive when they stop.
+        cluster.apply_settings(drain_timeout_ms=30_000)
+        for command in ["down", "up"] * 3:
+            cluster.run_command(command)
+
         # No upload follows the first one until the stop.
-        cluster.apply_settings(archive_interval_ms=60_000, drain_timeout_ms=30_000)
+        cluster.apply_settings(archive_interval_ms=60_000)
         nodes = cluster.get_nodes()
         with support.connect(cluster.urls[0]) as connection:
             connection.execute("INSERT INTO payments VALUES (2)")
