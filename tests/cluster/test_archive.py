@@ -257,12 +257,14 @@ def test_restores_before_during_and_after_resizes(start_cluster, archive, tmp_pa
         removal.result()
         source.run("add-group", "--count", 2)  # Group 1 returns with empty disks.
         record_point(3)
+    wait_until(lambda: ", 3 groups" in archive.run("list", check=False).stdout)
     output = archive.run("check").stdout
     backup_time = datetime.datetime.fromisoformat(re.search(r": (\S+), .* 3 groups", output)[1])
     time = (backup_time - datetime.timedelta(milliseconds=1)).isoformat()
     with reserve_cluster(tmp_path / "refused") as cluster:
         assert "a resize to 3 groups has switched" in archive.get_error(
-            "restore", "--dir", cluster.directory, "--port", cluster.first_port, "--time", time)
+            "restore", "--dir", cluster.directory, "--port", cluster.first_port, "--time", time,
+            "--standby")
     source.run("down")
     for time, group_count, transfer_ids in points:
         with archive.restore(tmp_path / f"restored-{group_count}", "--time", time) as cluster:
