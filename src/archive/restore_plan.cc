@@ -86,6 +86,7 @@ class Planner {
   Result<RestorePlan> BuildPlan() {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader, reader.GetEndIndex()));
+    if (is_cut_before_switch_) return MakeSwitchError();
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
     if (plan_.target.is_standby && is_source_standby_) {
       return MakeError(sql_state::kFeatureNotSupported,
@@ -99,6 +100,7 @@ class Planner {
   }
 
   Status CheckSteps(LogIndex last_index) {
+    follows_switch_ = false;
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
     const Status status = ReplaySteps(reader, last_index).GetStatus();
@@ -120,7 +122,8 @@ class Planner {
     plan_.group_incarnations = backup.group_incarnations;
     map_version_ = backup.map_version;
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
-    for (GroupId group = 0; group < backup.group_count; ++group) RETURN_IF_ERROR(OpenGroup(group));
+    for (GroupId group = 0; group < backup.group_count; ++group)
+      RETURN_IF_ERROR(OpenGroup(group).GetStatus());
     ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
     if (!is_archived) {
       return MakeError(sql_state::kObjectNotInPrerequisiteState,
@@ -129,16 +132,16 @@ class Planner {
     return reader;
   }
 
-  Status OpenGroup(GroupId group) {
+  Result<Manifest> OpenGroup(GroupId group) {
     const GroupArchive archive = archive_.GetDataArchive(group, plan_.group_incarnations[group]);
     ASSIGN_OR_RETURN(
         const auto manifest,
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
-    groups_.push_back(
-        {std::move(reader), manifest.time > plan_.time ? manifest.required_index : 0});
+    const bool may_be_late = is_cut_before_switch_ || manifest.time > plan_.time;
+    groups_.push_back({std::move(reader), may_be_late ? manifest.required_index : 0});
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
-    return {};
+    return manifest;
   }
 
   // Returns whether it has reached the target, rather than the end of the archive.
@@ -166,8 +169,15 @@ class Planner {
       state_.ApplyStep(commands);
       if (HasFinished(state_, target.before_transaction_id)) return true;
       if (state_.GetStateLossReporter()) return false;
+      if (HasSwitchedBuckets()) {
+        is_cut_before_switch_ = true;
+        // The targets may still need the sources' commits.
+        if (follows_switch_ && state_.GetLayout()->IsInPhase(ResizePhase::kSwitched)) continue;
+        RETURN_IF_ERROR(FollowSwitch(time.value_or(plan_.time)));
+      }
       ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
       if (!is_archived) return false;
+      is_cut_before_switch_ = false;
       is_time_known = time.has_value();
       plan_.time = time.value_or(plan_.time);
     }
@@ -177,12 +187,6 @@ class Planner {
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
   Result<bool> AdvanceCuts(const LogReader& manager_reader) {
-    if (HasSwitchedBuckets()) {
-      return MakeError(sql_state::kObjectNotInPrerequisiteState,
-                       "a resize to {} groups has switched the buckets, so no point after {} can "
-                       "be restored until the next base backup",
-                       state_.GetLayout()->map.group_count, FormatTimestamp(plan_.time - 1));
-    }
     for (size_t group = 0; group < groups_.size(); ++group) {
       ASSIGN_OR_RETURN(const bool is_archived, HasRequiredEntries(group));
       if (is_archived) continue;
@@ -206,6 +210,38 @@ class Planner {
     return true;
   }
 
+  // Continues with the groups of the new map. An added one needs a part of the same base backup,
+  // which it writes when it starts.
+  Status FollowSwitch(Timestamp step_time) {
+    if (!follows_switch_) return MakeSwitchError();
+    const BucketMap& map = state_.GetLayout()->map;
+    ASSIGN_OR_RETURN(auto incarnations, archive_.ListGroupIncarnations(map.group_count));
+    ASSIGN_OR_RETURN(const auto backups, archive_.ListManifests());
+    const auto next_backup = std::ranges::find(backups, map.version, &Manifest::map_version);
+    if (next_backup != backups.end()) incarnations = next_backup->group_incarnations;
+    while (groups_.size() > map.group_count) groups_.pop_back();
+    plan_.group_cuts.resize(groups_.size());
+    plan_.group_incarnations.resize(groups_.size());
+    for (GroupId group = groups_.size(); group < map.group_count; ++group) {
+      plan_.group_incarnations.push_back(incarnations[group]);
+      const Result<Manifest> part = OpenGroup(group);
+      // A later part may be that of a later group with the same number.
+      if (part.IsOk() ? part->time > step_time : IsDamageOrLoss(part.GetStatus()))
+        return MakeSwitchError();
+      RETURN_IF_ERROR(part.GetStatus());
+    }
+    map_version_ = map.version;
+    return {};
+  }
+
+  Error MakeSwitchError() const {
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "a resize to {} groups has switched the buckets, so base backup {} does not "
+                     "restore this point; the last restorable time before it is {}",
+                     state_.GetLayout()->map.group_count, plan_.backup_number,
+                     FormatTimestamp(plan_.time - 1));
+  }
+
   bool HasSwitchedBuckets() const {
     return state_.GetLayout() != nullptr && state_.GetLayout()->map.version != map_version_;
   }
@@ -225,7 +261,7 @@ class Planner {
     return is_confirmed;
   }
 
-  // Cluster version 4 has replaced a lost part of a complete base backup by a later state.
+  // An added group writes its part at any time, and earlier releases replaced a lost one.
   Status CheckCheckpointsPrecedeCut() const {
     for (const Group& group : groups_) {
       if (group.late_checkpoint_index == 0) continue;
@@ -248,6 +284,8 @@ class Planner {
   RestorePlan plan_;
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
+  bool follows_switch_ = !plan_.target.is_standby;  // A standby keeps the map of its base backup.
+  bool is_cut_before_switch_ = false;
   bool is_source_standby_ = false;  // At the cut.
   std::vector<Group> groups_;
 };
@@ -312,11 +350,6 @@ Status CheckExclusiveCreation(ObjectStore& store) {
 
 }  // namespace
 
-Result<Manifest> FindBaseBackup(const GroupArchive& manager_archive, const RestoreTarget& target) {
-  ManagerState state;
-  return LoadBackup(manager_archive, target, state);
-}
-
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target) {
   return Planner(manager_archive, target).BuildPlan();
 }
@@ -359,14 +392,18 @@ Status RecordRestoredMember(ObjectStore& store, uint64_t cluster_id, NodeId memb
 }
 
 Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
-                                    const RestoreTarget& target, const NewCluster& new_cluster) {
+                                    const RestoreTarget& target, const NewCluster& new_cluster,
+                                    std::optional<RestorePlan> new_plan) {
   const uint64_t cluster_id = new_cluster.id;
   ObjectStore& store = manager_archive.GetStore();
   const std::string key = GetOriginKey(cluster_id);
   ASSIGN_OR_RETURN(std::optional<RestorePlan> plan, FindObject<RestorePlan>(store, key));
   if (!plan) {
     RETURN_IF_ERROR(CheckClusterIsNew(store, cluster_id));
-    ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
+    plan = std::move(new_plan);
+    if (!plan) {
+      ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
+    }
     RETURN_IF_ERROR(CheckNewCluster(manager_archive, *plan, new_cluster));
     const Status status = RaiseToLatestXmax(manager_archive, plan->first_id);
     if (!IsDamageOrLoss(status)) RETURN_IF_ERROR(status);

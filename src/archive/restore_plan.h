@@ -48,9 +48,6 @@ struct NewCluster {
   std::string database_name;
 };
 
-// Returns the last base backup before `target`. Blocks.
-Result<Manifest> FindBaseBackup(const GroupArchive& manager_archive, const RestoreTarget& target);
-
 // Replays the log of `manager_archive` up to `target`, and writes nothing. The result's first_id is
 // the source's xmax. Blocks.
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
@@ -74,8 +71,10 @@ Status CheckMembersAreNew(ObjectStore& store, uint64_t cluster_id,
 Status RecordRestoredMember(ObjectStore& store, uint64_t cluster_id, NodeId member);
 
 // Returns the plan of `new_cluster`, which the first call records in the archive,
-// with a range of transaction IDs of its own. Fails if that call had other arguments. Blocks.
+// with a range of transaction IDs of its own. Fails if that call had other arguments. `new_plan`
+// is the result of PlanRestore(), if the caller has it. Blocks.
 Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
-                                    const RestoreTarget& target, const NewCluster& new_cluster);
+                                    const RestoreTarget& target, const NewCluster& new_cluster,
+                                    std::optional<RestorePlan> new_plan = {});
 
 }  // namespace snapshard::archive

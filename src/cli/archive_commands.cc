@@ -119,9 +119,13 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
   }
   ClusterOptions new_cluster = options.new_cluster;
   const Path config_file = cluster::GetConfigFile(new_cluster.directory);
+  std::optional<archive::RestorePlan> new_plan;
   if (new_cluster.host.empty() && !cluster::DoesFileExist(config_file)) {
-    ASSIGN_OR_RETURN(const archive::Manifest backup, FindBaseBackup(archive, target));
-    new_cluster.group_count = backup.group_count;
+    ASSIGN_OR_RETURN(new_plan, PlanRestore(archive, target));
+    ASSIGN_OR_RETURN(const auto backup,
+                     archive::ReadObject<archive::Manifest>(
+                         archive.GetStore(), archive.GetManifestKey(new_plan->backup_number)));
+    new_cluster.group_count = new_plan->group_cuts.size();
     new_cluster.database_name = backup.database_name;
     RETURN_IF_ERROR(InitializeLocalCluster(new_cluster));
     if (target.is_standby) RETURN_IF_ERROR(CopyArchiveSettings(options.source, config_file));
@@ -135,7 +139,7 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
   ASSIGN_OR_RETURN(
       const archive::RestorePlan plan,
       RegisterRestore(archive, target,
-                      {config.cluster_id, config.GetGroupCount(), config.database_name}));
+                      {config.cluster_id, config.GetGroupCount(), config.database_name}, new_plan));
   RETURN_IF_ERROR(RestoreMembers(config, node_ids, archive.GetStore(), plan));
   fmt::print(
       "Restored cluster {:016x} as of {}, from base backup {}. New transaction IDs start at {}.\n"

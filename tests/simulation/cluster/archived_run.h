@@ -155,15 +155,16 @@ struct ArchivedRun {
   // Returns the options of a new cluster at `target`.
   Result<ClusterOptions> RestoreDisks(const archive::RestoreTarget& target) {
     ClusterOptions new_options = options;
-    ASSIGN_OR_RETURN(const auto backup, FindBaseBackup(archive, target));
-    new_options.simulation.group_count = backup.group_count;
+    ASSIGN_OR_RETURN(const archive::RestorePlan new_plan, PlanRestore(archive, target));
+    const GroupId group_count = new_plan.group_cuts.size();
+    new_options.simulation.group_count = group_count;
     new_options.archive_store = nullptr;
     new_options.simulation.cluster_id = ++last_cluster_id;
     ASSIGN_OR_RETURN(const archive::RestorePlan plan,
-                     RegisterRestore(archive, target, {last_cluster_id, backup.group_count}));
+                     RegisterRestore(archive, target, {last_cluster_id, group_count}, new_plan));
     for (uint16_t index = 0; index < kMemberCount; ++index) {
       new_options.disk_images[GetManagerId(index)] = nullptr;
-      for (GroupId group = 0; group < backup.group_count; ++group)
+      for (GroupId group = 0; group < group_count; ++group)
         new_options.disk_images[GetDataNodeId(group, index)] = nullptr;
     }
     for (auto& [member, image] : new_options.disk_images)

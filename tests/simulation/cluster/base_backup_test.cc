@@ -1,6 +1,7 @@
 // Which base backups an archive has, and which points it refuses, after faults of the archive.
 
 #include "archive/backup_expiry.h"
+#include "simulation/base_cluster/random_resizes.h"
 #include "simulation/cluster/archived_run.h"
 
 namespace snapshard::simulation {
@@ -101,6 +102,32 @@ TEST(BaseBackupTest, APartThatWasWrittenAfterTheManagersIsRefused) {
   EXPECT_THAT(PlanRestore(run.archive, {.time = time}).GetStatus().ToString(),
               HasSubstr(expected_error));
   EXPECT_THAT(run.ListDefects(), HasSubstr(expected_error));
+}
+
+TEST(BaseBackupTest, RestoresTheCommitsAfterAResizeWithoutALaterOne) {
+  for (const GroupId group_count : {1, 3}) {
+    ArchivedRun run({});
+    {
+      SimulatedCluster cluster(run.options);
+      cluster.history.initial_group_count = cluster.GetGroupCount();
+      WaitUntilRestorable(cluster, run);
+      for (uint16_t index = 0; index < kMemberCount; ++index)
+        cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-base", 1h);
+      cluster.deployment.AddGroup(NodeRole::kData, 2);
+      cluster.StartWorkload();
+      CHECK_OK(cluster
+                   .SendResizeRequest({.action = ResizeRequest::Action::kStart,
+                                       .group_count = group_count,
+                                       .options = {.max_rows_per_second = 10}})
+                   .GetStatus());
+      cluster.simulation.RunFor(20s);
+      FinishSource(cluster, run);
+    }
+    const archive::RestorePlan plan = *PlanRestore(run.archive, {});
+    EXPECT_EQ(plan.backup_number, 1);
+    EXPECT_EQ(plan.group_cuts.size(), group_count);
+    run.CheckLatestPointHasAllTransfers();
+  }
 }
 
 TEST(BaseBackupTest, AJumpOfTheWallClockDoesNotEndTheRetention) {
