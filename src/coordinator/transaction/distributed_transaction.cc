@@ -307,6 +307,8 @@ Task<Status> DistributedTransaction::Retry() {
        .needs_reserved_rows = locks_.NeedsReservedRows(),
        .was_aborted_by_global_lock =
            locks_.WasAbortedByTableLock() || locks_.WasAbortedByAdvisoryLock()});
+  has_inherited_rows_ = reserves_rows;
+  SetReadCommitted(is_read_committed_);
   if (!reserves_rows) reservations_.Release();
   if (reserves_rows && attempt_.snapshot.IsWhole()) co_await locks_.ReserveLocksThatPrecedeRows();
   commit_.AbortAttempt(reserves_rows);

@@ -88,7 +88,8 @@ class DistributedTransaction final : public Transaction {
     context_.is_serializable = is_serializable;
   }
   void SetReadCommitted(bool is_read_committed) override {
-    attempt_.snapshot.SetReadCommitted(is_read_committed);
+    is_read_committed_ = is_read_committed;
+    attempt_.snapshot.SetReadCommitted(is_read_committed_ && !has_inherited_rows_);
   }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = timeout;
@@ -143,6 +144,10 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
+  bool is_read_committed_ = false;
+  // The attempt has the rows of its predecessor. Its snapshot shows their holders, and a response
+  // that reports a wait has only paused in a trial, as it would in each further attempt.
+  bool has_inherited_rows_ = false;
   bool needs_dry_run_ = false;  // The current attempt is one if it is whole.
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};

@@ -96,8 +96,10 @@ def reproduce(is_control):
         holder.execute(SCHEMA)
         for key, (holder_sql, expression, expected_value) in enumerate(CASES, 1):
             insertion = f"INSERT INTO results SELECT id, {expression} FROM generate_series({key}, {key}) id RETURNING value"
+            waiter.execute("BEGIN")
             outcome = isolation_support.run_beside_holder(
                 holder, holder_sql, lambda: sql_support.execute_statement(waiter, insertion), is_control)
+            waiter.execute("COMMIT")
             if outcome != [str(expected_value)]:
                 violations.append(f"{expression} gave {outcome}, expected {expected_value}")
 
