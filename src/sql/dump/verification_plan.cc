@@ -3,6 +3,8 @@
 #include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partition_defects.h"
+#include "sql/catalog/routine_calls.h"
+#include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/dump/violation_queries.h"
@@ -33,15 +35,17 @@ void AddDefinitionChecks(const Catalog& catalog, const TableDefinition& table,
   for (const std::string& description : DescribeStoredDefects(catalog, table))
     plan.definition_defects.push_back(fmt::format("definition of table {}: {}", name, description));
   for (const CheckDefinition& check : table.checks) {
-    if (table.parent_id == 0 || check.state != BuildState::kValid ||
-        check.condition->Has(Expression::kUsesSettings | Expression::kVolatile))
+    if (table.parent_id == 0 || check.state != BuildState::kValid) continue;
+    // The query runs as a superuser, so it must not call a role's function.
+    const ExpressionPtr condition = ExpandInlinedCalls(check.condition);
+    if (condition->Has(Expression::kUsesSettings | Expression::kVolatile) ||
+        !ListCalledRoutines(condition).empty())
       continue;
     plan.checks.push_back(
         {fmt::format("check {} of table {}", QuoteIdentifier(check.name), name),
-         fmt::format(
-             "SELECT count(*), min(ROW({0}.*)::text) FROM {1} WHERE NOT ({2})",
-             QuoteIdentifier(table.name), name,
-             FormatStoredExpression(catalog, {.search_path = {}}, table, check.condition))});
+         fmt::format("SELECT count(*), min(ROW({0}.*)::text) FROM {1} WHERE NOT ({2})",
+                     QuoteIdentifier(table.name), name,
+                     FormatStoredExpression(catalog, {.search_path = {}}, table, condition))});
   }
 }
 
