@@ -4,6 +4,7 @@
 
 #include "sql/binder/stored_views.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -69,16 +70,17 @@ OptionalText VisitConstraint(const Catalog& catalog, int64_t id, Function descri
     for (const CheckDefinition& check : table->checks) {
       if (check.id == id) return describe(*table, check);
     }
-    for (const ForeignKeyDefinition& key : table->foreign_keys) {
-      if (key.id == id) return describe(*table, key);
-    }
   }
   for (const auto* type : catalog.List<UserTypeDefinition>()) {
     for (const CheckDefinition& check : type->checks) {
       if (check.id == id) return describe(type->MakeValueTable(), check);
     }
   }
-  return std::nullopt;
+  OptionalText text;
+  VisitForeignKeys(catalog, [&](const auto& table, const auto& key, ObjectId oid) {
+    if (oid == id) text = describe(table, key);
+  });
+  return text;
 }
 
 Result<OptionalText> DescribeConstraint(int64_t id, std::optional<bool> is_pretty,

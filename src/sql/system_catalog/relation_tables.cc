@@ -186,12 +186,13 @@ void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefi
 }
 
 void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
-                     const ForeignKeyDefinition& key) {
-  if (key.builder_id != kInvalidTransactionId || !table.OwnsKey(key)) return;
+                     const ForeignKeyDefinition& key, ObjectId oid) {
+  if (key.builder_id != kInvalidTransactionId) return;
+  const bool is_inherited = !table.OwnsKey(key);
   const auto get_letter = [](ReferentialAction action) {
     return std::string_view("arcnd").substr(static_cast<size_t>(action), 1);
   };
-  writer.AddRow({{"oid", key.id},
+  writer.AddRow({{"oid", oid},
                  {"conname", key.name},
                  {"connamespace", table.schema_id},
                  {"contype", "f"},
@@ -200,6 +201,9 @@ void WriteForeignKey(RowWriter& writer, const TableDefinition& table,
                  {"convalidated", key.state == BuildState::kValid},
                  {"conrelid", table.id},
                  {"conindid", key.referenced_index_id},
+                 {"conparentid", is_inherited ? key.id : 0},
+                 {"conislocal", !is_inherited},
+                 {"coninhcount", is_inherited ? 1 : 0},
                  {"confrelid", key.referenced_table_id},
                  {"confupdtype", get_letter(key.on_update)},
                  {"confdeltype", get_letter(key.on_delete)},
@@ -358,9 +362,8 @@ void WriteConstraints(RowWriter& writer) {
       if (index.constraint != IndexConstraint::kNone) WriteKeyConstraint(writer, *table, index);
     }
     for (const CheckDefinition& check : table->checks) WriteCheck(writer, *table, check);
-    for (const ForeignKeyDefinition& key : table->foreign_keys)
-      WriteForeignKey(writer, *table, key);
   }
+  VisitForeignKeys(writer.GetCatalog(), std::bind_front(WriteForeignKey, std::ref(writer)));
 }
 
 void WritePolicies(RowWriter& writer) {

@@ -28,6 +28,15 @@ insert into late (id, month, account, flags) values (1, 2, 1, -1);
 rollback; begin; ${change}; insert into early (id, month, flags, account) values (2, 1, 2, 1); insert into late (id, month, flags, account) values (2, 2, 2, 1); select e::text from entries e; select id from late where to_hex(flags) = 'ffffffffffffffff'; select attrelid::regclass::text, attname, attnotnull, atthasdef from pg_attribute where attrelid in ('early'::regclass, 'late'::regclass) and attnum > 0 and not attisdropped; select relname from pg_class where relnamespace = current_schema()::regnamespace and relkind in ('S', 'v'); rollback; select setval('late_serial_number_seq', 1);
 rollback;
 
+create sequence numbers;
+create function ignore_change() returns trigger language plpgsql as $$ begin return null; end $$;
+create trigger on_priority after update of priority on early execute function ignore_change();
+alter table only entries alter serial_number set default nextval('numbers');
+-- let removal: drop sequence numbers cascade ; alter table entries drop priority ; alter table entries drop priority cascade
+-- let removal: alter table early alter flags set default 3; alter table entries alter flags add generated always as identity ; alter table entries add foreign key (id) references accounts
+rollback; begin; ${removal}; select adrelid::regclass::text, adnum from pg_attrdef where adrelid in ('early'::regclass, 'late'::regclass); select tgname from pg_trigger where tgrelid = 'early'::regclass and not tgisinternal; select conrelid::regclass::text, conname, conislocal, coninhcount, conparentid <> 0, pg_get_constraintdef(oid) from pg_constraint where contype = 'f' and connamespace = current_schema()::regnamespace;
+rollback;
+
 -- A check of the parent adopts an equal one of a partition.
 alter table late add constraint small_flags check (flags > -5);
 insert into early (id, month, flags) values (3, 1, -9);
