@@ -252,6 +252,7 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
                                                         StoredExpressionKind::kIndexPredicate));
   }
   if (index.name.empty()) index.name = ChooseIndexName(table, index);
+  ReleaseUnnamedIndexName(table, index.name);
   if (const IndexDefinition* other = catalog_->FindRelation(table.schema_id, index.name).index;
       other != nullptr && other->state == BuildState::kBuilding) {
     // IF NOT EXISTS must not report success for a build that may yet fail.
@@ -406,6 +407,7 @@ Status DdlEditor::AddKey(TableDefinition& table, const ast::Constraint& constrai
       std::ranges::any_of(table.indexes, is_same_key)) {
     return {};
   }
+  ReleaseUnnamedIndexName(table, constraint.name);
   RETURN_IF_ERROR(CheckRelationNameIsFree(table.schema_id, constraint.name));
   RETURN_IF_ERROR(CheckConstraintNameIsFree(table, constraint.name));
   index.name = constraint.name.empty() ? ChooseIndexName(table, index) : constraint.name;

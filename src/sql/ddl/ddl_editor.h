@@ -167,6 +167,8 @@ class DdlEditor {
                       TableDefinition& partition);
   // Returns whether `table` has an unnamed index that equals `index`, which then takes its name.
   bool NameInheritedIndex(TableDefinition& table, const IndexDefinition& index);
+  // In a restore, renames an unnamed index called `name`, because the dump can assign that name.
+  void ReleaseUnnamedIndexName(TableDefinition& table, const std::string& name);
   static ColumnDefinition CopyForPartition(ColumnDefinition column);
   static bool IsSameIndex(const IndexDefinition& left, const IndexDefinition& right);
   // Fails if a partition has a PartitionDefect that it does not have in `old_catalog`.

@@ -253,6 +253,13 @@ bool DdlEditor::NameInheritedIndex(TableDefinition& table, const IndexDefinition
   return false;
 }
 
+void DdlEditor::ReleaseUnnamedIndexName(TableDefinition& table, const std::string& name) {
+  const auto index = std::ranges::find(table.indexes, name, &IndexDefinition::name);
+  if (!options_.access.is_restoring || index == table.indexes.end() || !index->is_unnamed) return;
+  index->name = ChooseName(table, "", "unnamed");
+  StoreTable(table);
+}
+
 Status DdlEditor::CheckPartitionedTables(const Catalog& old_catalog) const {
   for (const ObjectId id : changed_parent_ids_) {
     const auto* parent = catalog_->Find<TableDefinition>(id);
