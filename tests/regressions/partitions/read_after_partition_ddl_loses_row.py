@@ -23,7 +23,7 @@ CASES = [
     ("entries", "entries_1", ["ALTER TABLE entries DETACH PARTITION entries_1", "INSERT INTO archive SELECT * FROM entries_1", "DROP TABLE entries_1"]),
     ("entries_1", "entries", ["ALTER TABLE entries ADD cents int", "UPDATE entries SET cents = amount", "ALTER TABLE entries DROP amount",
                               "ALTER TABLE entries RENAME cents TO amount"]),
-    ("entries", "entries_1", ["ALTER TABLE entries DETACH PARTITION entries_1", "CREATE TABLE moved (LIKE entries) PARTITION BY LIST (month)",
+    ("entries", "entries_1", ["ALTER TABLE entries DETACH PARTITION entries_1", "CREATE TABLE moved (LIKE entries INCLUDING ALL) PARTITION BY LIST (month)",
                               "ALTER TABLE moved ATTACH PARTITION entries_1 FOR VALUES IN (1)", "INSERT INTO archive SELECT * FROM moved", "DROP TABLE moved"]),
     ("entries", "entries_1", ["INSERT INTO archive SELECT * FROM entries_1", "ALTER TABLE entries RENAME TO old_entries",
                               "CREATE TABLE entries (LIKE archive)"]),
