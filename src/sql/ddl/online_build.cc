@@ -186,12 +186,18 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
   if (AddsPrimaryKey(statement)) {
     // Storing the rows in key order is better, but only possible while nobody writes to the table.
     bool is_table_used = false;
-    const Status status = co_await runner.Run(
-        kMaxRewriteAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
-          return ApplyOptimistically(statement, context, transaction, catalog, result,
-                                     is_table_used);
-        });
-    if (!status.HasCode(sql_state::kSerializationFailure) || !is_table_used) co_return status;
+    // Any other DDL aborts a rewrite, of which only a few fit in the duration of a session's
+    // retries.
+    for (int attempt_count = 0; !is_table_used;) {
+      const Status status = co_await runner.Run(
+          kMaxRewriteAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
+            return ApplyOptimistically(statement, context, transaction, catalog, result,
+                                       is_table_used);
+          });
+      if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+      attempt_count += kMaxRewriteAttemptCount;
+      if (!is_table_used && attempt_count >= kMaxAttemptCount) co_return status;
+    }
   }
 
   const TransactionId builder_id = builder->GetId();
