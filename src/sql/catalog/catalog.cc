@@ -10,6 +10,7 @@
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/routine_calls.h"
+#include "sql/catalog/stored_calls.h"
 #include "sql/catalog/system_view_ids.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
@@ -179,6 +180,22 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
     } else if (built_in_definitions.contains(id)) {
       RETURN_IF_ERROR(catalog->AddEntry(id, built_in_definitions.at(id)));
     }
+  }
+  // Release 3f5e11b6 changes a routine without updating its stored calls.
+  for (const ObjectId id : ids) {
+    if (catalog->Find<RoutineDefinition>(id) == nullptr) continue;
+    for (const TableDefinition* table : catalog->ListDependents<TableDefinition>(id))
+      changed_ids.Set(table->id);
+  }
+  for (const ObjectId id : changed_ids.ListKeys()) {
+    const auto* table = catalog->Find<TableDefinition>(id);
+    auto updated = table == nullptr ? std::nullopt : UpdateStoredCalls(*catalog, *table);
+    if (!updated) continue;
+    auto entry = std::make_shared<Entry>(**catalog->entries_.Find(id));
+    entry->object = *std::move(updated);
+    catalog->UpdateIndexes(id, **catalog->entries_.Find(id), false);
+    catalog->UpdateIndexes(id, *entry, true);
+    catalog->entries_.Set(id, std::move(entry));
   }
   return catalog;
 }

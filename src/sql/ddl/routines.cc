@@ -4,8 +4,8 @@
 
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
-#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
+#include "sql/catalog/stored_calls.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
@@ -85,21 +85,6 @@ Status ApplySetting(const ast::SetVariable& change, std::vector<StoredSetting>& 
   ASSIGN_OR_RETURN(std::string text, JoinVariableItems(name, change.values));
   settings.push_back({name, std::move(text), change.values});
   return {};
-}
-
-// A stored call has a copy of the name and the volatility of `routine`.
-ExpressionPtr UpdateCalls(const ExpressionPtr& expression, const RoutineDefinition& routine) {
-  return RewriteExpression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
-    if ((!IsRoutineCall(*node) && !IsInlinedCall(*node)) ||
-        node->arguments[0]->value.AsInteger() != routine.id)
-      return nullptr;
-    const ExpressionPtr current = MakeRoutineCall(routine, {}, {});
-    Expression call = *node;
-    for (ExpressionPtr& argument : call.arguments) argument = UpdateCalls(argument, routine);
-    call.arguments[0] = current->arguments[0];
-    if (IsRoutineCall(call)) call.function.definition = current->function.definition;
-    return MakeCall(std::move(call.function), std::move(call.arguments));
-  });
 }
 
 // Those have no stored grants: every role that may use their schema may execute them.
@@ -256,14 +241,8 @@ Status DdlEditor::StoreRoutine(RoutineDefinition routine) {
   Store(routine.id, routine);
   if (routine.IsTrigger()) UpdateTriggers(routine);
   for (const TableDefinition* dependent : catalog_->ListDependents<TableDefinition>(routine.id)) {
-    TableDefinition table = CopyTable(dependent->id);
-    bool has_changed = false;
-    VisitStoredExpressions(table, [&](ExpressionPtr& expression) {
-      if (expression == nullptr) return;
-      const ExpressionPtr previous = std::exchange(expression, UpdateCalls(expression, routine));
-      has_changed |= *previous != *expression;
-    });
-    if (has_changed) StoreTable(std::move(table));
+    if (auto table = UpdateStoredCalls(*catalog_, CopyTable(dependent->id)))
+      StoreTable(*std::move(table));
   }
   return {};
 }

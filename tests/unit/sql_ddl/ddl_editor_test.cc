@@ -103,6 +103,21 @@ class Database {
   ObjectId next_id_ = kFirstUserObjectId;
 };
 
+TEST(DdlEditorTest, DecodingCorrectsTheVolatilityOfAStoredCall) {
+  Database database;
+  CHECK_OK(
+      database.Run("CREATE FUNCTION f() RETURNS int STABLE LANGUAGE sql AS 'SELECT 1';"
+                   "CREATE TABLE t (a int DEFAULT f() + 1)"));
+  const auto is_volatile = [&] {
+    return database.Find("t").table->columns[0].default_value->Has(Expression::kVolatile);
+  };
+  EXPECT_FALSE(is_volatile());
+  const TableDefinition outdated = *database.Find("t").table;
+  CHECK_OK(database.Run("ALTER FUNCTION f() VOLATILE"));
+  database.CorruptTable("t", [&](TableDefinition& table) { table = outdated; });
+  EXPECT_TRUE(is_volatile());
+}
+
 TEST(DdlEditorTest, ChoosesTheLayout) {
   const struct {
     std::string_view definition, alteration, expected_layout;
