@@ -135,7 +135,7 @@ class Planner {
   Result<Manifest> OpenGroup(GroupId group) {
     const GroupArchive archive = archive_.GetDataArchive(group, plan_.group_incarnations[group]);
     ASSIGN_OR_RETURN(
-        const auto manifest,
+        auto manifest,
         ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
     const bool may_be_late = is_cut_before_switch_ || manifest.time > plan_.time;

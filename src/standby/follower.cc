@@ -130,9 +130,15 @@ Task<Status> Follower::ApplyBatch(StandbyTransaction& standby) {
   co_return Status();
 }
 
-Task<Status> Follower::WriteRows(const StandbyTransaction& standby) {
+Task<Status> Follower::WriteRows(StandbyTransaction& standby) {
   while (reader_->HasWrites()) {
+    // The read may hang, and cannot be canceled.
+    Task<> watcher = AbortAtPromotion(standby);
+    watcher.Start();
     CO_ASSIGN_OR_RETURN(std::vector<std::string> writes, co_await reader_->TakeWrites());
+    watcher = {};
+    if (standby.transaction == nullptr)
+      co_return MakeError(sql_state::kSerializationFailure, "a promotion has aborted the batch");
     std::vector<std::unique_ptr<ResultStream>> streams;
     for (size_t group = 0; group < writes.size(); ++group) {
       if (!writes[group].empty())
@@ -142,6 +148,17 @@ Task<Status> Follower::WriteRows(const StandbyTransaction& standby) {
       CO_RETURN_IF_ERROR((co_await stream->ReadChunk()).GetStatus());
   }
   co_return Status();
+}
+
+Task<> Follower::AbortAtPromotion(StandbyTransaction& standby) {
+  const SnapshotVersion version =
+      standby.transaction->GetCatalog()->GetDefinitionVersion(kStandbyMarkerId);
+  const auto has_marker_changed = [&] {
+    const auto& catalog = service_.GetCachedCatalog();
+    return catalog != nullptr && catalog->GetDefinitionVersion(kStandbyMarkerId) != version;
+  };
+  while (!has_marker_changed()) co_await Sleep(environment_.loop, options_.poll_interval);
+  standby.transaction.reset();
 }
 
 }  // namespace snapshard::standby

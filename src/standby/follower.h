@@ -27,7 +27,9 @@ class Follower {
   // Whether another coordinator has committed a batch recently.
   bool IsOtherFollowerActive(const Progress& progress);
   Task<Status> ApplyBatch(StandbyTransaction& standby);
-  Task<Status> WriteRows(const StandbyTransaction& standby);
+  Task<Status> WriteRows(StandbyTransaction& standby);
+  // Destroys the transaction once a promotion has redefined the marker.
+  Task<> AbortAtPromotion(StandbyTransaction& standby);
 
   NodeEnvironment& environment_;
   TransactionService& service_;

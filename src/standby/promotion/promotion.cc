@@ -7,11 +7,15 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
+Task<Status> RedefineMarker(const StandbyTransaction& standby) {
+  standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/true));
+  co_return co_await standby.transaction->Commit();
+}
+
 Task<Status> SealProgress(StandbyTransaction& standby) {
   standby.progress.is_sealed = true;
   CO_RETURN_IF_ERROR(co_await standby.WriteProgress());
-  standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/true));
-  co_return co_await standby.transaction->Commit();
+  co_return co_await RedefineMarker(standby);
 }
 
 // The batch after `batch_count` may have listed the archive before this call.
@@ -45,12 +49,20 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
     CO_RETURN_IF_ERROR(
         co_await WaitUntilCaughtUp(loop, service, cluster_id, standby->progress.batch_count));
   }
-  while (true) {
+  // A follower that holds the lock of the Progress releases it once the marker has changed.
+  for (bool has_redefined_marker = false;;) {
     standby.reset();
     CO_ASSIGN_OR_RETURN(standby, co_await StandbyTransaction::Begin(service, cluster_id));
     if (!standby) co_return Status();
-    const Status status =
-        co_await (standby->progress.is_sealed ? FinishPromotion(*standby) : SealProgress(*standby));
+    Status status;
+    if (standby->progress.is_sealed) {
+      status = co_await FinishPromotion(*standby);
+    } else if (std::exchange(has_redefined_marker, false)) {
+      status = co_await SealProgress(*standby);
+    } else {
+      status = co_await RedefineMarker(*standby);
+      has_redefined_marker = status.IsOk();
+    }
     if (!status.HasCode(sql_state::kSerializationFailure)) CO_RETURN_IF_ERROR(status);
   }
 }

@@ -1,6 +1,5 @@
 """If the archive's volume hangs while a standby applies a large transaction, `snapshard_force_promotion()` never returns.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare fault
 Promise: R13; standby.md: if the standby cannot reach the end of the archive, "`SELECT snapshard_force_promotion()` promotes it as it is".

@@ -336,6 +336,12 @@ TEST(StandbyTest, FollowsAfterACommitBetweenItsBaseBackupAndItsCreation) {
   standby.CheckPromotedCluster();
 }
 
+void ExpectPromotionIsRefused(StandbyRun& standby, const std::string& follower_error) {
+  standby.RepeatUploads(SIZE_MAX);
+  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr(follower_error));
+  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(), HasSubstr("the end of the archive"));
+}
+
 TEST(StandbyTest, IsNotPromotedIfAGroupEndsLongBeforeTheManagers) {
   ArchivedRun source({});
   size_t upload_count = 0;
@@ -348,9 +354,7 @@ TEST(StandbyTest, IsNotPromotedIfAGroupEndsLongBeforeTheManagers) {
     cluster.simulation.RunFor(10s);
   }
   StandbyRun standby(source, upload_count, 1 << 20);
-  standby.RepeatUploads(SIZE_MAX);
-  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("data-1 lacks indexes"));
-  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(), HasSubstr("the end of the archive"));
+  ExpectPromotionIsRefused(standby, "data-1 lacks indexes");
 }
 
 TEST(StandbyTest, FollowsWhileItCannotWriteToTheArchive) {
@@ -459,9 +463,7 @@ TEST(StandbyTest, StopsAtAResizeAndCanBePromotedByForce) {
     cluster.simulation.RunFor(1s);
   }
   StandbyRun standby(source, upload_count, 1 << 20);
-  standby.RepeatUploads(SIZE_MAX);
-  EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("resized to 1 groups"));
-  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(), HasSubstr("the end of the archive"));
+  ExpectPromotionIsRefused(standby, "resized to 1 groups");
   ASSERT_TRUE(standby.Promote(/*is_forced=*/true).IsOk());
   standby.CheckPromotedCluster();
   EXPECT_EQ(standby.rows, expected_rows);
