@@ -189,7 +189,11 @@ void DistributedTransaction::SetIdle(bool is_idle) {
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   // A transaction is no longer whole once it reports an error or waits for its client.
-  if (!attempt_.snapshot.IsWhole()) ReleaseRetryReservations();
+  if (!attempt_.snapshot.IsWhole()) {
+    // Within a computation, it is a routine's rollback, and the statement may need the rows again.
+    Computation::GetCurrent() == nullptr ? ReleaseRetryReservations()
+                                         : locks_.ReleaseReservedLocks();
+  }
   RETURN_IF_ERROR(attempt_.fatal_status);
   locks_.RollBackToCommand(command_id);
   attempt_.snapshot.ForgetNestedWaits(command_id);
