@@ -37,27 +37,35 @@ class RepeatableExecution final : public sql::Execution {
         statement_(session.block.StartRepeatableStatement()),
         run_(start_run_(*first_plan_)) {}
 
-  Task<Status> ReadRows(sql::RowBatch& batch, uint64_t /*needed_row_count*/) override {
+  Task<Status> ReadRows(sql::RowBatch& batch, uint64_t needed_row_count) override {
     if (statement_ == nullptr) return ReadRun(batch);
+    // A routine has no cursors, so it reads no further row.
+    reads_one_row_ = needed_row_count == 1 && session_.routine_frame != nullptr;
     output_size_ = session_.connection.GetOutput().size();
     return session_.block.RunRepeatably(
         std::move(statement_), [this, &batch] { return ReadFirstBatch(batch); },
         [this] { return StartNextRun(); });
   }
-  bool IsFinished() const override { return run_->IsFinished(); }
-  bool HasLockedRowsAhead() const override { return run_->HasLockedRowsAhead(); }
-  uint64_t GetAffectedRowCount() const override { return run_->GetAffectedRowCount(); }
+  bool IsFinished() const override { return reads_one_row_ || run_->IsFinished(); }
+  bool HasLockedRowsAhead() const override { return !reads_one_row_ && run_->HasLockedRowsAhead(); }
+  uint64_t GetAffectedRowCount() const override {
+    return reads_one_row_ ? 0 : run_->GetAffectedRowCount();
+  }
   std::optional<uint64_t> GetFailedRowIndex() const override { return failed_row_index_; }
   std::vector<std::string> Explain() override { return run_->Explain(); }
 
  private:
   Task<Status> ReadRun(sql::RowBatch& batch) {
-    return column_indexes_ ? ReadSelectedColumns(batch) : run_->ReadBatch(batch);
+    return column_indexes_ ? ReadSelectedColumns(batch) : ReadAllColumns(batch);
+  }
+
+  Task<Status> ReadAllColumns(sql::RowBatch& batch) {
+    return reads_one_row_ ? run_->ReadRows(batch, 1) : run_->ReadBatch(batch);
   }
 
   Task<Status> ReadSelectedColumns(sql::RowBatch& batch) {
     sql::RowBatch rows;
-    CO_RETURN_IF_ERROR(co_await run_->ReadBatch(rows));
+    CO_RETURN_IF_ERROR(co_await ReadAllColumns(rows));
     batch.Reset(column_indexes_->size());
     for (size_t row_index = 0; row_index < rows.GetRowCount(); ++row_index) {
       std::ranges::transform(*column_indexes_, batch.AddRow().begin(),
@@ -72,7 +80,7 @@ class RepeatableExecution final : public sql::Execution {
     }
     Status outcome = co_await ReadRun(batch);
     failed_row_index_ = run_->GetFailedRowIndex();
-    if (!outcome.IsOk()) run_.reset();  // Cancels its other requests.
+    if (!outcome.IsOk() || reads_one_row_) run_.reset();  // Cancels its other requests.
     co_return outcome;
   }
 
@@ -101,6 +109,7 @@ class RepeatableExecution final : public sql::Execution {
   std::unique_ptr<sql::Execution> run_;
   std::optional<uint64_t> failed_row_index_;
   size_t output_size_ = 0;
+  bool reads_one_row_ = false;
 };
 
 }  // namespace
