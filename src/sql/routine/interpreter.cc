@@ -108,6 +108,7 @@ class Interpreter {
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
+    if (returned_value_) CO_RETURN_IF_ERROR(AddResult(*returned_value_));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
     if (results_.empty() && !program_.is_sql) {
       if (GetResultType().type.Is(TypeId::kVoid)) co_return Value::FromString("");
@@ -370,8 +371,12 @@ class Interpreter {
 
   Task<Status> Run(const Return& statement, Position /*position*/) {
     if (statement.value) {
-      CO_ASSIGN_OR_RETURN(const TypedValue value, co_await Evaluate(*statement.value));
-      CO_RETURN_IF_ERROR(AddResult(value));
+      CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*statement.value));
+      if (statement.is_next) {
+        CO_RETURN_IF_ERROR(AddResult(value));
+      } else {
+        returned_value_ = std::move(value);
+      }
     } else if (statement.is_next) {
       CO_RETURN_IF_ERROR(AddOutputs());
     }
@@ -701,6 +706,7 @@ class Interpreter {
   std::shared_ptr<const Catalog> catalog_;
   std::optional<DataType> result_type_;  // Empty until the catalog changes.
   Variables variables_;
+  std::optional<TypedValue> returned_value_;  // As in PostgreSQL, no handler covers its conversion.
   Row results_;
   MemoryCharge result_charge_;
   Flow flow_ = Flow::kNext;
