@@ -150,7 +150,7 @@ constexpr std::string_view kPartitionedSchema = R"(
     CREATE TABLE parent (id int, month int, amount int CONSTRAINT is_positive CHECK (amount > 0),
                          note text DEFAULT 'none', PRIMARY KEY (id, month)) PARTITION BY LIST (month);
     CREATE TABLE part PARTITION OF parent FOR VALUES IN (1);
-    CREATE POLICY own_rows ON part USING (note = current_user);
+    CREATE POLICY own_rows ON part USING (note = 'none');
     CREATE TABLE copied (LIKE part INCLUDING ALL);
     CREATE TABLE child (id int, month int, CONSTRAINT link FOREIGN KEY (id, month) REFERENCES parent))";
 
@@ -191,7 +191,7 @@ TEST(DdlEditorTest, ReportsStoredDefectsUntilDdlCorrectsThem) {
       {[](auto& table) { table.columns[3].default_value = MakeBoolConstant(true); },
        "default of another type", "ALTER TABLE part ALTER note SET DEFAULT 'none'"},
       {[](auto& table) { table.policies[0].condition = MakeIsNull(MakeColumn(4, TypeId::kText)); },
-       "admits no row", "ALTER POLICY own_rows ON part USING (note = current_user)"},
+       "admits no row", "ALTER POLICY own_rows ON part USING (note = 'none')"},
       {[](auto& table) { table.policies[0].condition = MakeIsNull(MakeColumn(2, TypeId::kText)); },
        "admits no row", "DROP POLICY own_rows ON part"},
   };
