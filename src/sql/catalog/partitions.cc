@@ -2,17 +2,41 @@
 
 #include <fmt/ranges.h>
 
+#include "common/computation.h"
 #include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/types/enum_type.h"
 
 namespace snapshard::sql {
+namespace {
+
+// For AddWork().
+constexpr size_t kComparisonCost = 10;
+constexpr size_t kSearchCost = 200;
+
+}  // namespace
 
 std::vector<ObjectId> ListRelatedTableIds(const TableDefinition& table) {
   std::vector<ObjectId> ids = {table.id};
   if (table.parent_id != 0) ids.push_back(table.parent_id);
   for (const TableDefinition& partition : table.partitions) ids.push_back(partition.id);
   return ids;
+}
+
+SortedValues::SortedValues(RowView values) {
+  for (const Value& value : values) {
+    AddWork(kSearchCost);
+    values_.insert(value);
+  }
+}
+
+size_t SortedValues::CountCommonValues(RowView others) const {
+  std::set<const Value*> matches;
+  for (const Value& other : others) {
+    AddWork(kSearchCost);
+    if (const auto match = values_.find(other); match != values_.end()) matches.insert(&*match);
+  }
+  return matches.size();
 }
 
 bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value) {
@@ -24,6 +48,7 @@ bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value&
   const bool accepts_equal =
       comparison == kEqual || comparison == kLessOrEqual || comparison == kGreaterOrEqual;
   if (!bound.values.empty()) {
+    AddWork(kComparisonCost * bound.values.size());
     return std::ranges::any_of(bound.values, [&](const Value& member) {
       if (member.IsNull() || value.IsNull()) return member.IsNull() && value.IsNull();
       const int order = CompareValues(member, value);
@@ -39,10 +64,8 @@ bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value&
 
 bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right) {
   if (left.is_default || right.is_default) return left.is_default && right.is_default;
-  if (!left.values.empty())
-    return std::ranges::any_of(left.values, [&](const Value& value) {
-      return CanSatisfy(right, Comparison::kEqual, value);
-    });
+  if (left.values.size() > right.values.size()) return HaveCommonValue(right, left);
+  if (!left.values.empty()) return SortedValues(left.values).CountCommonValues(right.values) > 0;
   return (left.upper.IsNull() || CanSatisfy(right, Comparison::kLess, left.upper)) &&
          (right.upper.IsNull() || CanSatisfy(left, Comparison::kLess, right.upper));
 }

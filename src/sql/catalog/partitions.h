@@ -12,6 +12,19 @@ namespace snapshard::sql {
 // its partitions.
 std::vector<ObjectId> ListRelatedTableIds(const TableDefinition& table);
 
+// The distinct values of a list. NULL counts as a value.
+class SortedValues {
+ public:
+  explicit SortedValues(RowView values);
+
+  size_t GetCount() const { return values_.size(); }
+  // The number of its values that are among `others`.
+  size_t CountCommonValues(RowView others) const;
+
+ private:
+  std::set<Value, ValueLess> values_;
+};
+
 // Whether some value within `bound`, which is not the default, satisfies `comparison` with `value`.
 bool CanSatisfy(const PartitionBound& bound, Comparison comparison, const Value& value);
 bool HaveCommonValue(const PartitionBound& left, const PartitionBound& right);

@@ -133,7 +133,19 @@ std::vector<StorageId> PartitionScan::SelectStorage(const EvaluationContext& con
       if (partition != nullptr && match_counts[partition - partitions.data()] == condition_count)
         ++match_counts[partition - partitions.data()];
     };
-    if (comparison == kEqual) {
+    if (comparison == kEqual && is_array && !partitions.empty() &&
+        !partitions[0].bound.values.empty()) {
+      // FindPartition() would compare each key with each value of each list.
+      const SortedValues keys(value->AsArray().elements);
+      size_t listed_key_count = 0;
+      for (const PartitionStorage& partition : partitions) {
+        const size_t common_count = keys.CountCommonValues(partition.bound.values);
+        listed_key_count += common_count;
+        // The default partition is last.
+        if (partition.bound.is_default ? listed_key_count < keys.GetCount() : common_count > 0)
+          add_match(&partition);
+      }
+    } else if (comparison == kEqual) {
       for (const Value& key : is_array ? RowView(value->AsArray().elements) : RowView(&*value, 1))
         add_match(FindPartition(partitions, key));
     } else {

@@ -61,6 +61,17 @@ insert into orders values (1);
 insert into lines values (1);
 drop table first_orders, orders cascade;
 
+-- Lists are pruned by an array, and must not overlap.
+create table sales (region int) partition by list (region);
+create table north partition of sales for values in (3, 1, 1, null);
+create table south partition of sales for values in (4);
+create table elsewhere partition of sales default;
+insert into sales values (1), (2), (3), (4), (null);
+-- let regions: 1, 2 ; 4, 4, 1 ; 1, 1, 2, null ; null ; 2 ; 3, 9, 4, 2
+select * from sales where region = any ('{${regions}}'::int[]);
+-- let bound: 7, 8, 9, 10, 3 ; null ; 5, 4 ; 5, 6
+create table west partition of sales for values in (${bound});
+
 -- An enum as the partition column.
 create table tickets (id int, state state) partition by list (state);
 create table open_tickets partition of tickets (check (state <> 'closed')) for values in ('open');
