@@ -54,7 +54,8 @@ class GapObserver {
     bool could_upload = false;
     for (member.index = 0; member.index < kMemberCount; ++member.index) {
       int& sample_count = holding_sample_counts_[member];
-      could_upload |= sample_count >= kTakeoverSampleCount;
+      const bool is_writer = member.index == head.member_index;
+      could_upload |= sample_count >= (is_writer ? 1 : kTakeoverSampleCount);
       sample_count = HoldsEntry(member, head.last_index + 1) ? sample_count + 1 : 0;
     }
     if (head.start_index > previous.start_index && !could_upload)
