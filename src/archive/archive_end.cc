@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
-#include "archive/archive_options.h"
 #include "archive/log_reader.h"
 
 namespace snapshard::archive {
 namespace {
+
+constexpr int kSampledObjectCount = 2;
+// The limit of archive_interval_ms. A longer object has the backlog of an outage.
+constexpr Duration kMaxUploadInterval = std::chrono::seconds(60);
 
 bool HasCommit(std::span<const manager::Command> commands) {
   return std::ranges::any_of(commands, [](const manager::Command& command) {
@@ -15,12 +18,31 @@ bool HasCommit(std::span<const manager::Command> commands) {
   });
 }
 
-Result<Duration> ReadUploadInterval(const GroupArchive& archive) {
+// Returns the time from the first to the last step of one of the managers' objects.
+Result<Duration> ReadObjectDuration(const GroupArchive& archive, IndexRange range) {
+  ASSIGN_OR_RETURN(const auto object,
+                   ReadObject<LogObject>(archive.GetStore(), archive.GetLogKey(range)));
+  std::vector<Timestamp> times;
+  for (const LogEntry& entry : object.entries) {
+    if (const auto time = FindStepTime(manager::DecodeStep(entry.payload))) times.push_back(*time);
+  }
+  return Duration(std::chrono::microseconds(times.empty() ? 0 : times.back() - times.front()));
+}
+
+// Before cluster version 5, only the last objects of `steps` show it.
+Result<Duration> ReadUploadInterval(const GroupArchive& archive, IndexRange steps) {
   const Result<LogHead> head = ReadObject<LogHead>(archive.GetStore(), archive.GetHeadKey());
   if (head.IsOk() && head->upload_interval_ms != 0)
     return Duration(std::chrono::milliseconds(head->upload_interval_ms));
   if (!IsDamageOrLoss(head.GetStatus())) RETURN_IF_ERROR(head.GetStatus());
-  return ArchiveOptions().upload_interval;
+  ASSIGN_OR_RETURN(auto ranges, archive.ListLogRanges(steps.first_index - 1));
+  std::erase_if(ranges, [&](IndexRange range) { return range.first_index > steps.last_index; });
+  Duration interval{};
+  for (int count = 0; count < kSampledObjectCount && !ranges.empty(); ++count, ranges.pop_back()) {
+    ASSIGN_OR_RETURN(const Duration duration, ReadObjectDuration(archive, ranges.back()));
+    interval = std::max(interval, duration);
+  }
+  return std::min(interval, kMaxUploadInterval);
 }
 
 }  // namespace
@@ -34,7 +56,7 @@ std::optional<Timestamp> FindStepTime(std::span<const manager::Command> commands
 Status CheckIsArchiveEnd(const GroupArchive& group_archive, IndexRange missing_range,
                          IndexRange steps) {
   const GroupArchive manager_archive = group_archive.GetManagerArchive();
-  ASSIGN_OR_RETURN(const Duration upload_interval, ReadUploadInterval(manager_archive));
+  ASSIGN_OR_RETURN(const Duration upload_interval, ReadUploadInterval(manager_archive, steps));
   ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(manager_archive, steps.first_index - 1));
   std::optional<Timestamp> commit_time;
   while (reader.GetIndex() < steps.last_index) {

@@ -6,6 +6,6 @@ Result: "the archive has a gap" and exit status 1, whenever the managers' last u
 
 Cause: LogHead::upload_interval_ms exists only from cluster version 5 on. Without it, ReadUploadInterval() (src/archive/archive_end.cc) assumes the default of 500 ms, although the setting can be up to 60,000.
 
-Fix: none yet.
+Fix: if the head has no interval, a reader takes the longer duration of the managers' last two objects, up to 60 s. That underestimates it only if one interval has more than 8 MiB of their log.
 
 Test: `tests/regressions/archive/long_interval_reports_gap_before_raise.py`.

@@ -1,6 +1,5 @@
 """Before `raise-version`, an intact archive with an `archive_interval_ms` above 5 s is reported to have a gap, so `--latest` fails.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: R7, R10; continuous-backup.md: `--latest` fails only "if a group's log ends over 5 s and one `archive_interval_ms` before the others".
