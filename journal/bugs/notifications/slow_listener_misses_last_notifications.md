@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (hang, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: an idle session sends its queue each time before it waits for input, and that wait also ends when the socket has drained.
 
 Test: `tests/regressions/notifications/slow_listener_misses_last_notifications.py`.

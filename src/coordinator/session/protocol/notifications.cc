@@ -1,8 +1,26 @@
 // LISTEN and NOTIFY.
 
 #include "coordinator/session/protocol/session.h"
+#include "pgwire/message_reader.h"
 
 namespace snapshard {
+namespace {
+
+// Returns those of the NotificationResponse `messages` whose channel is in `channels`.
+std::string SelectNotifications(std::string_view messages, const std::set<std::string>& channels) {
+  std::string selected;
+  while (!messages.empty()) {
+    const pgwire::Message message = **pgwire::PeekMessage(messages, messages.size());
+    pgwire::MessageReader reader(message.body);
+    reader.ReadInteger<int32_t>();
+    if (channels.contains(std::string(reader.ReadString())))
+      selected += messages.substr(0, message.GetFramedSize());
+    messages.remove_prefix(message.GetFramedSize());
+  }
+  return selected;
+}
+
+}  // namespace
 
 void Session::ApplyChannelCommands(bool is_outcome_known) {
   using enum sql::ast::ChannelCommand::Kind;
@@ -22,6 +40,7 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
     if (kind == kNotify && sent_notifications.emplace(channel, payload).second)
       request.notifications.push_back({channel, payload});
   }
+  queued_notifications_ = SelectNotifications(queued_notifications_, channels_);
   if (!channels_.empty()) state_.host.GetDirectory().StartMonitoringPeers();
   if (!request.notifications.empty()) state_.host.GetDirectory().PublishNotifications(request);
 }
@@ -46,12 +65,18 @@ void Session::ReceiveNotifications(const SessionRequest& request) {
         sql_state::kProgramLimitExceeded,
         "terminating connection because it has over {} bytes of undelivered notifications",
         2 * ChannelCommands::kMaxTotalSize));
-  } else if (!queued_notifications_.empty() && is_waiting_for_message_ &&
-             state_.block.GetState() == TransactionBlock::State::kIdle &&
-             state_.connection.GetStream().GetQueuedSize() < ChannelCommands::kMaxTotalSize) {
-    GetOutput() += std::exchange(queued_notifications_, {});
-    state_.connection.Flush();
+  } else {
+    SendQueuedNotifications();
   }
+}
+
+void Session::SendQueuedNotifications() {
+  if (queued_notifications_.empty() || !is_waiting_for_message_ || !state_.connection.IsOpen() ||
+      state_.block.GetState() != TransactionBlock::State::kIdle ||
+      state_.connection.GetStream().GetQueuedSize() >= ChannelCommands::kMaxTotalSize)
+    return;
+  GetOutput() += std::exchange(queued_notifications_, {});
+  state_.connection.Flush();
 }
 
 }  // namespace snapshard

@@ -116,6 +116,7 @@ Task<Status> Session::ServeMessages() {
       state_.EndRequest();
       state_.StartClientTimeout();
       is_waiting_for_message_ = true;
+      SendQueuedNotifications();  // The wait below also ends when the socket has drained.
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       co_await connection.WaitForInput();
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);

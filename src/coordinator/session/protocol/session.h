@@ -60,6 +60,8 @@ class Session {
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
   void ApplyChannelCommands(bool is_outcome_known);
+  // Has no effect unless the session is idle, and its socket has room.
+  void SendQueuedNotifications();
 
   Task<> HandleQuery(std::string_view body);
   // The same on a replication connection.
