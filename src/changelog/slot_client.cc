@@ -58,6 +58,12 @@ Task<Status> OwnedSlot::ApplyAction(ChangeSlot::Action action) {
   co_return (co_await AcquireAndChange(ChangeSlot{action, slot_.id})).GetStatus();
 }
 
+Task<Status> OwnedSlot::CheckIsUnconfirmed(Lsn lsn) {
+  // Unlike a read, this request cannot be answered by a deposed primary.
+  CO_RETURN_IF_ERROR((co_await AcquireAndChange(std::nullopt)).GetStatus());
+  co_return protocol::CheckIsUnconfirmed(slot_, lsn);
+}
+
 Task<Result<std::vector<CommitEntry>>> OwnedSlot::ReadCommits(Lsn lsn, uint32_t max_size) {
   CO_ASSIGN_OR_RETURN(const ManagerReply reply,
                       co_await client_.CallManager(protocol::ReadCommits{slot_.id, lsn, max_size}));
@@ -152,7 +158,7 @@ Task<Result<std::unique_ptr<OwnedSlot>>> SlotClient::CreateSlot(std::string name
   if (created->id != slot_id)
     co_return MakeError(sql_state::kDuplicateObject, R"(replication slot "{}" already exists)",
                         name);
-  WriteReader reader(environment_);
+  WriteReader reader(environment_, *this);
   CO_RETURN_IF_ERROR(co_await RunConcurrently(
       environment_.loop, reply.active_group_count,
       [&](size_t group) { return reader.WaitForHold(group, reply.hold_epoch); }));

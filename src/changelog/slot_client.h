@@ -32,6 +32,9 @@ class OwnedSlot {
   // Returns the catalog before those commits.
   Task<Result<CatalogImage>> ReadCatalog(Lsn lsn);
 
+  // Fails with 55006 if another connection owns the slot, or has confirmed a position after `lsn`.
+  Task<Status> CheckIsUnconfirmed(Lsn lsn);
+
   // The consumer needs no commit that ends at or before `lsn`. The release stores that at the
   // latest.
   void RecordConfirmation(Lsn lsn) { unstored_lsn_ = std::max(unstored_lsn_, lsn); }

@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "changelog/slot_client.h"
 #include "runtime/concurrent_tasks.h"
 
 namespace snapshard::changelog {
@@ -13,8 +14,15 @@ using change_log_protocol::WriteRange;
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kHoldQueryTimeout = std::chrono::seconds(20);
+// While a group gives no useful answer, the manager is asked this often whether it still exists.
+constexpr Duration kRemovalCheckInterval = std::chrono::seconds(2);
 
 }  // namespace
+
+Error MakeMissingTransactionError(GroupId group, TransactionId transaction_id) {
+  return MakeError(sql_state::kDataCorrupted, "the log of group {} lacks committed transaction {}",
+                   group, transaction_id);
+}
 
 Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
   std::vector<Part> parts;
@@ -30,9 +38,7 @@ Result<std::vector<CommitBatch::Part>> CommitBatch::SortParts() const {
     }
     for (const uint32_t commit_index : writes.commit_indexes) {
       if (has_record[commit_index]) continue;
-      return MakeError(sql_state::kDataCorrupted,
-                       "the log of group {} lacks committed transaction {}", group,
-                       commits[commit_index].transaction_id);
+      return MakeMissingTransactionError(group, commits[commit_index].transaction_id);
     }
   }
   std::ranges::sort(parts, {},
@@ -47,13 +53,25 @@ WriteReader::Client& WriteReader::GetClient(GroupId group) {
       .first->second;
 }
 
+Task<bool> WriteReader::IsGroupRemoved(GroupId group) {
+  const Result<change_log_protocol::ManagerReply> reply = co_await slots_.ListSlots();
+  co_return reply.IsOk() && group >= reply->active_group_count;
+}
+
 Task<Result<std::string>> WriteReader::ReadParts(GroupId group, ReadWrites& request) {
   request.first_index =
       std::max(request.first_index,
                std::ranges::min(request.ranges, {}, &WriteRange::first_index).first_index);
   Client& client = GetClient(group);
+  Duration timeout = kRemovalCheckInterval;
   for (std::bitset<kMemberCount> has_removed_entry; !has_removed_entry.all();) {
-    auto [reply, member_index] = *co_await client.CallMember(request);
+    auto answer = co_await client.CallMember(request, timeout);
+    if (!answer) {
+      if (co_await IsGroupRemoved(group)) break;
+      timeout += kRemovalCheckInterval;  // A slow read must still finish.
+      continue;
+    }
+    auto& [reply, member_index] = *answer;
     if (reply.status.IsOk()) {
       request.first_index = reply.next_index;
       std::erase_if(request.ranges, [&](const WriteRange& range) {
@@ -100,11 +118,16 @@ Task<Status> WriteReader::ReadBatch(CommitBatch& batch) {
 Task<Status> WriteReader::WaitForHold(GroupId group, uint64_t epoch) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(50);
   Client& client = GetClient(group);
+  TimePoint removal_check_time = environment_.loop.GetTime() + kRemovalCheckInterval;
   while (true) {
     const auto answer = co_await client.CallMember({}, kHoldQueryTimeout);
+    if (answer && answer->reply.complete_hold_epoch >= epoch) co_return Status();
+    if (environment_.loop.GetTime() >= removal_check_time) {
+      if (co_await IsGroupRemoved(group)) co_return Status();
+      removal_check_time = environment_.loop.GetTime() + kRemovalCheckInterval;
+    }
     if (!answer)
       co_return MakeError(sql_state::kCannotConnectNow, "group {} does not answer", group);
-    if (answer->reply.complete_hold_epoch >= epoch) co_return Status();
     client.LeaveMember(answer->member_index);  // It may be cut off from its primary.
     co_await Sleep(environment_.loop, kPollInterval);
   }

@@ -28,7 +28,7 @@ Status CheckIsReadable(const Slot* slot, Lsn lsn, Lsn end_lsn) {
             "because a group has lost log entries that it needed.",
         .hint = "Drop the slot, and copy the tables again. See the setting slot_backlog_mb."};
   }
-  if (lsn >= slot->confirmed.lsn && lsn <= end_lsn) return {};
+  if (lsn <= end_lsn) return change_log_protocol::CheckIsUnconfirmed(*slot, lsn);
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    R"(replication slot "{}" has the positions from {} to {}, but not {})",
                    slot->name, FormatLsn(slot->confirmed.lsn), FormatLsn(end_lsn), FormatLsn(lsn));

@@ -58,6 +58,17 @@ struct Slot {
   SNAPSHARD_FIELDS(id, name, is_temporary, is_lost, confirmed)
 };
 
+// No reader is behind its own confirmation. But a failover of the manager ends each ownership, and
+// an earlier owner can then store its last confirmation late.
+inline Status CheckIsUnconfirmed(const Slot& slot, Lsn lsn) {
+  if (lsn >= slot.confirmed.lsn) return {};
+  return Error{.code = sql_state::kObjectInUse,
+               .message = fmt::format(
+                   R"(another connection has advanced replication slot "{}" from {} to {})",
+                   slot.name, FormatLsn(lsn), FormatLsn(slot.confirmed.lsn)),
+               .hint = "The slot is intact. Start the stream again."};
+}
+
 // A command of the manager's log. It is ignored unless the slot exists, or can be created.
 struct ChangeSlot {
   enum class Action : uint8_t { kCreate, kAdvance, kPersist, kInvalidate, kDrop };

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (promise, rare fault). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: a read below the confirmed position gives 55006. Before a stream reports missing log, and invalidates its slot, it asks the manager whether another connection owns the slot or has confirmed that position.
 
 Test: `tests/regressions/change_feed/stale_owner_fails_stream_with_55000.py`.

@@ -20,6 +20,9 @@ constexpr Duration kPollInterval = 20ms;
 constexpr size_t kBacklogCommitCount = 4096;
 constexpr Duration kConfirmationInterval = 100ms;
 constexpr Duration kKeepaliveInterval = 1s;
+// The consumer is asked for a reply after this much output. Time would not do as a measure, because
+// the sockets can hold more than it applies within wal_sender_timeout.
+constexpr size_t kReplyRequestSpacing = size_t{64} << 10;
 constexpr size_t kMaxFeedbackSize = 1024;
 
 struct StreamOptions {
@@ -96,6 +99,9 @@ class ChangeStream {
         &ChangeStream::StoreConfirmations, &ChangeStream::MonitorConsumer};
     const Status status = co_await RunConcurrently(
         loop_, kTasks.size(), [&](size_t index) { return (this->*kTasks[index])(); });
+    // The log after `sent_lsn_` is no longer kept if another connection has confirmed it.
+    if (status.HasCode(sql_state::kUndefinedFile) || status.HasCode(sql_state::kDataCorrupted))
+      CO_RETURN_IF_ERROR(co_await slot_.CheckIsUnconfirmed(sent_lsn_));
     if (status.HasCode(sql_state::kUndefinedFile))
       CO_RETURN_IF_ERROR(
           co_await slot_.ApplyAction(change_log_protocol::ChangeSlot::Action::kInvalidate));
@@ -153,9 +159,11 @@ class ChangeStream {
       for (const auto& position : commit->write_positions) {
         change_log_protocol::ReadWrites request{
             .ranges = {{commit->transaction_id, position.first_index, position.index}}};
+        bool has_record = false;
         while (!request.ranges.empty()) {
           CO_ASSIGN_OR_RETURN(std::string parts,
                               co_await reader_.ReadParts(position.group, request));
+          has_record |= !parts.empty();
           auto decode_parts = [commit, group = position.group,
                                parts = std::move(parts)](ChangeDecoder& decoder) {
             for (Decoder input(parts); !input.IsAtEnd();)
@@ -165,6 +173,8 @@ class ChangeStream {
           };
           CO_RETURN_IF_ERROR(co_await RunDecoder(0, std::move(decode_parts)));
         }
+        if (!has_record)
+          co_return changelog::MakeMissingTransactionError(position.group, commit->transaction_id);
       }
       CO_RETURN_IF_ERROR(co_await RunDecoder(commit->end_lsn, [commit](ChangeDecoder& decoder) {
         decoder.FinishPass();
@@ -191,7 +201,7 @@ class ChangeStream {
   Task<Status> SendOutput() {
     while (true) {
       const Output output = co_await outputs_.ReceiveValue();
-      connection_.GetOutput() += output.messages;
+      CO_RETURN_IF_ERROR(WriteMessages(output.messages));
       if (output.end_lsn != 0) {
         sent_lsn_ = output.end_lsn;
         WriteKeepalive(loop_.GetTime() - last_feedback_time_ >= kKeepaliveInterval);
@@ -200,6 +210,24 @@ class ChangeStream {
       co_await connection_.DrainOutput();
       is_sending_ = false;
     }
+  }
+
+  Status WriteMessages(std::string_view messages) {
+    while (!messages.empty()) {
+      size_t size = 0;
+      while (size < messages.size() && size_since_request_ + size < kReplyRequestSpacing) {
+        ASSIGN_OR_RETURN(const auto message,
+                         pgwire::PeekMessage(messages.substr(size), messages.size()));
+        size += message->GetFramedSize();
+      }
+      connection_.GetOutput() += messages.substr(0, size);
+      messages.remove_prefix(size);
+      size_since_request_ += size;
+      if (size_since_request_ < kReplyRequestSpacing) break;
+      size_since_request_ = 0;
+      WriteKeepalive(/*requests_reply=*/true);
+    }
+    return {};
   }
 
   void WriteKeepalive(bool requests_reply) {
@@ -256,7 +284,7 @@ class ChangeStream {
     for (int64_t round = 1;; ++round) {
       co_await Sleep(loop_, kConfirmationInterval);
       CO_RETURN_IF_ERROR(co_await slot_.StoreConfirmation());
-      // The stream of an invalidated slot could otherwise wait for a group that has been removed.
+      // The stream of an invalidated slot could otherwise wait for a group that is down.
       if (round % (kKeepaliveInterval / kConfirmationInterval) == 0)
         CO_RETURN_IF_ERROR((co_await slot_.ReadCommits(read_lsn_, /*max_size=*/0)).GetStatus());
     }
@@ -294,13 +322,14 @@ class ChangeStream {
   ClientConnection& connection_ = session_.connection;
   changelog::OwnedSlot& slot_;
   const std::vector<std::string> publication_names_;
-  changelog::WriteReader reader_{session_.host.GetEnvironment()};
+  changelog::WriteReader reader_{session_.host.GetEnvironment(), session_.host.GetSlotClient()};
   const std::shared_ptr<ChangeDecoder> decoder_;  // A running job can outlive the stream.
   BoundedChannel<std::shared_ptr<const CommitBatch>> batches_{loop_};
   BoundedChannel<Output> outputs_{loop_};
   Lsn read_lsn_;
   Lsn sent_lsn_;
   TimePoint last_feedback_time_ = loop_.GetTime();
+  size_t size_since_request_ = 0;  // Of WriteMessages().
   bool is_sending_ = false;
   bool is_copy_done_ = false;
 };
