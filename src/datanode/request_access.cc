@@ -1,5 +1,8 @@
 #include "datanode/request_access.h"
 
+#include <boost/endian/conversion.hpp>
+
+#include "common/cluster_version.h"
 #include "common/scoped_value.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
@@ -484,8 +487,14 @@ Status RequestAccess::RecordChange(RowWrite& write) {
     return {};
   }
   LocalTransaction& transaction = *request_.GetTransaction();
-  if (const WriteBuffer::Write* earlier = transaction.writes.Find(write.key))
-    change = change.CombineWithEarlier(earlier->row.change);
+  if (const WriteBuffer::Write* found = transaction.writes.Find(write.key)) {
+    const RowWrite earlier = found->row;
+    const bool logs_replacements = earlier.change.IsPublished() && GetActiveClusterVersion() >= 5;
+    if (logs_replacements && !write.value && earlier.value && earlier.change.HasAddedRow())
+      RecordTransientRow(earlier, change);
+    change = change.CombineWithEarlier(earlier.change);
+    change.is_reinserted |= logs_replacements && write.value && !earlier.value;
+  }
   if (change.kind != RowChange::Kind::kCommittedRow) change.old_row = {};
   const size_t size = write.key.size() + write.value.value_or("").size() + change.old_row.size();
   transaction.change_size += size;
@@ -493,6 +502,27 @@ Status RequestAccess::RecordChange(RowWrite& write) {
   return MakeError(sql_state::kProgramLimitExceeded,
                    "row is too big with its replica identity: size {}, maximum size {}", size,
                    max_row_size_);
+}
+
+void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange& removal) {
+  // An UPDATE of a moved row only continues that move.
+  if (addition.change.is_added_by_update && removal.is_removed_by_update) return;
+  LocalTransaction& transaction = *request_.GetTransaction();
+  // No key of a row is a prefix of another one. The suffix is unique within the transaction.
+  const uint32_t suffix =
+      boost::endian::native_to_big(static_cast<uint32_t>(transaction.writes.GetWriteCount()));
+  std::string key(addition.key);
+  key.append(reinterpret_cast<const char*>(&suffix), sizeof(suffix));
+  transaction.change_size += key.size() + addition.value->size();
+  transaction.writes.Add({.key = key,
+                          .key_writer_offset = RowWrite::kUnlockedEntryOffset,
+                          .predecessor = RowWrite::kNoPredecessor,
+                          .bucket = addition.bucket,
+                          .change = {.kind = RowChange::Kind::kTransientRow,
+                                     .old_row = *addition.value,
+                                     .is_removed_by_update = removal.is_removed_by_update,
+                                     .is_added_by_update = addition.change.is_added_by_update}},
+                         request_.GetMessage().command_id);
 }
 
 bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) const {

@@ -112,6 +112,8 @@ class RequestAccess final : public ShardAccess {
   Status BufferWrite(RowWrite write);
   // Makes `write.change` the net change of the transaction, and counts its size.
   Status RecordChange(RowWrite& write);
+  // Logs the row of `addition` for the change feed, because `removal` is about to replace it.
+  void RecordTransientRow(const RowWrite& addition, const RowChange& removal);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request

@@ -87,8 +87,10 @@ struct RowWrite {
   void EncodeTo(Encoder& encoder) const {
     encoder.Write(key);
     EncodeTaggedValue(encoder, value, bucket, change.IsPublished());
-    if (change.IsPublished()) [[unlikely]]
-      encoder.Write(std::tie(change.kind, change.old_row));
+    if (change.IsPublished()) [[unlikely]] {
+      encoder.Write(change.EncodeHeader());
+      encoder.Write(change.old_row);
+    }
     encoder.Write(key_writer_offset);
     encoder.Write(predecessor);
   }
@@ -99,7 +101,7 @@ struct RowWrite {
   void DecodeFieldsAfterKey(Decoder& decoder) {
     change = {};
     if (DecodeTaggedValue(decoder, value, bucket)) [[unlikely]] {
-      decoder.Read(change.kind);
+      change.DecodeHeader(decoder.Read<uint8_t>());
       decoder.Read(change.old_row);
     }
     decoder.Read(key_writer_offset);

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (hang, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `IsPublishable()` excludes materialized views, for the membership in a publication and for `pg_relation_is_publishable`. A view that an earlier release has marked as published is neither logged nor sent.
 
 Test: `tests/regressions/change_feed/materialized_view_is_published.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: the decoder looks each publication up by its name, and uses the ID only in a catalog without that name.
 
 Test: `tests/regressions/change_feed/renamed_publication_stays_in_stream.py`.

@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `design` (loss, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: that of `detached_partition_loses_changes.md`. The statement that publishes the table again gives 0A000.
 
-Test: `tests/regressions/change_feed/republished_table_loses_changes.py`.
+Test: `tests/regressions/change_feed/republished_table_loses_changes.py`, and `temporarily_unpublished_table_loses_changes.py` beside it.

@@ -2,6 +2,10 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `feed` (wrong, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: in part. A write is logged for the feed if its transaction has created the table, or has seen it published. That covers the split of a default partition, and a new table that is loaded and then attached or published.
+It costs two bytes of log for each row of a new table, which a stream also reads. `temporarily_unpublished_table_loses_changes.py` tests this.
+
+Still open: the writes to an existing, unpublished table that its transaction publishes afterwards. PostgreSQL omits them too, and a consumer must copy such a table anyway, for its older rows.
+Sending them would mean logging every write of the database for the feed. A refusal would break migrations, and give the consumer no further row.
 
 Test: `tests/regressions/change_feed/writes_before_publishing_are_omitted.py`.

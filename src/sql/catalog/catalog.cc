@@ -169,6 +169,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ = {};
   catalog->committed_parent_ids_ = {};
   catalog->stored_partition_ids_ = {};
+  catalog->logged_write_states_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
   const std::vector<ObjectId> ids = changed_ids.ListKeys();

@@ -85,6 +85,16 @@ void VisitConstraints(Table& table, Visitor visit) {
   });
 }
 
+// How a transaction's DDL has affected its logged writes to a committed table.
+struct LoggedWriteState {
+  bool is_logged = false;  // The table has been published at some time in the transaction.
+  bool is_written = false;
+  // These describe what followed a write, since the last truncation.
+  bool is_rewritten = false;
+  bool has_other_identity = false;
+  bool may_lack_identity = false;  // An update or a deletion may have had no replica identity.
+};
+
 // The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted
 // DDL. A shared Catalog is immutable. A copy takes constant time. Returned pointers live as long as
 // the Catalog, and are null if there is no such object.
@@ -117,6 +127,13 @@ class Catalog {
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
   CatalogChange GetUncommittedChange() const;
+  // Like the uncommitted change, it lasts until the next Decode().
+  LoggedWriteState GetLoggedWriteState(ObjectId table_id) const {
+    return logged_write_states_.FindOrDefault(table_id);
+  }
+  void SetLoggedWriteState(ObjectId table_id, LoggedWriteState state) {
+    logged_write_states_.Set(table_id, state);
+  }
   // Returns the change that gives this catalog the roles, owners and grants of `newer`. It omits
   // the objects of the uncommitted change.
   CatalogChange ComputePrivilegeChange(const Catalog& newer) const;
@@ -191,6 +208,7 @@ class Catalog {
   // The committed parent of each partition of a changed table. It remains after DETACH PARTITION.
   PersistentMap<ObjectId, ObjectId> committed_parent_ids_;
   PersistentSet<std::pair<ObjectId, ObjectId>> stored_partition_ids_;  // Parent, then partition.
+  PersistentMap<ObjectId, LoggedWriteState> logged_write_states_;
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
   size_t encoded_size_ = 0;

@@ -4,9 +4,12 @@
 
 namespace snapshard::sql {
 
+bool IsPublishable(const TableDefinition& table) { return !table.IsMaterializedView(); }
+
 bool IsPublicationMember(const PublicationDefinition& publication, const TableDefinition& table) {
-  return publication.is_for_all_tables || publication.member_ids.contains(table.id) ||
-         publication.member_ids.contains(table.schema_id);
+  return IsPublishable(table) &&
+         (publication.is_for_all_tables || publication.member_ids.contains(table.id) ||
+          publication.member_ids.contains(table.schema_id));
 }
 
 const TableDefinition* FindPublishedTable(const Catalog& catalog,
@@ -26,6 +29,21 @@ uint8_t ComputePublishedActions(const Catalog& catalog, const TableDefinition& t
       actions |= publication->actions;
   }
   return actions;
+}
+
+TableDefinition MarkLoggedTables(const Catalog& catalog, TableDefinition table) {
+  const auto mark_table = [&](TableDefinition& definition) {
+    if (definition.published_actions == kCopiesSentRows || !IsPublishable(definition)) {
+      definition.published_actions = 0;
+    } else if (catalog.HasUncommittedChange() &&
+               (!catalog.IsCommitted(definition.id) ||
+                catalog.GetLoggedWriteState(definition.id).is_logged)) {
+      definition.published_actions |= kLogsWrites;
+    }
+  };
+  mark_table(table);
+  std::ranges::for_each(table.partitions, mark_table);
+  return table;
 }
 
 const IndexDefinition* FindIdentityIndex(const TableDefinition& table) {

@@ -6,6 +6,13 @@
 
 namespace snapshard::sql {
 
+// Further bits of `published_actions`, which no table of a catalog has.
+inline constexpr uint8_t kLogsWrites =
+    1 << 4;  // In a plan: the table may be published at the commit.
+inline constexpr uint8_t kCopiesSentRows = 1
+                                           << 5;  // In a statement: the feed must omit its writes.
+
+bool IsPublishable(const TableDefinition& table);
 // Whether `publication` names the table or its schema, or is for all tables.
 bool IsPublicationMember(const PublicationDefinition& publication, const TableDefinition& table);
 
@@ -16,6 +23,11 @@ const TableDefinition* FindPublishedTable(const Catalog& catalog,
 
 // For TableDefinition::published_actions.
 uint8_t ComputePublishedActions(const Catalog& catalog, const TableDefinition& table);
+
+// Returns `table` for a plan that writes it. It and its partitions then have `published_actions` if
+// their writes must be logged for the feed, also if only later DDL of the transaction may publish
+// them.
+TableDefinition MarkLoggedTables(const Catalog& catalog, TableDefinition table);
 
 // Returns null unless an index is the replica identity.
 const IndexDefinition* FindIdentityIndex(const TableDefinition& table);

@@ -336,7 +336,7 @@ class DdlEditor {
   void UpdatePublishedTables();
   Status SetReplicaIdentity(TableDefinition table, const ast::AlterTableAction& action);
   // Fails if the feed could not decode the transaction's earlier writes under the new catalog.
-  Status CheckPublishedWrites(const Catalog& old_catalog) const;
+  Status CheckPublishedWrites(const Catalog& old_catalog);
 
   // extensions.cc
   Status Apply(const ast::ExtensionCommand& statement);

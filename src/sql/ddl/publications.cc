@@ -59,6 +59,26 @@ bool HasSchemaMember(const Catalog& catalog, const PublicationDefinition& public
   });
 }
 
+// Adds the effect of one statement. `is_written` tells whether the transaction has written the
+// table under its own ID or that of its parent in `old_table`.
+LoggedWriteState UpdateLoggedWriteState(LoggedWriteState state, const TableDefinition& old_table,
+                                        const TableDefinition& table, bool is_written) {
+  state.is_logged = true;
+  state.is_written |= is_written;
+  const bool had_identity = HasReplicaIdentity(old_table);
+  if (table.truncation_id != old_table.truncation_id) {
+    state.is_rewritten = state.has_other_identity = false;
+  } else if (state.is_written) {
+    state.is_rewritten |= table.storage_id != old_table.storage_id;
+    state.has_other_identity |=
+        had_identity && (table.replica_identity != old_table.replica_identity ||
+                         ListIdentityKeyColumns(table) != ListIdentityKeyColumns(old_table));
+  }
+  if (had_identity != HasReplicaIdentity(table))
+    state.may_lack_identity = had_identity || state.is_written;
+  return state;
+}
+
 }  // namespace
 
 Status DdlEditor::Apply(const ast::PublicationCommand& statement) {
@@ -192,7 +212,7 @@ Status DdlEditor::SetReplicaIdentity(TableDefinition table, const ast::AlterTabl
   return {};
 }
 
-Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) const {
+Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) {
   for (const ObjectId id : affected_table_ids_) {
     const auto* old_table = old_catalog.Find<TableDefinition>(id);
     const auto* table = catalog_->Find<TableDefinition>(id);
@@ -205,21 +225,25 @@ Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) const {
                        table->columns[position].name);
     }
     const Transaction* transaction = options_.transaction;
-    if (old_table->published_actions == 0 || transaction == nullptr ||
-        !(transaction->HasWrittenTable(id) || transaction->HasWrittenTable(old_table->parent_id)))
+    LoggedWriteState state = catalog_->GetLoggedWriteState(id);
+    if (transaction == nullptr || (old_table->published_actions == 0 && !state.is_logged)) continue;
+    state = UpdateLoggedWriteState(
+        state, *old_table, *table,
+        transaction->HasWrittenTable(id) || transaction->HasWrittenTable(old_table->parent_id));
+    catalog_->SetLoggedWriteState(id, state);
+    const uint8_t added_actions = table->published_actions & ~old_table->published_actions;
+    const bool lacks_identity = state.is_written && state.may_lack_identity &&
+                                (added_actions & (kPublishUpdate | kPublishDelete)) != 0;
+    if (table->published_actions == 0 ||
+        !(state.is_rewritten || state.has_other_identity || lacks_identity))
       continue;
-    const bool is_rewritten = table->storage_id != old_table->storage_id &&
-                              table->truncation_id == old_table->truncation_id;
-    const bool has_other_identity =
-        HasReplicaIdentity(*old_table) && (table->replica_identity != old_table->replica_identity ||
-                                           identity != ListIdentityKeyColumns(*old_table));
-    if (!is_rewritten && !has_other_identity) continue;
-    return Error{.code = sql_state::kFeatureNotSupported,
-                 .message = fmt::format(
-                     R"({} published table "{}" is not supported in a transaction )"
-                     "that has written its rows",
-                     is_rewritten ? "rewriting" : "changing the replica identity of", table->name),
-                 .hint = "Commit the changes of the rows first."};
+    return Error{
+        .code = sql_state::kFeatureNotSupported,
+        .message = fmt::format(
+            R"({} published table "{}" is not supported in a transaction )"
+            "that has written its rows",
+            state.is_rewritten ? "rewriting" : "changing the replica identity of", table->name),
+        .hint = "Commit the changes of the rows first."};
   }
   return {};
 }

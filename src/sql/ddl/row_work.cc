@@ -6,6 +6,7 @@
 
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/user_types.h"
 #include "sql/planner/deferrable_keys.h"
 #include "sql/types/value_io.h"
@@ -201,7 +202,7 @@ RowWork PlanRewrite(std::shared_ptr<const Catalog> catalog,
   target->triggers.clear();
   const auto remove_constraints = [&](TableDefinition& table) {
     // The feed has sent the rows of a committed table, and ignores the old storage of a new one.
-    if (work.catalog->IsCommitted(table.id)) table.published_actions = 0;
+    if (work.catalog->IsCommitted(table.id)) table.published_actions = kCopiesSentRows;
     table.foreign_keys.clear();
     table.incoming_foreign_keys.clear();
     std::erase_if(table.checks, [](const CheckDefinition& check) {

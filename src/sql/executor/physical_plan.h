@@ -342,7 +342,10 @@ struct WriteRow {
   // An update that changes one of these columns only deletes the row: the plan inserts it later.
   std::vector<ColumnPosition> moving_positions;
   std::vector<ObjectId> skipped_index_ids;  // The local indexes that WriteEntry nodes maintain.
+  // The change feed publishes its deletions and insertions as parts of an UPDATE.
+  bool moves_rows = false;
   SNAPSHARD_FIELDS(kind, table, key, values, is_counted, moving_positions, skipped_index_ids)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(moves_rows))
 };
 
 // Writes one entry of an index that is global, is being built, or that WriteRow skips.

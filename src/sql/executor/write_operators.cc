@@ -321,9 +321,11 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     if (keeps_row_key) {
       CO_RETURN_IF_ERROR(shard.Write(key_, value_, old_bucket, change));
     } else {
+      change.is_removed_by_update = operation_.moves_rows;
       if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, change));
       if (has_new_row) {
-        if (is_published) change = {RowChange::Kind::kNewRow};
+        if (is_published)
+          change = {.kind = RowChange::Kind::kNewRow, .is_added_by_update = operation_.moves_rows};
         CO_ASSIGN_OR_RETURN(const bool is_inserted,
                             co_await shard.Insert(key_, value_, table.ComputeBucket(row_), change));
         if (!is_inserted) co_return MakeDuplicateRowError();

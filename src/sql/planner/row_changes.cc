@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "common/cluster_version.h"
+#include "sql/catalog/publications.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/triggers.h"
@@ -49,10 +51,12 @@ std::vector<ColumnPosition> ListMovingPositions(const RowChange& change) {
   return assigned_positions;
 }
 
-physical::WriteRow MakeRowWrite(const RowChange& change, physical::WriteKind kind,
-                                bool is_counted) {
+physical::WriteRow MakeRowWrite(const PlanBuilder& builder, const RowChange& change,
+                                physical::WriteKind kind, bool is_counted) {
   physical::WriteRow write{
-      .kind = kind, .table = StoredTable(*change.table), .is_counted = is_counted};
+      .kind = kind,
+      .table = StoredTable(MarkLoggedTables(builder.GetCatalog(), *change.table)),
+      .is_counted = is_counted};
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_global && NeedsEntryWrites(change, index))
       write.skipped_index_ids.push_back(index.id);
@@ -119,6 +123,19 @@ void AddEntryWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
   });
 }
 
+void AddRowInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change,
+                     const RowImage& row, const ExpressionPtr& guard, bool is_counted,
+                     bool moves_rows) {
+  const TableDefinition& table = *change.table;
+  physical::WriteRow write =
+      MakeRowWrite(builder, change, physical::WriteKind::kInsert, is_counted);
+  write.moves_rows = moves_rows && GetActiveClusterVersion() >= 5;
+  write.values = MakeColumnSources(row, ListAllPositions(table));
+  if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
+  RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
+              [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+}
+
 // Inserts the new rows and entries that are delayed, or else those that are not.
 void AddNewKeys(PlanBuilder& builder, Subplan& plan, RowChange change, bool is_delayed) {
   const TableDefinition& table = *change.table;
@@ -129,8 +146,9 @@ void AddNewKeys(PlanBuilder& builder, Subplan& plan, RowChange change, bool is_d
     if (IsPlainInsertion(change)) {
       AddInsertion(builder, plan, change, *change.new_row, nullptr, builder.IsCountingRows());
     } else if (!differences.empty()) {
-      AddInsertion(builder, plan, change, *change.new_row,
-                   MakeGuard({change.is_update, MakeOr(std::move(differences))}), false);
+      AddRowInsertion(builder, plan, change, *change.new_row,
+                      MakeGuard({change.is_update, MakeOr(std::move(differences))}),
+                      /*is_counted=*/false, /*moves_rows=*/true);
     }
   }
   for (const IndexDefinition& index : table.indexes) {
@@ -290,20 +308,16 @@ std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
 
 void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, const RowImage& row,
                   const ExpressionPtr& guard, bool is_counted) {
-  const TableDefinition& table = *change.table;
-  physical::WriteRow write = MakeRowWrite(change, physical::WriteKind::kInsert, is_counted);
-  write.values = MakeColumnSources(row, ListAllPositions(table));
-  if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
-  RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
-              [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+  AddRowInsertion(builder, plan, change, row, guard, is_counted, /*moves_rows=*/false);
 }
 
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change, ApplyKind kind) {
   physical::WriteRow write = MakeRowWrite(
-      change, change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
+      builder, change, change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
       builder.IsCountingRows());
   write.key = *change.old_row->key;
   write.moving_positions = ListMovingPositions(change);
+  write.moves_rows = change.new_row && GetActiveClusterVersion() >= 5;
   if (change.new_row) write.values = MakeColumnSources(*change.new_row, change.assigned_positions);
   RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
               kind, [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });

@@ -33,8 +33,9 @@ Value GetIdentityIndex(int64_t table_id, const FunctionCall& call) {
                              FormatRelationName(GetCatalog(call), access, {table, index}));
 }
 
-bool IsPublishable(int64_t id, const FunctionCall& call) {
-  return GetCatalog(call).Find<TableDefinition>(id) != nullptr;
+bool IsRelationPublishable(int64_t id, const FunctionCall& call) {
+  const auto* table = GetCatalog(call).Find<TableDefinition>(id);
+  return table != nullptr && IsPublishable(*table);
 }
 
 }  // namespace
@@ -84,7 +85,7 @@ void AddPublicationReaders(FunctionSet& set) {
   set.AddSetReturning<ListPublishedTables>("pg_get_publication_tables", {kText}, kRecord)
       .SetColumns({{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kPgNodeTree}});
   set.Add<GetIdentityIndex>("pg_get_replica_identity_index", {kRegclass}, kRegclass);
-  set.Add<IsPublishable>("pg_relation_is_publishable", {kRegclass}, kBool);
+  set.Add<IsRelationPublishable>("pg_relation_is_publishable", {kRegclass}, kBool);
 }
 
 }  // namespace snapshard::sql

@@ -3,6 +3,8 @@
 #include <boost/endian/conversion.hpp>
 #include <xxhash.h>
 
+#include <bit>
+
 #include "sql/catalog/publications.h"
 
 namespace snapshard {
@@ -12,12 +14,28 @@ using change_log_protocol::WritePart;
 
 // Beyond this count, every update of a unique key is split.
 constexpr size_t kMaxTakenKeyCount = size_t{1} << 20;
-constexpr size_t kMaxReplacedSpillCount = 25'000'000;  // About 550 MiB.
+constexpr size_t kMaxReplacedSpillCount = 25'000'000;  // About 570 MiB.
 constexpr uint64_t kNoKey = 0;
 
-std::pair<uint64_t, uint64_t> HashRowKey(std::string_view key) {
-  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
-  return {hash.high64, hash.low64};
+uint8_t GetAdditionAction(bool is_added_by_update) {
+  return is_added_by_update ? sql::kPublishUpdate : sql::kPublishInsert;
+}
+
+uint8_t GetRemovalAction(bool is_removed_by_update) {
+  return is_removed_by_update ? sql::kPublishUpdate : sql::kPublishDelete;
+}
+
+// Whether a write with a value that replaces a committed row is sent as an update, given `actions`.
+// Otherwise its removal and its addition are each sent if their own action is published.
+bool IsSentAsUpdate(const RowChange& change, uint8_t actions) {
+  return !change.is_reinserted || ((actions & sql::kPublishUpdate) != 0 &&
+                                   (actions & GetAdditionAction(change.is_added_by_update)) != 0);
+}
+
+// Also frees the memory.
+template <typename Container>
+void ResetContainer(Container& container) {
+  if (!container.empty()) container = Container();
 }
 
 // An index that the transaction has created after the write may fail on the logged columns.
@@ -28,14 +46,27 @@ uint64_t HashUniqueKey(const sql::StoredTable& table, const sql::IndexDefinition
   return XXH3_64bits((*entry)->key.data(), (*entry)->key.size()) | 1;
 }
 
+void VisitUniqueKeys(const sql::StoredTable& table, sql::RowView row,
+                     absl::FunctionRef<void(uint64_t hash)> visit) {
+  for (const sql::IndexDefinition& index : table.GetDefinition().indexes) {
+    const uint64_t hash = index.is_unique ? HashUniqueKey(table, index, row) : kNoKey;
+    if (hash != kNoKey) visit(hash);
+  }
+}
+
 }  // namespace
+
+ChangeDecoder::KeyHash ChangeDecoder::HashRowKey(std::string_view key) {
+  return std::bit_cast<KeyHash>(XXH3_128bits(key.data(), key.size()));
+}
 
 ChangeDecoder::Route ChangeDecoder::FindRoute(const sql::TableDefinition& table) const {
   Route route;
-  for (const sql::PublicationDefinition* publication : catalog_->ListPublications()) {
-    if (std::ranges::count(filter_.names, publication->name) == 0 &&
-        std::ranges::count(filter_.ids, publication->id) == 0)
-      continue;
+  for (size_t index = 0; index < filter_.names.size(); ++index) {
+    const sql::PublicationDefinition* publication = catalog_->FindPublication(filter_.names[index]);
+    if (publication == nullptr)
+      publication = catalog_->Find<sql::PublicationDefinition>(filter_.ids[index]);
+    if (publication == nullptr) continue;
     const sql::TableDefinition* target = FindPublishedTable(*catalog_, *publication, table);
     if (target == nullptr) continue;
     route.actions |= publication->actions;
@@ -92,12 +123,16 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
   for (const auto& [id, bytes] : change.definitions) {
     const auto* old_table = old_catalog->Find<sql::TableDefinition>(id);
     const auto* table = catalog_->Find<sql::TableDefinition>(id);
-    if (old_table == nullptr || table == nullptr ||
-        old_table->truncation_id == table->truncation_id)
-      continue;
+    if (old_table == nullptr || table == nullptr) continue;
     const Route route = FindRoute(*table);
-    if (route.target == table && (route.actions & sql::kPublishTruncate) != 0)
-      truncated_tables.push_back(table);
+    if (route.target == nullptr) continue;
+    if (old_table->truncation_id != table->truncation_id) {
+      if (route.target == table && (route.actions & sql::kPublishTruncate) != 0)
+        truncated_tables.push_back(table);
+    } else if (old_table->storage_id != table->storage_id ||
+               (HasReplicaIdentity(*old_table) && !HasReplicaIdentity(*table))) {
+      undecodable_tables_[old_table->storage_id] = table;
+    }
   }
   if (!truncated_tables.empty()) writer_.WriteTruncate(truncated_tables);
   return {};
@@ -113,14 +148,22 @@ Status ChangeDecoder::StartCommit(const change_log_protocol::CommitEntry& commit
 }
 
 void ChangeDecoder::FinishPass() {
+  const auto is_required = [&](int pass) { return (required_passes_ >> pass & 1) != 0; };
+  if (is_required(static_cast<int>(Pass::kTransientRows)) && !key_update_table_ids_.empty()) {
+    RequirePass(Pass::kTransientKeys);
+    RequirePass(Pass::kSplitUpdates);
+  }
   int next_pass = static_cast<int>(pass_) + 1;
-  while ((required_passes_ >> next_pass & 1) == 0) ++next_pass;
+  while (!is_required(next_pass)) ++next_pass;
   pass_ = static_cast<Pass>(next_pass);
   if (IsInCommit()) return;
   writer_.FinishTransaction();
   spill_rollbacks_.clear();
-  if (!replaced_spill_hashes_.empty()) replaced_spill_hashes_ = decltype(replaced_spill_hashes_)();
-  if (!taken_key_hashes_.empty()) taken_key_hashes_ = HashSet<uint64_t>();
+  ResetContainer(replaced_spills_);
+  ResetContainer(taken_key_hashes_);
+  ResetContainer(transient_key_hashes_);
+  ResetContainer(key_update_table_ids_);
+  ResetContainer(undecodable_tables_);
 }
 
 Status ChangeDecoder::DecodeBatch(const changelog::CommitBatch& batch) {
@@ -149,41 +192,71 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     return rollback.group == group && rollback.first_command_id <= part.first_command_id &&
            part.first_command_id <= rollback.last_command_id;
   };
-  if (is_spilled &&
-      (pass_ != Pass::kInsertions || std::ranges::any_of(spill_rollbacks_, discards_part)))
-    return {};
+  if (is_spilled) {
+    const bool may_be_transient = pass_ == Pass::kTransientKeys || pass_ == Pass::kTransientRows;
+    if ((pass_ != Pass::kInsertions && !may_be_transient) ||
+        std::ranges::any_of(spill_rollbacks_, discards_part))
+      return {};
+  }
 
   for (Decoder decoder(part.writes); !decoder.IsAtEnd();) {
     const auto write = decoder.Read<RowWrite>();
     CHECK(!decoder.HasFailed() && write.key.size() >= sizeof(StorageId));
-    const auto table = tables_.find(
-        boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(write.key.data())));
-    if (table == tables_.end()) continue;  // Of another publication, or truncated or dropped since.
+    const StorageId storage_id =
+        boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(write.key.data()));
+    if (!undecodable_tables_.empty()) RETURN_IF_ERROR(CheckIsDecodable(storage_id, write));
+    const auto table = tables_.find(storage_id);
+    // It is of another publication, truncated or dropped since, or a new table's earlier storage.
+    if (table == tables_.end()) continue;
     RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(table->second, write)
-                                              : DecodeWrite(table->second, write, is_spilled));
+                    : is_spilled              ? DecodeSpilledWrite(table->second, write)
+                                              : DecodeWrite(table->second, write));
   }
   return {};
 }
 
+Status ChangeDecoder::CheckIsDecodable(StorageId storage_id, const RowWrite& write) const {
+  const auto entry = undecodable_tables_.find(storage_id);
+  if (entry == undecodable_tables_.end()) return {};
+  const sql::TableDefinition& table = *entry->second;
+  const bool is_rewritten = table.storage_id != storage_id;
+  const uint8_t action = write.value ? uint8_t{sql::kPublishUpdate}
+                                     : GetRemovalAction(write.change.is_removed_by_update);
+  if (!is_rewritten && (write.change.kind != RowChange::Kind::kCommittedRow ||
+                        (FindRoute(table).actions & action) == 0))
+    return {};
+  return Error{
+      .code = sql_state::kObjectNotInPrerequisiteState,
+      .message = fmt::format(R"(cannot decode a change of table "{}": its transaction has then {})",
+                             table.name,
+                             is_rewritten ? "rewritten the table" : "removed the replica identity"),
+      .hint = "Drop the slot, and copy the tables again."};
+}
+
 Status ChangeDecoder::AnalyzeWrite(const Table& table, const RowWrite& write) {
-  if (write.change.kind != RowChange::Kind::kCommittedRow) {
-    RequirePass(Pass::kInsertions);
-    if (write.change.kind == RowChange::Kind::kSpilledRow)
-      replaced_spill_hashes_.insert(HashRowKey(write.key));
-    if (replaced_spill_hashes_.size() <= kMaxReplacedSpillCount) return {};
+  const RowChange& change = write.change;
+  if (change.kind == RowChange::Kind::kTransientRow) {
+    RequirePass(Pass::kTransientRows);
+    return {};
+  }
+  if (change.kind != RowChange::Kind::kCommittedRow) {
+    if (write.value) RequirePass(Pass::kInsertions);
+    if (change.kind != RowChange::Kind::kSpilledRow) return {};
+    const bool is_transient = !write.value || change.is_reinserted;
+    if (is_transient) RequirePass(Pass::kTransientRows);
+    replaced_spills_[HashRowKey(write.key)] = {is_transient, change.is_removed_by_update};
+    if (replaced_spills_.size() <= kMaxReplacedSpillCount) return {};
     return MakeError(sql_state::kProgramLimitExceeded,
                      "cannot decode a transaction that has changed over {} of its own new rows",
                      kMaxReplacedSpillCount);
   }
-  if (!write.value) {
-    if ((table.route.actions & sql::kPublishDelete) == 0) return {};
-    RETURN_IF_ERROR(table.stored.DecodeRow(write.change.old_row, old_row_));
-    ClearNonIdentityColumns(table);
-    writer_.WriteDelete(*table.route.target, old_row_);
-    return {};
+  if (!write.value || !IsSentAsUpdate(change, table.route.actions)) {
+    if (write.value) RequirePass(Pass::kInsertions);
+    return DecodeDeletion(table, change.old_row, change.is_removed_by_update);
   }
   RequirePass(Pass::kUpdates);
-  if (write.change.old_row.empty()) return {};
+  if (change.old_row.empty()) return {};
+  key_update_table_ids_.insert(table.stored.GetDefinition().id);
   return VisitChangedKeys(table, write, [&](uint64_t /*old_hash*/, uint64_t new_hash) {
     if (new_hash == kNoKey || taken_key_hashes_.size() == kMaxTakenKeyCount) return;
     taken_key_hashes_.insert(new_hash);
@@ -191,15 +264,66 @@ Status ChangeDecoder::AnalyzeWrite(const Table& table, const RowWrite& write) {
   });
 }
 
-Status ChangeDecoder::DecodeWrite(const Table& table, const RowWrite& write, bool is_spilled) {
-  if (!write.value) return {};
-  if (write.change.kind == RowChange::Kind::kCommittedRow) return DecodeUpdate(table, write);
-  if (pass_ != Pass::kInsertions || (table.route.actions & sql::kPublishInsert) == 0) return {};
-  if (is_spilled && !replaced_spill_hashes_.empty() &&
-      replaced_spill_hashes_.contains(HashRowKey(write.key)))
+Status ChangeDecoder::DecodeWrite(const Table& table, const RowWrite& write) {
+  const RowChange& change = write.change;
+  if (change.kind == RowChange::Kind::kTransientRow)
+    return DecodeTransientRow(table, change.old_row, change);
+  if (!write.value || pass_ == Pass::kTransientKeys || pass_ == Pass::kTransientRows) return {};
+  if (change.kind == RowChange::Kind::kCommittedRow && IsSentAsUpdate(change, table.route.actions))
+    return DecodeUpdate(table, write);
+  if (pass_ != Pass::kInsertions) return {};
+  const bool updates_spill = change.kind == RowChange::Kind::kSpilledRow && !change.is_reinserted;
+  return DecodeInsertion(table, *write.value,
+                         updates_spill ? replaced_spills_[HashRowKey(write.key)].is_added_by_update
+                                       : change.is_added_by_update);
+}
+
+Status ChangeDecoder::DecodeSpilledWrite(const Table& table, const RowWrite& write) {
+  const bool is_added_by_update = write.change.is_added_by_update;
+  const auto entry = replaced_spills_.empty() ? replaced_spills_.end()
+                                              : replaced_spills_.find(HashRowKey(write.key));
+  if (entry == replaced_spills_.end()) {
+    return pass_ == Pass::kInsertions ? DecodeInsertion(table, *write.value, is_added_by_update)
+                                      : Status();
+  }
+  ReplacedSpill& spill = entry->second;
+  spill.is_added_by_update = is_added_by_update;
+  if (!spill.is_transient || (is_added_by_update && spill.is_removed_by_update)) return {};
+  return DecodeTransientRow(table, *write.value,
+                            {.is_removed_by_update = spill.is_removed_by_update,
+                             .is_added_by_update = is_added_by_update});
+}
+
+Status ChangeDecoder::DecodeTransientRow(const Table& table, std::string_view value,
+                                         const RowChange& change) {
+  if (pass_ == Pass::kTransientRows) {
+    RETURN_IF_ERROR(DecodeInsertion(table, value, change.is_added_by_update));
+    return DecodeDeletion(table, value, change.is_removed_by_update);
+  }
+  if (pass_ != Pass::kTransientKeys ||
+      !key_update_table_ids_.contains(table.stored.GetDefinition().id))
     return {};
-  RETURN_IF_ERROR(table.stored.DecodeRow(*write.value, row_));
+  RETURN_IF_ERROR(table.stored.DecodeRow(value, row_));
+  VisitUniqueKeys(table.stored, row_, [&](uint64_t hash) {
+    if (transient_key_hashes_.size() < kMaxTakenKeyCount) transient_key_hashes_.insert(hash);
+  });
+  return {};
+}
+
+Status ChangeDecoder::DecodeInsertion(const Table& table, std::string_view value,
+                                      bool is_added_by_update) {
+  if ((table.route.actions & GetAdditionAction(is_added_by_update)) == 0) return {};
+  RETURN_IF_ERROR(table.stored.DecodeRow(value, row_));
   writer_.WriteInsert(*table.route.target, row_);
+  return {};
+}
+
+Status ChangeDecoder::DecodeDeletion(const Table& table, std::string_view value,
+                                     bool is_removed_by_update) {
+  if ((table.route.actions & GetRemovalAction(is_removed_by_update)) == 0) return {};
+  RETURN_IF_ERROR(table.stored.DecodeRow(value, old_row_));
+  ClearNonIdentityColumns(table);
+  writer_.WriteDelete(*table.route.target, old_row_);
   return {};
 }
 
@@ -218,6 +342,12 @@ Status ChangeDecoder::DecodeUpdate(const Table& table, const RowWrite& write) {
     is_split |=
         taken_key_hashes_.contains(old_hash) || taken_key_hashes_.size() == kMaxTakenKeyCount;
   }));
+  if (!transient_key_hashes_.empty()) {
+    VisitUniqueKeys(table.stored, old_row_, [&](uint64_t hash) {
+      is_split |=
+          transient_key_hashes_.contains(hash) || transient_key_hashes_.size() == kMaxTakenKeyCount;
+    });
+  }
   ClearNonIdentityColumns(table);
   if (is_split && pass_ == Pass::kSplitUpdates) {
     RequirePass(Pass::kInsertions);

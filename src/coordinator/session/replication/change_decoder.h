@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,7 +13,7 @@
 
 namespace snapshard {
 
-// The publications of a stream. In an earlier catalog, one may have another name or another ID.
+// The publications of a stream. `ids[index]` counts only in a catalog that lacks `names[index]`.
 struct PublicationFilter {
   std::vector<std::string> names;
   std::vector<ObjectId> ids;
@@ -21,8 +22,9 @@ struct PublicationFilter {
 // Turns the logged writes of consecutive commits into pgoutput messages. No I/O.
 //
 // A transaction's net changes leave in an order that keeps every unique key: truncations,
-// deletions, updates, insertions. So its writes are read in several passes, and need not fit into
-// memory.
+// deletions, transient rows, updates, insertions. A transient row is one that the transaction has
+// added and removed again, and is sent as an insertion and a deletion. So its writes are read in
+// several passes, and need not fit into memory.
 class ChangeDecoder {
  public:
   ChangeDecoder(PublicationFilter filter, PgoutputWriter writer)
@@ -44,8 +46,17 @@ class ChangeDecoder {
   Status DecodeBatch(const changelog::CommitBatch& batch);
 
  private:
-  // An update is split into a deletion and an insertion if another one takes its old unique key.
-  enum class Pass : uint8_t { kDeletions, kSplitUpdates, kUpdates, kInsertions, kFinished };
+  // An update is split into a deletion and an insertion if another one, or a transient row, takes
+  // its old unique key.
+  enum class Pass : uint8_t {
+    kDeletions,
+    kTransientKeys,
+    kSplitUpdates,
+    kTransientRows,
+    kUpdates,
+    kInsertions,
+    kFinished
+  };
 
   // What the stream sends of one table.
   struct Route {
@@ -57,20 +68,35 @@ class ChangeDecoder {
     sql::StoredTable stored;
     std::vector<bool> is_identity_column;
   };
+  // A spilled row that a later write of its transaction replaces.
+  struct ReplacedSpill {
+    bool is_transient : 1 = false;
+    bool is_removed_by_update : 1 = false;
+    bool is_added_by_update : 1 = false;  // Known once a later pass has read the spill.
+  };
+  using KeyHash = std::array<unsigned char, 16>;
   struct SpillRollback {
     GroupId group = 0;
     CommandId first_command_id = 0;
     CommandId last_command_id = 0;
   };
 
+  static KeyHash HashRowKey(std::string_view key);
+
   Route FindRoute(const sql::TableDefinition& table) const;
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
 
+  // Fails if the commit's DDL has made `write` undecodable, which release 3f5e11b6 could commit.
+  Status CheckIsDecodable(StorageId storage_id, const RowWrite& write) const;
   // The first pass. It also finds out what the others have to do.
   Status AnalyzeWrite(const Table& table, const RowWrite& write);
-  Status DecodeWrite(const Table& table, const RowWrite& write, bool is_spilled);
+  Status DecodeWrite(const Table& table, const RowWrite& write);
+  Status DecodeSpilledWrite(const Table& table, const RowWrite& write);
+  Status DecodeTransientRow(const Table& table, std::string_view value, const RowChange& change);
+  Status DecodeInsertion(const Table& table, std::string_view value, bool is_added_by_update);
+  Status DecodeDeletion(const Table& table, std::string_view value, bool is_removed_by_update);
   Status DecodeUpdate(const Table& table, const RowWrite& write);
   // Sets `old_row_` and `row_`. Calls `visit` with the hashes of each unique key that they differ
   // in.
@@ -89,8 +115,13 @@ class ChangeDecoder {
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;
   std::vector<SpillRollback> spill_rollbacks_;
-  HashSet<std::pair<uint64_t, uint64_t>> replaced_spill_hashes_;  // Of the rows' keys.
+  HashMap<KeyHash, ReplacedSpill> replaced_spills_;
   HashSet<uint64_t> taken_key_hashes_;
+  HashSet<uint64_t> transient_key_hashes_;
+  HashSet<ObjectId> key_update_table_ids_;  // Those with an update that has logged its old keys.
+  // The published tables that the commit has rewritten, by their old storage, and those whose
+  // replica identity it has removed.
+  HashMap<StorageId, const sql::TableDefinition*> undecodable_tables_;
   sql::Row row_;
   sql::Row old_row_;
 };
