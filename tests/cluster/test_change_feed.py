@@ -162,7 +162,7 @@ def test_messages_equal_those_of_postgresql(
 
 @pytest.mark.parametrize("statements, expected", [
     ("INSERT INTO t VALUES (3, 3); UPDATE t SET code = 4 WHERE id = 3", ["I t N(3,4)"]),
-    ("INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE id = 3", []),
+    ("INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE id = 3", ["I t N(3,3)", "D t K(3,NULL)"]),
     ("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 5)", ["U t N(1,5)"]),
     ("UPDATE t SET code = 5 WHERE id = 1; DELETE FROM t WHERE id = 1", ["D t K(1,NULL)"]),
     ("UPDATE t SET id = id + 1", ["D t K(1,NULL)", "U t N(2,1)", "I t N(3,2)"]),
@@ -177,7 +177,7 @@ def test_a_transaction_has_its_net_changes(url, connection, distribution, statem
         assert feed.read_changes(connection) == ([expected] if expected else [])
 
 
-def test_a_large_copy_has_only_its_final_rows(url, connection):
+def test_a_large_copy_has_its_final_and_its_deleted_rows(url, connection):
     def copy_rows(ids):
         with connection.cursor().copy("COPY t FROM STDIN") as copy:
             copy.write("".join(f"{row_id}\t{'x' * 100}\n" for row_id in ids))
@@ -193,9 +193,14 @@ def test_a_large_copy_has_only_its_final_rows(url, connection):
             connection.execute("UPDATE t SET note = 'y' WHERE id % 1000 = 1 OR id = -1")
             connection.execute("DELETE FROM t WHERE id % 1000 = 2 OR id = -2")
         [changes] = feed.read_changes(connection)
-    assert changes[:2] == ["D t K(-2,NULL)", "U t N(-1,y)"]
+    deleted_ids = range(2, 60000, 1000)
+    update_index = 1 + 2 * len(deleted_ids)
+    assert [changes[0], changes[update_index]] == ["D t K(-2,NULL)", "U t N(-1,y)"]
+    assert sorted(zip(changes[1:update_index:2], changes[2:update_index:2])) == sorted(
+        (f"I t N({row_id},{'x' * 100})", f"D t K({row_id},NULL)") for row_id in deleted_ids)
     rows = connection.execute("SELECT * FROM t WHERE id >= 0").fetchall()
-    assert sorted(changes[2:]) == sorted(f"I t N({row_id},{note})" for row_id, note in rows)
+    assert sorted(changes[update_index + 1:]) == sorted(
+        f"I t N({row_id},{note})" for row_id, note in rows)
 
 
 def test_changes_after_a_large_rewrite_refer_to_the_old_rows(url, connection):
