@@ -34,7 +34,7 @@ SUITES = [
     Suite("scripted", "simulation_test", "-*Random*"),
     Suite("scripted", "schema_change_test", "*"),
     Suite("scripted", "session_test", "*"),
-    Suite("scripted", "sql_simulation_test", "ResizeTest.*"),
+    Suite("scripted", "sql_simulation_test", "ResizeTest.*:SlotHoldTest.*"),
     Suite("unit", "manager_test", "*"),
     Suite("unit", "datanode_test", "*"),
     Suite("random Raft", "replication_test", "RaftRandom*"),

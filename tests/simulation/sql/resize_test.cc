@@ -121,6 +121,17 @@ TEST_F(ResizeTest, ReadCommittedTransactionWithoutLocksContinuesUnderTheNewMap) 
   EXPECT_EQ(client_->RunQuery("COMMIT"), "COMMIT;Z;");
 }
 
+TEST_F(ResizeTest, CreatesASlotAlthoughItsGroupIsRemoved) {
+  StartResize(3, /*max_rows_per_second=*/1);
+  BlockGroup(SqlCluster::kCoordinatorId, 2);
+  client_->SendQuery("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+  cluster_.simulation.RunFor(100ms);
+  CHECK_OK(cluster_.SendResizeRequest({ResizeRequest::Action::kCancel, GetLayout().revision})
+               .GetStatus());
+  WaitForPhase(std::nullopt);
+  EXPECT_THAT(client_->AwaitReplies(), HasSubstr("SELECT 1;"));
+}
+
 TEST_F(ResizeTest, CopiesACommitWhoseDecisionIsLostAtTheSwitch) {
   client_->RunQuery("BEGIN; SELECT FROM r");
   StartResize(1);
