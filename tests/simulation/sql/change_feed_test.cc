@@ -22,8 +22,8 @@ Status RunWithConsumers(uint64_t seed, bool has_faults, EventCounts& counts) {
   SqlCluster cluster(has_resizes ? GenerateResizableClusterOptions(seed)
                                  : GenerateClusterOptions(seed));
   FaultInjector faults(cluster.deployment);
-  SqlWorkload workload(cluster, /*mixes_isolation_levels=*/seed % 2 == 0);
-  workload.AssumePublishedTables();
+  SqlWorkload workload(cluster, /*mixes_isolation_levels=*/seed % 2 == 0,
+                       /*has_published_tables=*/true);
   FeedConsumer first_consumer(cluster, "first", counts);
   FeedConsumer second_consumer(cluster, "second", counts);
   std::optional<RandomResizes> resizes;

@@ -22,12 +22,14 @@ Task<> RunUntilCommitted(EventLoop& loop, RecordingClient& client,
 
 }  // namespace
 
-SqlWorkload::SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels)
+SqlWorkload::SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels,
+                         bool has_published_tables)
     : cluster_(cluster),
       process_(std::make_shared<Process>(Process{.name = "clients"})),
       disk_(cluster.simulation.GetScheduler(), {}),
       loop_(cluster.simulation.GetScheduler(), process_, disk_, {}),
       generator_(cluster.simulation.GetRandom()) {
+  if (has_published_tables) generator_.AssumePublishedTables();
   CHECK(AwaitTask(StartCommit(MakeSchemaCreation)));
   StartClients(mixes_isolation_levels);
 }

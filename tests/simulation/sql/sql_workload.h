@@ -13,11 +13,10 @@ class SqlWorkload {
  public:
   // Creates the schema, and starts the clients. With `mixes_isolation_levels`, most of them use
   // READ COMMITTED.
-  SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels);
+  SqlWorkload(SqlCluster& cluster, bool mixes_isolation_levels, bool has_published_tables = false);
   ~SqlWorkload() { process_->is_alive = false; }
 
   bool HasHotRowClients() const { return has_hot_row_clients_; }
-  void AssumePublishedTables() { generator_.AssumePublishedTables(); }
 
   // These require that the faults have ended, and return the first violation.
   //
