@@ -42,6 +42,7 @@ struct DeferredStep {
   uint32_t queue_buffer = 0;  // Enqueue nodes append to it.
   uint32_t input_buffer = 0;  // The queue's rows move here, where `node` reads them.
   bool is_ordered = false;
+  bool runs_next = false;  // An ordered step that precedes all waiting runs.
   // It scans tables, so the writes that were sent earlier must have finished.
   bool reads_rows = false;
   bool uses_latest_snapshot = false;

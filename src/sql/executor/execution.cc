@@ -265,7 +265,7 @@ class StatementExecution final : public Execution, private CallingStatement {
     const auto take_queue = [&](const DeferredStep& step) {
       RowBuffer& queue = state_.GetBuffer(step.queue_buffer).rows;
       if (queue.GetRowCount() == 0) return false;
-      runs.emplace_back(&step, std::exchange(queue, {}));
+      runs.emplace(step.runs_next ? runs.begin() : runs.end(), &step, std::exchange(queue, {}));
       return true;
     };
     for (;; runs.pop_front()) {

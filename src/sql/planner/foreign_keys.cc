@@ -267,6 +267,7 @@ void ForeignKeyPlanner::BuildSteps() {
         break;
       case StepKind::kKeptReferenceCheck:
         step.result.node = BuildKeptReferenceCheck(step);
+        step.result.runs_next = true;  // A later action could remove the reference.
         break;
       case StepKind::kReferenceCount:
         step.result.node = BuildReferenceCount(step);
