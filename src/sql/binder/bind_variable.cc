@@ -51,7 +51,8 @@ bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& na
   return output.size() > previous_count;
 }
 
-Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context) {
+Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context,
+                                      std::vector<ObjectId>* domain_ids) {
   const auto* select = std::get_if<ast::Select>(&query.body);
   if (select == nullptr || query.invocation != ast::Query::Invocation::kNone ||
       select->items.size() != 1 || select->is_distinct || !select->from.empty() || select->where ||
@@ -65,6 +66,7 @@ Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext
   StatementBinder binder(context);
   ASSIGN_OR_RETURN(ExpressionPtr value,
                    binder.BindStandalone(node, {"simple expressions", 0}, nullptr));
+  if (domain_ids != nullptr) *domain_ids = binder.GetCastDomainIds();
   return binder.GetResolver().CoerceUnknownToText(std::move(value));
 }
 

@@ -59,8 +59,9 @@ struct BindContext {
 // context.access stay the same.
 Result<BindResult> BindQuery(const ast::Query& query, const BindContext& context);
 // Returns the output of `SELECT expression`, or null for any other query. Fails if the expression
-// needs a plan, as a subquery does.
-Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context);
+// needs a plan, as a subquery does. `domain_ids` is as in BindResult.
+Result<ExpressionPtr> BindSimpleQuery(const ast::Query& query, const BindContext& context,
+                                      std::vector<ObjectId>* domain_ids = nullptr);
 // COPY TO is a SELECT; COPY FROM is an INSERT over a SourceScan. It ignores `copy.options`.
 Result<BindResult> BindCopy(const ast::Copy& copy, const BindContext& context);
 

@@ -35,6 +35,7 @@ class StatementBinder {
   Result<ExpressionPtr> BindTriggerCondition(const ast::Expression& expression,
                                              const TableDefinition& table);
   ExpressionResolver& GetResolver() { return resolver_; }
+  const std::vector<ObjectId>& GetCastDomainIds() const { return cast_domain_ids_; }
   void InlineRoutines() { inlines_routines_ = true; }
   void KeepDomainCasts() { keeps_domain_casts_ = true; }
 

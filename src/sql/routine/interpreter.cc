@@ -97,6 +97,7 @@ class Interpreter {
     for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
       const RoutineParameter& parameter = parameters[index];
       const DataType type = GetDataType(*catalog_, parameter.type_id);
+      RecordDomains(type);
       variables_.Declare(
           index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? GetResultType() : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
@@ -107,6 +108,7 @@ class Interpreter {
                                     GetResultType());
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
+    RecordDomains(caller_result_type_);
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
     if (returned_value_) CO_RETURN_IF_ERROR(AddResult(*returned_value_));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
@@ -155,6 +157,11 @@ class Interpreter {
     const auto old_catalog = std::exchange(catalog_, catalog);
     variables_.UpdateTypes(old_catalog, *catalog_);
     result_type_ = UpdateDataType(caller_result_type_, *host_.GetCallerCatalog(), *catalog_);
+  }
+
+  void RecordDomains(const DataType& type) {
+    if (type.domain_id != 0) host_.RecordDomainUse(type.domain_id);
+    for (const DataType& field : type.fields) RecordDomains(field);
   }
 
   QueryInputs GetInputs(QueryIndex index) {
@@ -229,6 +236,7 @@ class Interpreter {
     if (variable.type_source == kName) {
       CO_ASSIGN_OR_RETURN(ResolvedType resolved,
                           ResolveDeclaredType(*catalog_, host_.GetAccessContext(), variable.type));
+      RecordDomains(resolved.type);
       variables_.Declare(index, std::move(resolved.type));
     } else {
       variables_.Declare(index, variable.type_source == kValue
@@ -655,8 +663,8 @@ class Interpreter {
   Status AddResult(const TypedValue& value) {
     RETURN_IF_ERROR(CheckFieldCount(value.value, GetResultType()));
     ASSIGN_OR_RETURN(Value result, Convert(value, GetResultType()));
-    if (result_type_ && result_type_->row_type_id != 0 && !result.IsNull()) [[unlikely]] {
-      ASSIGN_OR_RETURN(result, SelectCallerFields(result.AsRecord()));
+    if (result_type_ && !result.IsNull()) [[unlikely]] {
+      ASSIGN_OR_RETURN(result, ConvertForCaller(result));
     }
     results_.push_back(std::move(result));
     result_charge_.SetSize(static_cast<int64_t>(results_.capacity() * sizeof(Value)));
@@ -664,11 +672,35 @@ class Interpreter {
     return {};
   }
 
-  // `row` has the current columns of the result's row type.
-  Result<Value> SelectCallerFields(const Record& row) {
+  // Gives `result`, and each of its output parameters, the columns that the caller expects.
+  Result<Value> ConvertForCaller(const Value& result) {
+    if (result_type_->row_type_id != 0)
+      return SelectCallerFields(result, *result_type_, caller_result_type_);
+    if (caller_result_type_.row_type_id != 0 || !caller_result_type_.IsRow() ||
+        routine_.IsTrigger())
+      return result;
+    const Catalog& caller_catalog = *host_.GetCallerCatalog();
+    const DataType declared = sql::GetResultType(caller_catalog, routine_);
+    Record outputs = result.AsRecord();
+    for (size_t index = 0; index < std::min(declared.fields.size(), outputs.fields.size());
+         ++index) {
+      const DataType& type = declared.fields[index];
+      if (type.row_type_id == 0 || outputs.fields[index].IsNull()) continue;
+      ASSIGN_OR_RETURN(outputs.fields[index],
+                       SelectCallerFields(outputs.fields[index],
+                                          UpdateDataType(type, caller_catalog, *catalog_), type));
+    }
+    return MakeRecord(std::move(outputs));
+  }
+
+  Result<Value> SelectCallerFields(const Value& value, const DataType& current_type,
+                                   const DataType& caller_type) {
+    if (!caller_type.IsRow() || !current_type.IsRow()) return value;
+    RETURN_IF_ERROR(CheckFieldCount(value, current_type));
+    const Record& row = value.AsRecord();
     const auto indexes =
-        MapFields({*result_type_, *catalog_}, {caller_result_type_, *host_.GetCallerCatalog()});
-    Record result = caller_result_type_.MakeNullRow().AsRecord();
+        MapFields({current_type, *catalog_}, {caller_type, *host_.GetCallerCatalog()});
+    Record result = caller_type.MakeNullRow().AsRecord();
     for (size_t index = 0; index < indexes.size(); ++index) {
       const Type type = result.types[index];
       if (!indexes[index] || row.types[*indexes[index]].GetOid() != type.GetOid()) {

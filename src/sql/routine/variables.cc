@@ -125,18 +125,30 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
     return MakeError(sql_state::kUndefinedColumn, R"(record "{}" has no field "{}")", variable.name,
                      target.field);
   Record record = slot.GetRow().AsRecord();
-  const size_t index = FindField(record, target.field);
+  size_t index = FindField(record, target.field);
+  FormerRow* former = slot.former_row.get();
+  std::optional<size_t> former_index;
+  if (former != nullptr) [[unlikely]] {
+    // As in Read(), a former name takes precedence. A renamed field has both.
+    former_index = FindField(former->record, target.field);
+    if (former_index == former->record.fields.size()) {
+      former_index = former->indexes[index];
+    } else if (const auto current = std::ranges::find(former->indexes, former_index);
+               current != former->indexes.end()) {
+      index = current - former->indexes.begin();
+    }
+  }
   const bool is_declared = index < slot.type.fields.size();
-  const DataType field_type = is_declared ? slot.type.fields[index] : DataType{type};
-  ASSIGN_OR_RETURN(const Value field, ConvertValue(value, field_type, catalog, context));
-  const auto store_field = [&](Record& row) {
-    const size_t field_index = FindField(row, target.field);
-    if (field_index == row.fields.size()) return;
+  ASSIGN_OR_RETURN(const Value field,
+                   ConvertValue(value, is_declared ? slot.type.fields[index] : DataType{type},
+                                catalog, context));
+  const auto store_field = [&](Record& row, size_t field_index) {
     row.fields[field_index] = field;
-    if (!field_type.type.Is(TypeId::kUnknown)) row.types[field_index] = field_type.type;
+    row.types[field_index] =
+        slot.type.row_type_id != 0 && is_declared ? slot.type.fields[index].type : type;
   };
-  if (slot.former_row != nullptr) store_field(slot.former_row->record);
-  store_field(record);
+  if (former_index) store_field(former->record, *former_index);
+  if (index < record.fields.size()) store_field(record, index);
   ASSIGN_OR_RETURN(slot.value, MakeRecord(std::move(record)));
   return {};
 }
@@ -189,6 +201,8 @@ void Variables::UpdateType(VariableIndex index, const std::shared_ptr<const Cata
   if (!copy_fields(old_row, {old_type, *type_catalog}) && slot.former_row == nullptr)
     slot.former_row = std::make_unique<FormerRow>(
         FormerRow{old_row, std::move(old_type), std::move(type_catalog)});
+  if (FormerRow* former = slot.former_row.get())
+    former->indexes = MapFields({former->type, *former->catalog}, {slot.type, new_catalog});
   slot.value = Value::FromRecord(std::move(row));
 }
 

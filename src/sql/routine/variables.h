@@ -58,6 +58,7 @@ class Variables {
     Record record;
     DataType type;
     std::shared_ptr<const Catalog> catalog;
+    std::vector<std::optional<size_t>> indexes;  // In `record`, for each current field.
   };
 
   struct Slot {

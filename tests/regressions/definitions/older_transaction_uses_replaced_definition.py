@@ -35,6 +35,8 @@ CASES = [
     ("block_writer", "CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate",
      "DO $$ DECLARE amount int := (SELECT rate FROM rates); BEGIN INSERT INTO entries VALUES (1, amount); END $$", [(1, 2)]),
     ("domain_writer", "ALTER DOMAIN fee ADD CHECK (VALUE > 0)", "INSERT INTO entries VALUES (1, 0::fee)", []),
+    ("variable_writer", "ALTER DOMAIN fee ADD CHECK (VALUE > 0)", "DO $$ DECLARE amount fee := 0; BEGIN INSERT INTO entries VALUES (1, amount); END $$", []),
+    ("cast_writer", "ALTER DOMAIN fee ADD CHECK (VALUE > 0)", "DO $$ DECLARE amount int := 0::fee; BEGIN INSERT INTO entries VALUES (1, amount); END $$", []),
 ]
 
 

@@ -37,6 +37,11 @@ OWN_DDL_CASES = [
     (f"""{ROW} CREATE TABLE copies AS SELECT id, balance, credit_limit, branch FROM accounts; DROP TABLE accounts CASCADE;
          ALTER TABLE copies RENAME TO accounts; {FETCH} {STORE} END""", ["100"]),
     (f"""{ROW} {FETCH} ALTER TABLE accounts ALTER balance TYPE numeric(10, 1); account.balance := account.balance + 0.5; {STORE} END""", ["100.5"]),
+    (f"{ROW} {FETCH} ALTER TABLE accounts RENAME balance TO amount; account.amount := 1; {STORE} END", ["1"]),
+    (f"""{ROW} {FETCH} CREATE PROCEDURE replace_accounts(INOUT account accounts) LANGUAGE plpgsql AS
+         'BEGIN ALTER TABLE accounts ADD COLUMN fee int; account.balance := 1; END'; CALL replace_accounts(account); {STORE} END""", ["1"]),
+    (f"""{ROW} {FETCH} CREATE PROCEDURE shrink_accounts(INOUT account accounts) LANGUAGE plpgsql AS 'BEGIN CALL drop_branch(); account.id := 1; END';
+         BEGIN CALL shrink_accounts(account); EXCEPTION WHEN datatype_mismatch THEN END; {STORE} END""", ["100"]),
     ("""DECLARE value state; BEGIN FOREACH value IN ARRAY '{open,open}'::state[] LOOP
         PERFORM rename_label(); INSERT INTO results VALUES (1, value); END LOOP; END""", ["1 active"] * 2),
     ("""DECLARE entry record; BEGIN FOR entry IN SELECT 'open'::state AS state FROM accounts LOOP

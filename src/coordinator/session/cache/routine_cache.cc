@@ -46,32 +46,34 @@ std::shared_ptr<ParsedStatement> CompiledRoutine::GetStatement(
   return cached.statement;
 }
 
-sql::ExpressionPtr CompiledRoutine::FindExpression(
+const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
     sql::program::QueryIndex index, const sql::program::QueryInputs& inputs,
     const std::shared_ptr<const sql::Catalog>& catalog, const sql::AccessContext& access) {
   constexpr size_t kMaxExpressionCount = 8;
   for (const BoundExpression& bound : GetCachedQuery(index, inputs).expressions) {
     if (!bound.catalog.owner_before(catalog) && !catalog.owner_before(bound.catalog) &&
         bound.types == inputs.types && bound.access == access)
-      return bound.expression;
+      return bound;
   }
   const sql::program::Query& query = program_.queries[index];
   const auto* node = query.node->GetIf<sql::ast::Query>();
-  if (node == nullptr) return nullptr;
+  static const BoundExpression kNoExpression;
+  if (node == nullptr) return kNoExpression;
   const sql::VariableNames names = ListVariableNames(program_, query, inputs);
   // After an error, the query's run reports it. Other sessions can run during the binding.
-  const auto result = sql::BindSimpleQuery(*node, {.catalog = *catalog,
-                                                   .access = access,
-                                                   .parameter_types = inputs.types,
-                                                   .variables = &names});
+  std::vector<ObjectId> domain_ids;
+  const auto result = sql::BindSimpleQuery(
+      *node,
+      {.catalog = *catalog, .access = access, .parameter_types = inputs.types, .variables = &names},
+      &domain_ids);
   sql::ExpressionPtr expression =
       result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result)
           ? sql::FoldConstants(*result)
           : nullptr;
   std::vector<BoundExpression>& expressions = GetCachedQuery(index, inputs).expressions;
   if (expressions.size() == kMaxExpressionCount) expressions.pop_back();
-  expressions.insert(expressions.begin(), {catalog, access, inputs.types, expression});
-  return expression;
+  return *expressions.insert(expressions.begin(), {catalog, access, inputs.types,
+                                                   std::move(expression), std::move(domain_ids)});
 }
 
 Result<std::shared_ptr<CompiledRoutine>> RoutineCache::Compile(

@@ -8,6 +8,14 @@ namespace snapshard {
 // The parsed body of a routine, with the plans and the bound expressions of its queries.
 class CompiledRoutine {
  public:
+  struct BoundExpression {
+    std::weak_ptr<const sql::Catalog> catalog;
+    sql::AccessContext access;
+    std::vector<sql::Type> types;
+    sql::ExpressionPtr expression;     // May be null.
+    std::vector<ObjectId> domain_ids;  // As in sql::BindResult.
+  };
+
   // May suspend a computation, as AddWork() does.
   static Result<std::shared_ptr<CompiledRoutine>> Create(
       std::shared_ptr<const sql::RoutineDefinition> definition);
@@ -18,11 +26,12 @@ class CompiledRoutine {
   std::shared_ptr<ParsedStatement> GetStatement(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs);
 
-  // As ProgramHost::FindExpression(). The result uses the session only to call routines.
-  sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
-                                    const sql::program::QueryInputs& inputs,
-                                    const std::shared_ptr<const sql::Catalog>& catalog,
-                                    const sql::AccessContext& access);
+  // As ProgramHost::FindExpression(). The expression uses the session only to call routines. The
+  // result is valid until the next call.
+  const BoundExpression& FindExpression(sql::program::QueryIndex index,
+                                        const sql::program::QueryInputs& inputs,
+                                        const std::shared_ptr<const sql::Catalog>& catalog,
+                                        const sql::AccessContext& access);
 
   // As in ProgramHost.
   bool IsRaiseUnlikely() const { return success_count_ >= kMinSuccessCount; }
@@ -33,13 +42,6 @@ class CompiledRoutine {
   // A wrong prediction aborts the later holders of the call's rows. See
   // journal/stored-functions.md.
   static constexpr uint64_t kMinSuccessCount = 48;
-
-  struct BoundExpression {
-    std::weak_ptr<const sql::Catalog> catalog;
-    sql::AccessContext access;
-    std::vector<sql::Type> types;
-    sql::ExpressionPtr expression;  // May be null.
-  };
 
   struct CachedQuery {
     std::vector<sql::ast::NameList> expanded_names;  // The other members are valid only for these.

@@ -139,8 +139,10 @@ const std::shared_ptr<const sql::Catalog>& RoutineFrame::GetCatalog() {
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
   expression_catalog_ = GetCatalog();
-  sql::ExpressionPtr expression =
+  const CompiledRoutine::BoundExpression& bound =
       routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext());
+  for (const ObjectId id : bound.domain_ids) RecordDomainUse(id);
+  sql::ExpressionPtr expression = bound.expression;
   // As a query, it awaits those writes.
   if (expression != nullptr && sql::ReadsClock(*expression) && HasDeferredWrites()) return nullptr;
   return expression;

@@ -29,6 +29,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   const std::shared_ptr<const sql::Catalog>& GetCallerCatalog() override { return caller_catalog_; }
   const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
+  void RecordDomainUse(ObjectId domain_id) override { block_.RecordDefinitionUse(domain_id); }
   sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
                                     const sql::program::QueryInputs& inputs) override;
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
