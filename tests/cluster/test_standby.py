@@ -199,3 +199,21 @@ def test_a_new_standby_follows_a_resized_source(start_cluster, archive, tmp_path
         writer.execute("UPDATE items SET amount = amount + 1")
         wait_until_applied(standby)
         assert read_value(standby.connect(), query) == 3000
+
+
+def test_ignores_the_transient_rows_of_a_published_table(start_cluster, archive, tmp_path):
+    source = start_cluster()
+    enable_archive(source, archive.location)
+    writer = source.connect()
+    writer.execute("""
+        CREATE TABLE events (name text PRIMARY KEY); CREATE TABLE entries (id int);
+        CREATE TABLE rates (id int PRIMARY KEY) DISTRIBUTE BY REPLICATION;
+        ALTER TABLE entries REPLICA IDENTITY FULL; CREATE PUBLICATION feed FOR ALL TABLES""")
+    with create_standby(archive, tmp_path) as standby:
+        for table in ["events", "entries", "rates"]:
+            insertion = f"INSERT INTO {table} SELECT generate_series(1, 20)"
+            writer.execute(f"{insertion}; DELETE FROM {table}")
+            writer.execute(f"{insertion}; DELETE FROM {table}; {insertion}")
+        wait_until_applied(standby)
+        for table in ["events", "entries", "rates"]:
+            assert read_value(standby.connect(), f"SELECT count(*) FROM {table}") == 20
