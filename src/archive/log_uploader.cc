@@ -15,7 +15,6 @@ constexpr int kTakeoverPollCount = 3;
 constexpr int kGapPollCount = 12;
 constexpr Duration kFinishPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kFinishRetryDelay = std::chrono::milliseconds(200);
-constexpr size_t kHistorySearchObjectCount = 8;
 constexpr LogIndex kHistorySearchEntryCount = 100'000;
 
 Gauge lag_gauge("archive_lag_seconds",
@@ -26,15 +25,15 @@ LogIndex GetUploadableIndex(const LogBounds& bounds) {
   return std::min(bounds.committed_index, bounds.applied_index);
 }
 
-// Whether the managers' head has `id`, or one of their last `object_count` objects does.
-Result<bool> IsHistoryIdArchived(const GroupArchive& archive, HistoryId id, size_t object_count) {
+// Whether the managers' head has `id`, or with `searches_log` one of their recent objects does.
+Result<bool> IsHistoryIdArchived(const GroupArchive& archive, HistoryId id, bool searches_log) {
   ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
   if (!head || id == 0) return false;
-  if (head->history_id == id || object_count == 0) return head->history_id == id;
+  if (head->history_id == id || !searches_log) return head->history_id == id;
   ASSIGN_OR_RETURN(auto ranges,
                    archive.ListLogRanges(head->last_index -
                                          std::min(head->last_index, kHistorySearchEntryCount)));
-  for (; object_count > 0 && !ranges.empty(); --object_count, ranges.pop_back()) {
+  for (; !ranges.empty(); ranges.pop_back()) {
     ASSIGN_OR_RETURN(const auto object,
                      ReadObject<LogObject>(archive.GetStore(), archive.GetLogKey(ranges.back())));
     if (object.history_id == id) return true;
@@ -192,13 +191,13 @@ Task<Result<bool>> LogUploader::CheckHistory() {
         sql_state::kDataCorrupted,
         "the archive has another history of the managers; set a new archive_location");
   }
-  // A stop can start a term that no manager registers any more, and can give the managers an ID
-  // that this group never logs.
+  // A stop can start a term that no manager registers any more, and a group that stops soon after
+  // its start has logged none of the managers' latest IDs.
   const auto& get_history_id =
       is_finishing_ ? options_.get_last_history_id : options_.get_history_id;
   if (const HistoryId id = get_history_id(); id != archived_history_id_) {
-    const auto find_id = [&, object_count = is_finishing_ ? kHistorySearchObjectCount : 0] {
-      return IsHistoryIdArchived(archive_.GetManagerArchive(), id, object_count);
+    const auto find_id = [&, searches_log = is_finishing_] {
+      return IsHistoryIdArchived(archive_.GetManagerArchive(), id, searches_log);
     };
     CO_ASSIGN_OR_RETURN(const bool is_archived,
                         co_await AwaitBlockingCall(loop_, *worker_, find_id));
