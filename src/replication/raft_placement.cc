@@ -26,7 +26,8 @@ void Raft::UpdatePlacement() {
     const auto handover = placement_.EndWindow(
         now_, {.cpu_time = get_cpu_time_(),
                .is_preferred_member_recovered =
-                   preferred.is_connected && !preferred.progress.is_recovering,
+                   preferred.is_connected && !preferred.progress.is_recovering &&
+                   preferred.progress.store_health == StoreHealth::kIntact,
                .is_preferred_member_current =
                    preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
                    now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval,

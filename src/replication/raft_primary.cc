@@ -252,8 +252,12 @@ std::optional<MemberIndex> Raft::FindIntactStandby() const {
 }
 
 void Raft::AttemptTransfer() {
+  // A standby with a damaged store succeeds only if an operator has named it, or as a last resort.
+  const bool accepts_damaged_store =
+      transfer_->state.is_pinned || (!transfer_->awaits_drain && !FindIntactStandby());
   const Peer* successor = nullptr;
   for (const Peer& peer : peers_) {
+    if (peer.progress.store_health != StoreHealth::kIntact && !accepts_damaged_store) continue;
     const bool is_candidate =
         transfer_->target ? *transfer_->target == peer.index : !peer.progress.is_stalled;
     const bool is_eligible =
