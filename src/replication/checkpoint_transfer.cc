@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "files/free_space.h"
 #include "replication/log_format.h"
 #include "runtime/blocking_call.h"
 
@@ -49,13 +50,6 @@ Status WriteChunk(FileSystem& file_system, const Path& path, const Chunk& chunk)
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, mode));
   RETURN_IF_ERROR(file->Write(chunk.request.offset, chunk.bytes));
   return file->Sync();
-}
-
-Status CheckAvailableSize(FileSystem& file_system, const Path& directory, uint64_t required_size) {
-  ASSIGN_OR_RETURN(const uint64_t available_size, file_system.GetAvailableSize(directory));
-  if (available_size >= required_size) return {};
-  return MakeError(sql_state::kDiskFull, "the volume of {} has {} free bytes; expected at least {}",
-                   directory.string(), available_size, required_size);
 }
 
 Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& manifest) {
