@@ -27,10 +27,18 @@ It now returns whenever it opens, so the other tables can still be dumped.
 
 ## Repairing a log
 
-A running member has the damaged entries in its applied state. It flushes that state, and writes one more frame, which may be empty. The rule that a start skips damage to applied entries does
-the rest, so no peer is needed, and damage to all three logs is repaired.
+The first repair flushed the applied state, wrote one more frame, and moved the log's base beyond the damage. That needed no peer, but it discarded the backlog of slots and the archive, and left the
+bad sector in a file that every start reads.
 
-Not scrubbed: segment headers, which a start rebuilds from the first frame; `log/end`, which a manager overwrites with every frame; uncommitted entries; and frames whose entries were all overwritten.
+| Option | Result |
+|---|---|
+| Overwrite the damaged frame with a peer's | Members cut their frames independently, and an overwrite is not atomic |
+| Append the retained log again | Gigabytes for one bit, and commits wait behind them |
+| Write the segment again, with the missing entries from the peers | Chosen. At most one segment is written, and the file format is unchanged |
+
+The base still moves if no member has an entry, so damage to all three logs is repaired too.
+
+Not scrubbed: `log/end`, which a manager overwrites with every frame; uncommitted entries; and frames whose entries were all overwritten.
 
 ## Reading
 

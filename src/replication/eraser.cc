@@ -15,6 +15,7 @@ using Obstacle = ErasureProgress::Obstacle;
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 10s;
+constexpr Duration kRequestTimeout = 10s;
 constexpr int kPollCountPerFlush = 10;
 
 std::string_view DescribeObstacle(Obstacle obstacle) {
@@ -33,6 +34,10 @@ std::string_view DescribeObstacle(Obstacle obstacle) {
       return "holds its log for a replication slot; see pg_replication_slots";
     case Obstacle::kTransfer:
       return "has a checkpoint for another member or for a base backup";
+    case Obstacle::kFreeSpace:
+      return "lacks the free disk space to rewrite its store, and has logged the required size";
+    case Obstacle::kStoreDamage:
+      return "waits for the repair of its damaged store";
     case Obstacle::kFailure:
       break;
   }
@@ -45,9 +50,14 @@ Obstacle GetLogObstacle(std::optional<LogHolder> holder) {
   return holder == LogHolder::kArchive ? Obstacle::kArchiveHold : Obstacle::kSlotHold;
 }
 
+Obstacle GetFailureObstacle(Obstacle obstacle) {
+  return GetActiveClusterVersion() >= 5 ? obstacle : Obstacle::kFailure;
+}
+
 }  // namespace
 
 std::optional<std::string> Eraser::EraseThrough(LogIndex index) {
+  request_time_ = environment_.loop.GetTime();
   StartErasure(index);
   // A standby that started earlier could still install an unerased checkpoint of this member.
   if (erased_index_ >= index) raft_.SetErasureIndex(erased_index_);
@@ -62,8 +72,12 @@ std::optional<std::string> Eraser::EraseThrough(LogIndex index) {
   return std::nullopt;
 }
 
-void Eraser::Poll(std::optional<LogHolder> log_holder) {
+void Eraser::Poll(std::optional<LogHolder> log_holder, bool is_store_damaged) {
   log_holder_ = log_holder;
+  is_store_damaged_ = is_store_damaged;
+  // The statement has ended, so a standby that restarts need not rewrite its store again.
+  if (raft_.IsPrimary() && environment_.loop.GetTime() > request_time_ + kRequestTimeout)
+    raft_.SetErasureIndex(0);
   StartErasure(raft_.GetErasureIndex());
 }
 
@@ -87,8 +101,12 @@ Task<> Eraser::RunErasure(LogIndex index) {
   const uint64_t clean_number = store_.StartCleanSegment();
   for (Status status; !(status = co_await EraseState()).IsOk();) {
     LogWarning("cannot erase the deleted values: {}", status.ToString());
-    co_await ReportAndSleep(Obstacle::kFailure);
-    co_await Sleep(environment_.loop, kRetryDelay);
+    co_await ReportAndSleep(GetFailureObstacle(
+        status.HasCode(sql_state::kDiskFull) ? Obstacle::kFreeSpace : Obstacle::kFailure));
+    // The delay is random, because a volume may have space for only one of its members' rewrites.
+    co_await Sleep(
+        environment_.loop,
+        kRetryDelay / 2 + Duration(environment_.loop.GenerateRandom() % kRetryDelay.count()));
   }
   const SegmentIndex& segments = store_.GetIndex();
   while (segments.GetLastSegment().number < clean_number) co_await ReportAndSleep(Obstacle::kLog);
@@ -110,6 +128,8 @@ Task<> Eraser::WaitUntilDurable(LogIndex index) {
 }
 
 Task<Status> Eraser::EraseState() {
+  // A compaction that reads the damage would stop the member.
+  while (is_store_damaged_) co_await ReportAndSleep(GetFailureObstacle(Obstacle::kStoreDamage));
   const auto queue = std::make_shared<AtomicQueue<Status>>();
   state_machine_.StartErasure([queue](Status status) { queue->Push(std::move(status)); });
   std::deque<Status> results;

@@ -20,7 +20,7 @@ class Eraser {
   // As in ReplicatedLog.
   std::optional<std::string> EraseThrough(LogIndex index);
   // Called periodically. `log_holder` keeps the first segment.
-  void Poll(std::optional<LogHolder> log_holder);
+  void Poll(std::optional<LogHolder> log_holder, bool is_store_damaged);
   // Precedes the replacement of the state machine's contents, during which Poll() is not called.
   void Reset();
 
@@ -39,6 +39,8 @@ class Eraser {
   LogIndex erased_index_ = 0;
   LogIndex started_index_ = 0;  // It exceeds erased_index_ while `task_` runs.
   std::optional<LogHolder> log_holder_;
+  bool is_store_damaged_ = false;
+  TimePoint request_time_;  // Of the last EraseThrough().
   Task<> task_;
 };
 

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "common/codec.h"
+#include "common/logging.h"
 #include "files/whole_file.h"
 
 namespace snapshard::replication {
@@ -21,7 +22,10 @@ constexpr uint64_t kHeaderSalt = 0x4452'4853'5041'4e53;  // "SNAPSHRD"
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kEndFileName = "end";
 constexpr size_t kEndSlotSize = 4096;
+constexpr size_t kMaxSearchPassCount = 256;
+constexpr uint64_t kBlockSize = 4096;
 constexpr std::string_view kSegmentSuffix = ".segment";
+constexpr std::string_view kTemporarySegmentName = "segment.new";
 
 // Precedes every header and every frame.
 struct [[gnu::packed]] RecordPrefix {
@@ -90,6 +94,31 @@ std::optional<uint64_t> FindFrameSalt(std::string_view bytes) {
   uint64_t salt = 0;
   if (bytes.size() >= sizeof(salt)) std::memcpy(&salt, bytes.data(), sizeof(salt));
   return DecodeFrame(bytes, salt) ? std::optional(salt) : std::nullopt;
+}
+
+std::optional<uint64_t> SearchFrameSalt(std::string_view bytes, uint64_t min_frame_number) {
+  std::optional<uint64_t> result;
+  // Periodic payloads resemble adjacent frames at many offsets.
+  size_t checksum_budget = kMaxSearchPassCount * bytes.size();
+  while (bytes.size() >= sizeof(RecordPrefix)) {
+    RecordPrefix prefix{};
+    std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+    const uint64_t salt = prefix.salt;
+    const size_t size = sizeof(prefix) + prefix.body_size;
+    const bool is_candidate =
+        salt == result || (salt != prefix.checksum && size < bytes.size() &&
+                           bytes.substr(size).starts_with(bytes.substr(0, sizeof(salt))));
+    if (is_candidate && salt != result) {
+      if (size > checksum_budget) return std::nullopt;
+      checksum_budget -= size;
+    }
+    const std::optional<Frame> frame = is_candidate ? DecodeFrame(bytes, salt) : std::nullopt;
+    bytes.remove_prefix(frame ? size : 1);
+    if (!frame || frame->number <= min_frame_number) continue;
+    if (result && result != salt) return std::nullopt;
+    result = salt;
+  }
+  return result;
 }
 
 size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt) {
@@ -169,8 +198,28 @@ Result<std::unique_ptr<File>> LogDirectory::OpenSegment(uint64_t number) const {
   return file_system_.OpenFile(GetSegmentPath(number), OpenMode::kExisting);
 }
 
-Result<std::string> LogDirectory::ReadSegment(uint64_t number) const {
-  return ReadWholeFile(file_system_, GetSegmentPath(number));
+Result<SegmentBytes> LogDirectory::ReadSegment(uint64_t number, uint64_t offset,
+                                               uint64_t size) const {
+  ASSIGN_OR_RETURN(const auto file, OpenSegment(number));
+  ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
+  size = std::min(size, file_size - std::min(offset, file_size));
+  if (Result<std::string> bytes = file->Read(offset, size); bytes.IsOk())
+    return SegmentBytes{*std::move(bytes)};
+  SegmentBytes result;
+  for (const uint64_t end_offset = offset + size; offset < end_offset;) {
+    const size_t block_size = std::min(kBlockSize - offset % kBlockSize, end_offset - offset);
+    const Result<std::string> block = file->Read(offset, block_size);
+    const size_t block_end = result.bytes.size() + block_size;
+    if (block.IsOk()) {
+      result.bytes += *block;
+    } else {
+      if (result.unreadable_end == 0) LogWarning("{}", block.GetStatus().GetError().message);
+      result.unreadable_end = block_end;
+    }
+    result.bytes.resize(block_end);
+    offset += block_size;
+  }
+  return result;
 }
 
 Result<Segment> LogDirectory::DecodeSegmentHeader(uint64_t number,
@@ -182,7 +231,7 @@ Result<Segment> LogDirectory::DecodeSegmentHeader(uint64_t number,
 
 Result<std::unique_ptr<File>> LogDirectory::CreateSegment(
     const Segment& segment, std::optional<uint64_t> recycled_number) const {
-  const Path temporary_path = path_ / "segment.new";
+  const Path temporary_path = path_ / kTemporarySegmentName;
   if (recycled_number) {
     RETURN_IF_ERROR(file_system_.Rename(GetSegmentPath(*recycled_number), temporary_path));
     RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
@@ -190,13 +239,30 @@ Result<std::unique_ptr<File>> LogDirectory::CreateSegment(
   const OpenMode mode = recycled_number ? OpenMode::kExisting : OpenMode::kCreate;
   ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(temporary_path, mode));
   if (!recycled_number) RETURN_IF_ERROR(WriteZeros(*file, segment.file_size));
+  RETURN_IF_ERROR(WriteSegmentHeader(*file, segment));
+  RETURN_IF_ERROR(PublishSegment(segment.number));
+  return file;
+}
+
+Status LogDirectory::StageSegment(const Segment& segment, std::string_view frames) const {
+  const Path path = path_ / kTemporarySegmentName;
+  ASSIGN_OR_RETURN(const auto file, file_system_.OpenFile(path, OpenMode::kCreate));
+  Status status = file->Write(kSegmentHeaderSize, frames);
+  if (status.IsOk()) status = WriteSegmentHeader(*file, segment);
+  if (!status.IsOk()) RETURN_IF_ERROR(file_system_.Remove(path));
+  return status;
+}
+
+Status LogDirectory::WriteSegmentHeader(File& file, const Segment& segment) const {
   const std::string header = EncodeHeader(Encode(segment.salt));
   CHECK_LE(header.size(), kSegmentHeaderSize);
-  RETURN_IF_ERROR(file->Write(0, header));
-  RETURN_IF_ERROR(file->Sync());
-  RETURN_IF_ERROR(file_system_.Rename(temporary_path, GetSegmentPath(segment.number)));
-  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  return file;
+  RETURN_IF_ERROR(file.Write(0, header));
+  return file.Sync();
+}
+
+Status LogDirectory::PublishSegment(uint64_t number) const {
+  RETURN_IF_ERROR(file_system_.Rename(path_ / kTemporarySegmentName, GetSegmentPath(number)));
+  return file_system_.SyncDirectory(path_);
 }
 
 Status LogDirectory::RemoveFile(const Path& path) const {

@@ -39,6 +39,12 @@ struct LogEnd {
   SNAPSHARD_ADDED_FIELDS(frame_number)
 };
 
+// Bytes of a segment, in which each unreadable block is replaced by zeros.
+struct SegmentBytes {
+  std::string bytes;
+  size_t unreadable_end = 0;  // The end of the last unreadable block in `bytes`, or 0.
+};
+
 // Returns the encoding without its salt and checksum, which SealFrame() fills in.
 std::string EncodeFrame(uint64_t frame_number, const LogWrite& write);
 void SealFrame(std::string& frame, uint64_t salt);
@@ -46,6 +52,10 @@ void SealFrame(std::string& frame, uint64_t salt);
 std::optional<Frame> DecodeFrame(std::string_view bytes, uint64_t salt);
 // Returns the salt of the frame at the start of `bytes`, if that frame is valid.
 std::optional<uint64_t> FindFrameSalt(std::string_view bytes);
+// Returns the salt of the frames anywhere in `bytes` whose numbers exceed `min_frame_number`, if
+// two of them are adjacent. Returns nothing if there are several, because a payload can imitate
+// frames.
+std::optional<uint64_t> SearchFrameSalt(std::string_view bytes, uint64_t min_frame_number);
 // Returns the offset, at least `offset`, at which a frame may start, or npos.
 size_t FindFrame(std::string_view bytes, size_t offset, uint64_t salt);
 
@@ -75,18 +85,26 @@ class LogDirectory {
 
   Result<std::vector<uint64_t>> ListSegments() const;
   Result<std::unique_ptr<File>> OpenSegment(uint64_t number) const;
-  Result<std::string> ReadSegment(uint64_t number) const;
+  // Returns at most `size` bytes. A block counts as unreadable if its read fails repeatedly.
+  Result<SegmentBytes> ReadSegment(uint64_t number, uint64_t offset = 0,
+                                   uint64_t size = UINT64_MAX) const;
   // Has the errors of ReadState().
   Result<Segment> DecodeSegmentHeader(uint64_t number, std::string_view contents) const;
   // Writes every block of the file, so that later flushes need not update file system metadata.
   // The file of `recycled_number`, which must be large enough, is reused instead if there is one.
   Result<std::unique_ptr<File>> CreateSegment(const Segment& segment,
                                               std::optional<uint64_t> recycled_number) const;
+  // Writes a temporary file with the header of `segment` and the sealed `frames`. A failure leaves
+  // no file. PublishSegment() must be the next change.
+  Status StageSegment(const Segment& segment, std::string_view frames) const;
+  // Makes the temporary file that of segment `number`, which it replaces.
+  Status PublishSegment(uint64_t number) const;
   Status RemoveSegment(uint64_t number) const { return RemoveFile(GetSegmentPath(number)); }
   Status RemoveFile(const Path& path) const;
 
  private:
   Path GetSegmentPath(uint64_t number) const;
+  Status WriteSegmentHeader(File& file, const Segment& segment) const;
   std::string EncodeHeader(std::string_view body) const;
   Result<std::string_view> DecodeHeader(const Path& path, std::string_view contents) const;
 

@@ -13,7 +13,9 @@ namespace {
 struct LogReplay {
   Status ReplaySegment(const LogDirectory& directory, uint64_t number);
   std::optional<uint64_t> RecoverSalt(std::string_view contents);
-  void ReplayFrames(const Segment& segment, std::string_view contents);
+  void ReplayFrames(const Segment& segment, const SegmentBytes& file);
+  bool ContinuesLog(const Frame& frame) const;
+  void SkipDamage(const Segment& segment, const Frame& next_frame);
   void ReplayFrame(const Segment& segment, uint64_t offset, const Frame& frame);
 
   LogIndex durable_index = 0;
@@ -21,11 +23,16 @@ struct LogReplay {
   SegmentIndex index{max_extent_size};
   RaftLog log;
   LogIndex commit_index = 0;
+  // The last position of `index` that no lost frame can have overwritten.
+  std::optional<LogPosition> committed_position;
   uint64_t last_frame_number = 0;
   std::string last_frame;
   // A frame is written only after the previous one is durable, so a valid frame after an invalid
   // one shows damage. Only the end file distinguishes an invalid last frame from a torn write.
   bool is_damaged = false;
+  // An unreadable block follows the last valid frame, and may have further ones.
+  bool has_unreadable_tail = false;
+  uint64_t first_unreadable_number = UINT64_MAX;
   // The highest values in any valid frame, also after damage.
   uint64_t known_frame_number = 0;
   LogIndex known_commit_index = 0;
@@ -33,16 +40,21 @@ struct LogReplay {
 };
 
 Status LogReplay::ReplaySegment(const LogDirectory& directory, uint64_t number) {
-  ASSIGN_OR_RETURN(const std::string contents, directory.ReadSegment(number));
+  ASSIGN_OR_RETURN(const SegmentBytes file, directory.ReadSegment(number));
+  const std::string& contents = file.bytes;
+  if (file.unreadable_end > 0) {
+    has_unreadable_tail = true;
+    first_unreadable_number = std::min(first_unreadable_number, number);
+  }
   const Result<Segment> segment = directory.DecodeSegmentHeader(number, contents);
   if (segment.IsOk()) {
-    ReplayFrames(*segment, contents);
+    ReplayFrames(*segment, file);
     return {};
   }
   if (!segment.GetStatus().HasCode(sql_state::kDataCorrupted)) return segment.GetStatus();
   LogWarning("{}", segment.GetStatus().GetError().message);
   if (const std::optional<uint64_t> salt = RecoverSalt(contents)) {
-    ReplayFrames({number, *salt, contents.size()}, contents);
+    ReplayFrames({number, *salt, contents.size()}, file);
   }
   return {};
 }
@@ -56,10 +68,11 @@ std::optional<uint64_t> LogReplay::RecoverSalt(std::string_view contents) {
   }
   const bool is_spare = !frames.empty() && contents.find_last_not_of('\0') < kSegmentHeaderSize;
   is_damaged = is_damaged || !is_spare;
-  return std::nullopt;
+  return SearchFrameSalt(frames, known_frame_number);
 }
 
-void LogReplay::ReplayFrames(const Segment& segment, std::string_view contents) {
+void LogReplay::ReplayFrames(const Segment& segment, const SegmentBytes& file) {
+  const std::string_view contents = file.bytes;
   size_t expected_offset = kSegmentHeaderSize;
   size_t offset = expected_offset;
   std::string_view last_frame_bytes;
@@ -73,21 +86,46 @@ void LogReplay::ReplayFrames(const Segment& segment, std::string_view contents) 
     known_frame_number = std::max(known_frame_number, frame->number);
     known_commit_index = std::max(known_commit_index, frame->write.commit_index);
     known_position = std::max(known_position, frame->write.GetLastPosition());
-    is_damaged = is_damaged || offset != expected_offset ||
-                 (!index.IsEmpty() && frame->number != last_frame_number + 1);
-    if (is_damaged && frame->write.previous.index <= durable_index) {
-      // The state machine has every earlier entry, so the log starts with this frame.
-      index = SegmentIndex(max_extent_size);
-      is_damaged = false;
-    }
+    is_damaged =
+        is_damaged || offset != expected_offset ||
+        (index.IsEmpty() ? first_unreadable_number < segment.number : !ContinuesLog(*frame));
+    if (is_damaged && frame->write.previous.index <= durable_index) SkipDamage(segment, *frame);
     if (!is_damaged) {
       ReplayFrame(segment, offset, *frame);
       last_frame_bytes = bytes.substr(0, frame->size);
     }
     offset += frame->size;
     expected_offset = offset;
+    has_unreadable_tail = file.unreadable_end > offset;
   }
   if (!last_frame_bytes.empty()) last_frame = last_frame_bytes;
+}
+
+// The position at which an earlier start has resumed may be one that a lost frame had overwritten.
+// A frame that names it does not match the entries that a repair has restored.
+bool LogReplay::ContinuesLog(const Frame& frame) const {
+  const LogWrite& write = frame.write;
+  return frame.number == last_frame_number + 1 &&
+         (write.is_reset || write.previous.index < log.GetBase().index ||
+          log.Contains(write.previous));
+}
+
+// The state machine has every earlier entry, so Raft's log starts with `next_frame`. The index
+// keeps the committed entries before the damage for the log's holders, and a gap for the others.
+void LogReplay::SkipDamage(const Segment& segment, const Frame& next_frame) {
+  const LogPosition previous = next_frame.write.previous;
+  FrameBounds gap{.number = next_frame.number, .last = previous};
+  if (committed_position && committed_position->index <= previous.index) {
+    // A repair reuses the numbers of the frames that an earlier start has skipped.
+    gap.number = std::min(last_frame_number + 1, next_frame.number);
+    gap.previous = *committed_position;
+  } else {
+    index = SegmentIndex(max_extent_size);
+    committed_position.reset();
+  }
+  index.AddGap(segment, gap);
+  log.Reset(previous);
+  is_damaged = false;
 }
 
 void LogReplay::ReplayFrame(const Segment& segment, uint64_t offset, const Frame& frame) {
@@ -99,8 +137,10 @@ void LogReplay::ReplayFrame(const Segment& segment, uint64_t offset, const Frame
   CHECK(log.GetLast() == write.previous);
   for (const EntryView& entry : write.entries) log.Append(entry.term, std::string(entry.payload));
   commit_index = std::max(commit_index, write.commit_index);
+  if (write.commit_index >= log.GetBase().index && write.commit_index == commit_index)
+    committed_position = log.GetPosition(commit_index);
   log.EvictThrough(std::min(commit_index, durable_index), 0);
-  index.AddFrame(segment, offset, frame.size, write.previous.index, write.GetLastIndex());
+  index.AddFrame(segment, offset, frame.size, FrameBounds::FromWrite(frame.number, write));
   last_frame_number = frame.number;
 }
 
@@ -151,8 +191,10 @@ LogTail BuildTail(const LogReplay& replay, std::vector<uint64_t> segment_numbers
                .is_segment_new = replay.index.IsEmpty()};
   if (tail.is_segment_new) return tail;
   tail.segment = replay.index.GetLastSegment();
+  const uint64_t first_number =
+      tail.index.FindFirstNumberBefore(tail.index.GetFirstSegment().number);
   std::erase_if(tail.unused_segment_numbers, [&](uint64_t number) {
-    return number >= replay.index.GetFirstSegment().number && number <= tail.segment.number;
+    return number >= first_number && number <= tail.segment.number;
   });
   if (replay.is_damaged) tail.damage_offset = replay.index.GetEndOffset();
   return tail;
@@ -168,6 +210,8 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, directory.ListSegments());
   LogReplay replay{.durable_index = durable_index, .max_extent_size = options.max_batch_size};
   for (const uint64_t number : numbers) RETURN_IF_ERROR(replay.ReplaySegment(directory, number));
+  replay.is_damaged = replay.is_damaged || replay.has_unreadable_tail;
+  replay.index.SetFirstUnreadableNumber(replay.first_unreadable_number);
   RETURN_IF_ERROR(CheckEndPosition(directory, replay));
 
   state.term = std::max(state.term, replay.known_position.term);
@@ -189,7 +233,9 @@ Result<OpenedLog> OpenLog(const LogDirectory& directory, const ReplicationOption
   const bool is_log_intact =
       !replay.is_damaged && replay.log.GetLast().index >= state.required_index;
   const bool needs_repair = !is_log_intact || is_state_behind;
-  const auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
+  auto lost_position = needs_repair ? std::optional(replay.known_position) : std::nullopt;
+  // The failure may be transient, and the blocks may have the last copy of any entry.
+  if (replay.has_unreadable_tail) lost_position = {state.term, kUnknownIndex};
   if (is_state_behind) {
     LogWarning(
         "the log in {} starts after index {}, but the state ends at index {}; waiting for a copy "

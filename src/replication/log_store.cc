@@ -3,9 +3,38 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/logging.h"
 #include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
+namespace {
+
+// Returns the frames of `segment`, and adds them to `index`. A start checks their numbers, so the
+// entries are spread over as many frames as the old file had.
+std::string EncodeSegment(const Segment& segment, const SegmentOutline& outline,
+                          const std::vector<SalvagedEntry>& entries, bool is_reset,
+                          SegmentIndex& index) {
+  std::string frames;
+  size_t entry_count = 0;
+  LogPosition previous = entries.empty() ? outline.last : entries.front().previous;
+  for (uint64_t frame_index = 0; frame_index < outline.frame_count; ++frame_index) {
+    LogWrite write{.is_reset = is_reset && frame_index == 0, .previous = previous};
+    for (; entry_count < entries.size() * (frame_index + 1) / outline.frame_count; ++entry_count)
+      write.entries.push_back(
+          {entries[entry_count].entry.term, entries[entry_count].entry.payload});
+    previous = write.GetLastPosition();
+    write.commit_index = previous.index;
+    const uint64_t frame_number = outline.first_frame_number + frame_index;
+    std::string frame = EncodeFrame(frame_number, write);
+    SealFrame(frame, segment.salt);
+    index.AddFrame(segment, kSegmentHeaderSize + frames.size(), frame.size(),
+                   FrameBounds::FromWrite(frame_number, write));
+    frames += frame;
+  }
+  return frames;
+}
+
+}  // namespace
 
 Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& extent) {
   ASSIGN_OR_RETURN(const auto file, directory.OpenSegment(extent.segment.number));
@@ -33,7 +62,8 @@ Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_vi
 Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
                                                          const SegmentIndex& index,
                                                          LogIndex first_index, LogIndex last_index,
-                                                         size_t max_size) {
+                                                         size_t max_size,
+                                                         std::shared_ptr<ReadFailures> failures) {
   std::vector<Extent> extents;
   size_t size = 0;
   for (LogIndex next_index = first_index; next_index <= last_index && size < max_size;) {
@@ -42,13 +72,19 @@ Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
     next_index = extent.last_index + 1;
     size += extent.size;
   }
-  return [directory = std::move(directory), extents = std::move(extents),
-          first_index]() -> Result<std::vector<LogEntry>> {
+  return [directory = std::move(directory), extents = std::move(extents), first_index,
+          failures = std::move(failures)]() -> Result<std::vector<LogEntry>> {
     std::vector<LogEntry> entries;
     for (const Extent& extent : extents) {
-      ASSIGN_OR_RETURN(const std::string bytes, ReadExtent(directory, extent));
-      ASSIGN_OR_RETURN(const auto views, DecodeExtent(extent, bytes, first_index));
-      for (const EntryView& view : views) entries.push_back({view.term, std::string(view.payload)});
+      const Result<std::string> bytes = ReadExtent(directory, extent);
+      const auto views =
+          bytes.IsOk() ? DecodeExtent(extent, *bytes, first_index) : bytes.GetStatus();
+      if (!views.IsOk()) {
+        failures->Push({extent, views.GetStatus()});
+        return views.GetStatus();
+      }
+      for (const EntryView& view : *views)
+        entries.push_back({view.term, std::string(view.payload)});
     }
     return entries;
   };
@@ -66,13 +102,13 @@ LogStore::LogStore(EventLoop& loop, LogDirectory directory, const ReplicationOpt
       background_worker_(loop.CreateWorker({.name = "log-files"})) {}
 
 void LogStore::Append(const LogWrite& write, Function<void()> done) {
-  append_ = {.frame = EncodeFrame(tail_.next_frame_number++, write),
-             .previous_index = write.previous.index,
-             .last_position = write.GetLastPosition(),
+  const uint64_t frame_number = tail_.next_frame_number++;
+  append_ = {.frame = EncodeFrame(frame_number, write),
+             .bounds = FrameBounds::FromWrite(frame_number, write),
              .done = std::move(done)};
   // Without a spare the current file grows, which is slower than overwriting but never waits.
   if (spare_ &&
-      (NeedsCleanSegment() || end_offset_ + append_.frame.size() > tail_.segment.file_size)) {
+      (NeedsNextSegment() || end_offset_ + append_.frame.size() > tail_.segment.file_size)) {
     tail_.segment = spare_->segment;
     tail_.file = std::move(spare_->file);
     spare_.reset();
@@ -87,17 +123,16 @@ Status LogStore::WritePendingFrame() {
   SealFrame(append_.frame, tail_.segment.salt);
   RETURN_IF_ERROR(tail_.file->AppendDurably(end_offset_, append_.frame));
   if (tail_.end_file == nullptr) return {};
-  return directory_.WriteEnd(*tail_.end_file, {append_.last_position, tail_.next_frame_number - 1});
+  return directory_.WriteEnd(*tail_.end_file, {append_.bounds.last, append_.bounds.number});
 }
 
 void LogStore::FinishAppend() {
   PendingAppend append = std::move(append_);
   if (!CheckStatus(append.status)) return;
-  tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.previous_index,
-                       append.last_position.index);
+  tail_.index.AddFrame(tail_.segment, end_offset_, append.frame.size(), append.bounds);
   end_offset_ += append.frame.size();
   if (!spare_ && !is_preparing_spare_ &&
-      (NeedsCleanSegment() || end_offset_ > tail_.segment.file_size / 2)) {
+      (NeedsNextSegment() || end_offset_ > tail_.segment.file_size / 2)) {
     PrepareSpareSegment();
   }
   append.done();
@@ -135,12 +170,47 @@ uint64_t LogStore::StartCleanSegment() {
 
 void LogStore::RemoveFirstSegment() {
   if (recyclable_number_) RemoveSegmentFile(*std::exchange(recyclable_number_, std::nullopt));
+  const uint64_t first_number =
+      tail_.index.FindFirstNumberBefore(tail_.index.GetFirstSegment().number);
   const Segment segment = tail_.index.RemoveFirstSegment();
-  if (segment.file_size == options_.max_segment_size && segment.number >= first_clean_number_) {
+  // A start leaves the files without a valid frame next to its segments.
+  const uint64_t next_number = tail_.index.GetFirstSegment().number;
+  if (segment.file_size == options_.max_segment_size && segment.number >= first_clean_number_ &&
+      next_number == first_number + 1) {
     recyclable_number_ = segment.number;
   } else {
-    RemoveSegmentFile(segment.number);
+    for (uint64_t number = first_number; number < next_number; ++number) RemoveSegmentFile(number);
   }
+}
+
+void LogStore::CloseSegment() { first_open_number_ = tail_.index.GetLastSegment().number + 1; }
+
+void LogStore::ReplaceSegment(const SegmentOutline& outline, std::vector<SalvagedEntry> entries) {
+  const Segment segment{outline.segment.number, loop_.GenerateRandom() | 1};
+  CHECK(!std::exchange(replaced_number_, segment.number));
+  const bool is_reset = outline.last.index - entries.size() == tail_.index.GetBaseIndex();
+  const uint64_t first_number = tail_.index.FindFirstNumberBefore(segment.number);
+  using Replacement = std::optional<SegmentIndex>;
+  RunBlockingCall(
+      *background_worker_,
+      [this, segment, outline, entries = std::move(entries), is_reset,
+       first_number]() -> Result<Replacement> {
+        SegmentIndex index(options_.max_batch_size);
+        const std::string frames = EncodeSegment(segment, outline, entries, is_reset, index);
+        if (const Status status = directory_.StageSegment(segment, frames); !status.IsOk()) {
+          LogWarning("cannot replace log segment {}: {}", segment.number, status.ToString());
+          return Replacement();
+        }
+        RETURN_IF_ERROR(directory_.PublishSegment(segment.number));
+        for (uint64_t number = first_number; number < segment.number; ++number)
+          RETURN_IF_ERROR(directory_.RemoveSegment(number));
+        return Replacement(std::move(index));
+      },
+      [this](const Result<Replacement>& replacement) {
+        if (!CheckStatus(replacement.GetStatus())) return;
+        if (replacement->has_value()) tail_.index.ReplaceSegment(**replacement);
+        replaced_number_.reset();
+      });
 }
 
 void LogStore::RemoveFoundingMarker() {
@@ -168,6 +238,7 @@ void LogStore::ReadEntries(LogIndex first_index, Function<void(std::vector<Entry
       *background_worker_, [this, extent] { return ReadExtent(directory_, extent); },
       [this, extent, first_index,
        done = std::move(done)](const Result<std::string>& bytes) mutable {
+        if (!IsCurrent(extent.segment)) return done({});
         if (!CheckStatus(bytes.GetStatus())) return;
         Result<std::vector<EntryView>> entries = DecodeExtent(extent, *bytes, first_index);
         if (CheckStatus(entries.GetStatus())) done(*std::move(entries));

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "common/atomic_queue.h"
 #include "replication/log_recovery.h"
 
 namespace snapshard::replication {
@@ -15,11 +18,15 @@ Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& exte
 Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_view bytes,
                                             LogIndex first_index);
 
-// As ReplicatedLog::PrepareRead(), for entries up to `last_index`.
+using ReadFailures = AtomicQueue<std::pair<Extent, Status>>;
+
+// As ReplicatedLog::PrepareRead(), for entries up to `last_index`. A failure is also added to
+// `failures`.
 Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
                                                          const SegmentIndex& index,
                                                          LogIndex first_index, LogIndex last_index,
-                                                         size_t max_size);
+                                                         size_t max_size,
+                                                         std::shared_ptr<ReadFailures> failures);
 
 // Writes and reads the log on worker threads. Callbacks run on the event loop.
 class LogStore {
@@ -32,11 +39,25 @@ class LogStore {
   void Append(const LogWrite& write, Function<void()> done);
   // Calls complete in order.
   void SaveState(const DurableState& state, Function<void()> done);
-  // Reads at least one durable entry. The views are valid during `done`.
+  // Reads at least one durable entry, or none if its segment is replaced meanwhile. The views are
+  // valid during `done`.
   void ReadEntries(LogIndex first_index, Function<void(std::vector<EntryView>)> done);
 
   const SegmentIndex& GetIndex() const { return tail_.index; }
+  // Whether a read of `segment` that has just ended has seen the file that the index describes.
+  bool IsCurrent(const Segment& segment) const {
+    return replaced_number_ != segment.number && tail_.index.HasSegment(segment);
+  }
+  bool IsReplacingSegment() const { return replaced_number_.has_value(); }
+  // Requires: !IsReplacingSegment().
   void RemoveFirstSegment();
+  void DiscardThrough(LogIndex index) { tail_.index.DiscardThrough(index); }
+  // Makes one of the next appends start another segment.
+  void CloseSegment();
+  // Replaces a segment atomically. `entries` are those of `outline` after the index's base, and
+  // are committed. If no new file can be written, the segment stays. Requires:
+  // !IsReplacingSegment().
+  void ReplaceSegment(const SegmentOutline& outline, std::vector<SalvagedEntry> entries);
   // Returns the number of a segment that the next appends will start. Neither its file nor a later
   // one has a byte that was written before this call.
   uint64_t StartCleanSegment();
@@ -55,8 +76,7 @@ class LogStore {
   // allocates nothing but its frame.
   struct PendingAppend {
     std::string frame;
-    LogIndex previous_index = 0;
-    LogPosition last_position;
+    FrameBounds bounds;
     Function<void()> done;
     Status status;
   };
@@ -65,7 +85,9 @@ class LogStore {
   void FinishAppend();
   void PrepareSpareSegment();
   void RemoveSegmentFile(uint64_t number);
-  bool NeedsCleanSegment() const { return tail_.segment.number < first_clean_number_; }
+  bool NeedsNextSegment() const {
+    return tail_.segment.number < std::max(first_clean_number_, first_open_number_);
+  }
   bool CheckStatus(const Status& status);
 
   EventLoop& loop_;
@@ -81,7 +103,9 @@ class LogStore {
   // The number of an obsolete segment whose file is kept for the next spare. It directly precedes
   // the retained segments, so it is still a valid part of the log.
   std::optional<uint64_t> recyclable_number_;
-  uint64_t first_clean_number_ = 0;  // No earlier segment is recycled.
+  uint64_t first_clean_number_ = 0;          // No earlier segment is recycled.
+  uint64_t first_open_number_ = 0;           // The earlier segments are closed.
+  std::optional<uint64_t> replaced_number_;  // During ReplaceSegment().
   // Last, because their jobs use the members above.
   std::unique_ptr<Worker> flush_worker_;
   std::unique_ptr<Worker> background_worker_;

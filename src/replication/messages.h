@@ -85,6 +85,9 @@ struct ErasureProgress {
     // They replace kHold from cluster version 5 on.
     kArchiveHold,
     kSlotHold,
+    // They replace kFailure from cluster version 5 on.
+    kFreeSpace,
+    kStoreDamage,
   };
 
   LogIndex erased_index = 0;
@@ -171,9 +174,39 @@ struct ProbeReply {
   SNAPSHARD_FIELDS(send_time_us, standby_round_trip_sum_us, standby_round_trip_count, host_load)
 };
 
+// Asks for committed entries that the sender's log has lost. They are the same on every member, so
+// terms and incarnations do not matter, and LogRepair handles this and the reply instead of Raft.
+struct SalvageRequest {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+
+  SNAPSHARD_FIELDS(first_index, last_index)
+  SNAPSHARD_ADDED_IN(5)
+};
+
+struct SalvagedEntry {
+  LogPosition previous;
+  LogEntry entry;
+
+  SNAPSHARD_FIELDS(previous, entry)
+};
+
+// The sender's intact entries from the request's `first_index` to `last_index`, which may be below
+// the request's.
+struct SalvageReply {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+  bool is_conclusive = false;  // A later request would return no further entry of that range.
+  std::vector<SalvagedEntry> entries;
+
+  SNAPSHARD_FIELDS(first_index, last_index, is_conclusive, entries)
+  SNAPSHARD_ADDED_IN(5)
+};
+
 struct Message {
-  using Body = std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply,
-                            AppendRejection, CampaignRequest, Probe, ProbeReply, Resignation>;
+  using Body =
+      std::variant<Hello, VoteRequest, VoteReply, AppendRequest, AppendReply, AppendRejection,
+                   CampaignRequest, Probe, ProbeReply, Resignation, SalvageRequest, SalvageReply>;
 
   Incarnation sender_incarnation = 0;
   Incarnation receiver_incarnation = 0;

@@ -71,6 +71,8 @@ void Raft::HandleMessage(MemberIndex sender, const Message& message) {
   AdoptTerm(message.term);
   std::visit(Overloaded{
                  [](const Hello&) {},
+                 [](const SalvageRequest&) {},
+                 [](const SalvageReply&) {},
                  [&](const VoteRequest& request) { HandleVoteRequest(peer, request); },
                  [&](const VoteReply& reply) { HandleVoteReply(peer, reply); },
                  [&](const AppendRequest& request) { HandleAppendRequest(peer, request); },

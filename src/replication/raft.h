@@ -59,6 +59,9 @@ struct LogWrite {
   SNAPSHARD_FIELDS(is_reset, previous, commit_index, entries)
 };
 
+// The index of RecoveredLog::lost_position if the end of the log is unreadable.
+inline constexpr LogIndex kUnknownIndex = UINT64_MAX;
+
 struct RecoveredLog {
   DurableState state;
   RaftLog log;  // Holds the payloads after `commit_index`, at least.

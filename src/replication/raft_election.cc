@@ -69,10 +69,11 @@ Status Raft::CheckForDataLoss() const {
   const LogPosition last =
       std::max({log_.GetLast(), peers_[0].last_hello.last, peers_[1].last_hello.last});
   if (!lost_position_ || IsElectable(last)) return {};
+  const LogIndex lost_index = lost_position_->index == kUnknownIndex ? 0 : lost_position_->index;
   return MakeError(sql_state::kDataCorrupted,
                    "no member has an intact copy of the group's data: the longest usable log ends "
                    "at index {}, but the group had reached index {} or more; the files are kept",
-                   last.index, std::max(state_.required_index, lost_position_->index));
+                   last.index, std::max(state_.required_index, lost_index));
 }
 
 void Raft::HandleVoteRequest(Peer& peer, const VoteRequest& request) {

@@ -1,12 +1,14 @@
 #include "replication/replicated_log.h"
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 #include <vector>
 
 #include "common/logging.h"
 #include "common/metrics.h"
 #include "replication/eraser.h"
+#include "replication/log_repair.h"
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
@@ -36,7 +38,6 @@ constexpr Duration kFlushRequestInterval = seconds(20);
 // of the retained log is multiplied by kCatchUpRetentionFactor.
 constexpr Duration kCatchUpTimeout = seconds(30);
 constexpr uint64_t kCatchUpRetentionFactor = 8;
-constexpr Duration kLogRepairFlushInterval = seconds(2);
 constexpr size_t kMaxHeldMessageCount = 256;
 
 Histogram flush_histogram("replication_flush_seconds", "Duration of a write and flush of the log.");
@@ -51,7 +52,8 @@ Gauge synchronous_gauge("replication_synchronous_standbys",
 class GroupMember final : public ReplicatedLog,
                           private RaftHost,
                           private PeerLinkHandler,
-                          private SeedingHandler {
+                          private SeedingHandler,
+                          private LogRepairHost {
  public:
   GroupMember(NodeEnvironment& environment, const ReplicationOptions& options,
               ReplicatedStateMachine& state_machine, OpenedLog opened, LogIndex durable_index);
@@ -70,7 +72,7 @@ class GroupMember final : public ReplicatedLog,
   void AssignPrimary(uint16_t member_index) override;
   void AdvanceTerm(Term term) override;
   LogBounds GetBounds() const override {
-    return {raft_.GetLog().GetBase().index, raft_.GetApplicableIndex(), applied_index_,
+    return {GetRetainedBaseIndex(raft_, store_), raft_.GetApplicableIndex(), applied_index_,
             state_machine_.GetDurableIndex()};
   }
   Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index, LogIndex last_index,
@@ -84,7 +86,7 @@ class GroupMember final : public ReplicatedLog,
     }
     // A cached read of the last segment could race with the direct writes to it.
     return PrepareLogRead(LogDirectory(environment_, environment_.file_system.GetUncachedView()),
-                          store_.GetIndex(), first_index, last_index, max_size);
+                          store_.GetIndex(), first_index, last_index, max_size, read_failures_);
   }
   uint64_t GetSizeAfter(LogIndex index) const override {
     return store_.GetIndex().GetSizeAfter(index);
@@ -144,6 +146,9 @@ class GroupMember final : public ReplicatedLog,
   bool IsStoreDamaged() const override { return scrubber_.IsStoreDamaged(); }
   void Stop(const Status& reason) override;
 
+  bool IsEntryHeld(LogIndex index) const override { return FindHolder(index).has_value(); }
+  bool PollDurableIndex(LogIndex index) override;
+
   void Listen(Service service, Function<void(std::unique_ptr<Link>)> accept);
   // Runs `input`, which calls the Raft, and then passes the consequences to the state machine.
   template <typename Input>
@@ -159,12 +164,12 @@ class GroupMember final : public ReplicatedLog,
   bool IsRebuildingState() const;
   void ReplayEvictedEntries();
   void RepairStore();
-  void RepairLog();
   void ProduceBatch();
   void RunMaintenance();
   void PollTransfers();
   void StartTimer();
   void TruncateLog();
+  std::optional<LogHolder> FindHolder(LogIndex index) const;
   std::optional<LogHolder> FindFirstSegmentHolder() const;
   void SampleGauges() const;
 
@@ -174,6 +179,7 @@ class GroupMember final : public ReplicatedLog,
   Raft raft_;
   LogStore store_;
   Seeding seeding_;
+  LogRepair log_repair_{environment_, raft_, store_, *this};
   Scrubber scrubber_;
   StoreRepair store_repair_;
   Eraser eraser_{environment_, raft_, store_, state_machine_};
@@ -194,7 +200,6 @@ class GroupMember final : public ReplicatedLog,
   Duration flush_request_deadline_{};
   size_t size_since_flush_request_ = 0;
   Duration catch_up_deadline_{};
-  Duration log_repair_deadline_{};
 
   LogIndex applied_index_;
   // The bytes that may still be applied before yielding. Flushed bytes add to it, so that a standby
@@ -202,6 +207,7 @@ class GroupMember final : public ReplicatedLog,
   size_t apply_budget_ = 0;
   std::optional<Term> promoted_term_;
   Term min_term_ = 0;
+  const std::shared_ptr<ReadFailures> read_failures_ = std::make_shared<ReadFailures>();
   Hold archive_hold_;
   Hold slot_hold_;
   LogIndex synchronous_index_ = 0;  // As last reported to the state machine.
@@ -221,7 +227,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
       store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
              [this](const Status& status) { Stop(status); }),
       seeding_(environment, raft_, state_machine, options.max_batch_size, *this),
-      scrubber_(environment, options.scrub, raft_, store_.GetIndex(), state_machine),
+      scrubber_(environment, options.scrub, raft_, store_, log_repair_, state_machine),
       // In the last phase, so that a batch includes what the state machine proposes in kBatch.
       batch_call_(environment.loop, TurnPhase::kOutput, [this] { ProduceBatch(); }),
       timer_(environment.loop.CreateTimer([this] {
@@ -341,6 +347,7 @@ void GroupMember::HandleLinkClosed(MemberIndex peer_index) {
 }
 
 void GroupMember::HandlePeerMessage(MemberIndex peer_index, const Message& message) {
+  if (!is_stopped_ && log_repair_.HandleMessage(peer_index, message)) return;
   Step([&] { raft_.HandleMessage(peer_index, message); });
 }
 
@@ -457,18 +464,11 @@ void GroupMember::RepairStore() {
   }
 }
 
-// A start skips damaged frames if the state machine has their entries and a valid frame follows.
-void GroupMember::RepairLog() {
-  if (scrubber_.TakeLogDamage()) raft_.RewriteDurableState();
-  const LogIndex damaged_index = scrubber_.GetDamagedIndex();
-  if (damaged_index <= raft_.GetLog().GetBase().index) return;
-  if (damaged_index <= std::min(state_machine_.GetDurableIndex(), raft_.GetApplicableIndex())) {
-    LogInfo("discarded the damaged log up to index {}", damaged_index);
-    raft_.DiscardThrough(damaged_index);
-  } else if (now_ >= log_repair_deadline_) {
-    log_repair_deadline_ = now_ + kLogRepairFlushInterval;
-    state_machine_.RequestFlush();
-  }
+bool GroupMember::PollDurableIndex(LogIndex index) {
+  if (is_stopped_ || seeding_.IsInstalling()) return false;
+  if (state_machine_.GetDurableIndex() >= index) return true;
+  state_machine_.RequestFlush();
+  return false;
 }
 
 void GroupMember::ProduceBatch() {
@@ -490,9 +490,13 @@ void GroupMember::RunMaintenance() {
   maintenance_deadline_ = now_ + kMaintenanceInterval;
   RepairStore();
   if (seeding_.IsInstalling()) return;
-  RepairLog();
+  if (scrubber_.TakeStateDamage()) raft_.RewriteDurableState();
+  std::deque<std::pair<Extent, Status>> failures;
+  read_failures_->PopAll(failures);
+  for (const auto& [extent, status] : failures) scrubber_.RecordLogRead(extent, status);
+  log_repair_.Poll();
   TruncateLog();
-  eraser_.Poll(FindFirstSegmentHolder());
+  eraser_.Poll(FindFirstSegmentHolder(), IsStoreDamaged());
   if (applied_index_ > 0) store_.RemoveFoundingMarker();
 }
 
@@ -515,13 +519,16 @@ void GroupMember::StartTimer() {
   timer_->Start(deadline - now_);
 }
 
-std::optional<LogHolder> GroupMember::FindFirstSegmentHolder() const {
-  const SegmentIndex& index = store_.GetIndex();
-  const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd();
-  if (!end_index) return std::nullopt;
-  if (archive_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) return LogHolder::kArchive;
-  if (slot_hold_.KeepsEntry(*end_index, index.GetSizeAfter(0))) return LogHolder::kSlots;
+std::optional<LogHolder> GroupMember::FindHolder(LogIndex index) const {
+  const uint64_t log_size = store_.GetIndex().GetSizeAfter(0);
+  if (archive_hold_.KeepsEntry(index, log_size)) return LogHolder::kArchive;
+  if (slot_hold_.KeepsEntry(index, log_size)) return LogHolder::kSlots;
   return std::nullopt;
+}
+
+std::optional<LogHolder> GroupMember::FindFirstSegmentHolder() const {
+  const std::optional<LogIndex> end_index = store_.GetIndex().GetFirstSegmentEnd();
+  return end_index ? FindHolder(*end_index) : std::nullopt;
 }
 
 void GroupMember::TruncateLog() {
@@ -535,7 +542,7 @@ void GroupMember::TruncateLog() {
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
     if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
-    if (FindFirstSegmentHolder()) break;
+    if (FindFirstSegmentHolder() || store_.IsReplacingSegment()) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();
   }

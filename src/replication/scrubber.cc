@@ -24,20 +24,21 @@ Counter damage_counter("replication_damage_detections_total",
 }  // namespace
 
 Scrubber::Scrubber(NodeEnvironment& environment, const ScrubOptions& options, const Raft& raft,
-                   const SegmentIndex& segment_index, ReplicatedStateMachine& state_machine)
+                   const LogStore& store, LogRepair& log_repair,
+                   ReplicatedStateMachine& state_machine)
     : loop_(environment.loop),
       options_(options),
       node_hash_(ComputeChecksum(environment.node_id.GetName())),
       raft_(raft),
-      segment_index_(segment_index),
+      store_(store),
+      log_repair_(log_repair),
       state_machine_(state_machine),
       directory_(environment, environment.file_system.GetUncachedView()),
       completion_time_(loop_.GetTime()),
       timer_(loop_.CreateTimer([this] { std::exchange(next_step_, nullptr)(); })),
       sampler_([this] {
         age_gauge.Set(loop_.GetTime() - completion_time_);
-        damage_gauge.Set(is_store_damaged_ || damaged_index_ > raft_.GetLog().GetBase().index ? 1
-                                                                                              : 0);
+        damage_gauge.Set(is_store_damaged_ || log_repair_.IsLogDamaged() ? 1 : 0);
       }) {
   SchedulePass(kEarlyPassDelay);
 }
@@ -56,10 +57,14 @@ void Scrubber::RecordStoreReplacement() {
   ++store_generation_;
 }
 
+void Scrubber::RecordLogRead(const Extent& extent, const Status& status) {
+  if (!status.IsOk() && store_.IsCurrent(extent.segment) && log_repair_.AddDamage(extent))
+    RecordLogDamage(status);
+}
+
 void Scrubber::RecordLogDamage(const Status& damage) {
-  LogWarning("repairing the log from the applied state: {}", damage.ToString());
+  LogWarning("repairing the log: {}", damage.ToString());
   damage_counter.Increment();
-  has_new_log_damage_ = true;
 }
 
 // The delays differ by node, so that the members of one machine do not read at the same time.
@@ -77,27 +82,30 @@ void Scrubber::StartPass() {
   RunBlockingCall(
       *worker_, [this] { return directory_.ReadState().GetStatus(); },
       [this](const Status& status) {
-        if (!status.IsOk()) RecordLogDamage(status);
+        if (!status.IsOk()) {
+          RecordLogDamage(status);
+          has_new_state_damage_ = true;
+        }
         ScrubExtent(/*first_index=*/1, raft_.GetApplicableIndex());
       });
 }
 
 void Scrubber::ScrubExtent(LogIndex first_index, LogIndex last_index) {
-  first_index = std::max({first_index, raft_.GetLog().GetBase().index + 1, damaged_index_ + 1});
+  first_index = std::max(first_index, GetRetainedBaseIndex(raft_, store_) + 1);
   if (first_index > std::min(last_index, raft_.GetApplicableIndex())) return ScrubStore();
-  const Extent extent = segment_index_.FindExtent(first_index);
+  const Extent extent = store_.GetIndex().FindExtent(first_index);
   RunBlockingCall(
       *worker_,
       [this, extent]() -> Status {
+        const uint64_t number = extent.segment.number;
+        ASSIGN_OR_RETURN(const SegmentBytes header,
+                         directory_.ReadSegment(number, 0, kSegmentHeaderSize));
+        RETURN_IF_ERROR(directory_.DecodeSegmentHeader(number, header.bytes).GetStatus());
         ASSIGN_OR_RETURN(const std::string bytes, ReadExtent(directory_, extent));
         return DecodeExtent(extent, bytes, extent.first_index).GetStatus();
       },
       [this, extent, last_index](const Status& status) {
-        // A segment below the base may have been recycled during the read.
-        if (!status.IsOk() && extent.last_index > raft_.GetLog().GetBase().index) {
-          damaged_index_ = extent.last_index;
-          RecordLogDamage(status);
-        }
+        RecordLogRead(extent, status);
         next_step_ = [this, index = extent.last_index + 1, last_index] {
           ScrubExtent(index, last_index);
         };

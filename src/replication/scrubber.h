@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "common/metrics.h"
-#include "replication/segment_index.h"
+#include "replication/log_repair.h"
 
 namespace snapshard::replication {
 
@@ -12,17 +12,17 @@ namespace snapshard::replication {
 class Scrubber {
  public:
   Scrubber(NodeEnvironment& environment, const ScrubOptions& options, const Raft& raft,
-           const SegmentIndex& segment_index, ReplicatedStateMachine& state_machine);
+           const LogStore& store, LogRepair& log_repair, ReplicatedStateMachine& state_machine);
 
   bool IsStoreDamaged() const { return is_store_damaged_; }
   // Another pass follows soon, because the damage may be transient.
   void RecordStoreDamage(const Status& damage);
   void RecordStoreReplacement();
 
-  // The log up to this index has a damaged frame, unless the index is 0.
-  LogIndex GetDamagedIndex() const { return damaged_index_; }
-  // Returns whether a damaged frame or state file has been found since the last call.
-  bool TakeLogDamage() { return std::exchange(has_new_log_damage_, false); }
+  // Passes `extent` to the repair, unless `status` is OK or the segment has changed since the read.
+  void RecordLogRead(const Extent& extent, const Status& status);
+  // Returns whether a damaged state file has been found since the last call.
+  bool TakeStateDamage() { return std::exchange(has_new_state_damage_, false); }
 
  private:
   void SchedulePass(Duration max_delay);
@@ -35,15 +35,15 @@ class Scrubber {
   const ScrubOptions options_;
   const uint64_t node_hash_;
   const Raft& raft_;
-  const SegmentIndex& segment_index_;
+  const LogStore& store_;
+  LogRepair& log_repair_;
   ReplicatedStateMachine& state_machine_;
   const LogDirectory directory_;
 
   bool is_running_ = false;
   bool is_store_damaged_ = false;
   uint64_t store_generation_ = 0;  // A result for an earlier one is ignored.
-  LogIndex damaged_index_ = 0;
-  bool has_new_log_damage_ = false;
+  bool has_new_state_damage_ = false;
   TimePoint completion_time_;  // Of the last pass, or the start of the process.
   Function<void()> next_step_;
   std::unique_ptr<Timer> timer_;  // Calls next_step_.

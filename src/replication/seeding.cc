@@ -42,6 +42,9 @@ void Seeding::Serve(std::unique_ptr<Link> link) {
       environment_, *worker_, transfer.directory, std::move(link),
       [this, &transfer](const Status& /*reason*/) { EndTransfer(transfer); });
   transfer.is_creating = true;
+  // A repair needs the checkpoint's index in the receiver's log, whose base can exceed this
+  // member's durable index for as long as the group has no writes.
+  state_machine_.RequestFlush();
   state_machine_.CreateCheckpoint(transfer.directory,
                                   lifetime_.Guard([this, &transfer](const Result<LogIndex>& index) {
                                     HandleCheckpointCreated(transfer, index);
@@ -115,8 +118,13 @@ void Seeding::HandleDownload(const Status& status) {
       handler_.IsStoreDamaged() && !raft_.IsPrimary() && raft_.GetLog().Contains(position);
   const bool is_creating =
       local_creation_count_ > 0 || std::ranges::any_of(outgoing_, &OutgoingTransfer::is_creating);
-  if (!status.IsOk() || !(is_needed || is_repair) || is_creating)
+  if (!status.IsOk()) return RemoveDirectory(transfer.directory);
+  if (!(is_needed || is_repair) || is_creating) {
+    LogInfo(
+        "discarding the checkpoint at index {}; the log has the entries after index {} up to {}",
+        position.index, raft_.GetLog().GetBase().index, raft_.GetLog().GetLast().index);
     return RemoveDirectory(transfer.directory);
+  }
 
   LogInfo("installing a checkpoint at index {}", position.index);
   is_installing_ = true;

@@ -86,6 +86,33 @@ TEST_F(ScrubTest, RepairWaitsUntilItsCheckpointLeavesFreeSpace) {
   EXPECT_TRUE(IsStoreIntact(2));
 }
 
+TEST_F(ScrubTest, HandoverPassesOverAStandbyWithADamagedStore) {
+  group_.GetNode(1).GetDisk().SetAvailableSize(0);
+  DamageStore(1);
+  ASSERT_NO_FATAL_FAILURE(ExpectCommitsFor(10s));
+  const size_t term_count = group_.history.promoted_terms.size();
+  group_.GetMember(0)->GetLog()->TransferPrimary(std::nullopt);
+  simulation_.RunFor(3s);
+  EXPECT_EQ(group_.FindPrimary(), 2);
+  EXPECT_EQ(group_.history.promoted_terms.size(), term_count + 1);
+}
+
+TEST_F(ScrubTest, ErasureWaitsForTheRepairOfADamagedStore) {
+  group_.GetNode(1).GetDisk().SetAvailableSize(0);
+  DamageStore(1);
+  const auto is_erased_within = [&, index = group_.GetCommitIndex()](Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      if (!group_.GetMember(0)->GetLog()->EraseThrough(index)) return true;
+      ExpectCommitsFor(100ms);
+    }
+    return false;
+  };
+  ASSERT_NO_FATAL_FAILURE(ExpectCommitsFor(5s));
+  EXPECT_FALSE(is_erased_within(10s));
+  group_.GetNode(1).GetDisk().SetAvailableSize(uint64_t{1} << 30);
+  EXPECT_TRUE(is_erased_within(60s));
+}
+
 TEST_F(ScrubTest, OneStandbyIsRepairedAtATime) {
   for (const uint16_t index : {1, 2}) {
     DamageStore(index);
