@@ -146,7 +146,8 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
     bool has_attempt_failed) {
   const auto [has_unlocked_read, required_version, has_several_keys] = response.snapshot_use;
   const bool has_new_predecessor = AddPredecessors(response.predecessor_ids);
-  const bool has_waited = response.lock_wait_us > 0;
+  // The victim of a deadlock has not seen its holder end.
+  const bool has_waited = response.lock_wait_us > 0 && !IsConflict(response.status);
   if (mode.locks_first && (has_new_predecessor || required_version > 0 ||
                            (has_waited && is_whole_ && is_read_committed_))) {
     reads_.needs_new_snapshot = true;
