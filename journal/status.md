@@ -1,6 +1,6 @@
 # Status
 
-The targets of each open issue, what was measured, and what is left. [Known issues](../docs/known-issues.md) has the open bugs, and
+The targets of each open issue, what was measured, and what is left. [Known issues](../README.md#known-issues) has the open bugs, and
 [suspected bugs](suspected-bugs.md) the unconfirmed ones. All reviews and tests named here are model-run.
 
 ## First

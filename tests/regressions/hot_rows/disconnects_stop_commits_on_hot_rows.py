@@ -3,7 +3,7 @@
 Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
-Promise: P5; G20; docs/known-issues.md, "An overload of hot rows can stop almost all commits", which has no test
+Promise: P5; G20; the known issues of 3f5e11b6, "An overload of hot rows can stop almost all commits", which has no test
 Expected: each disconnect costs its own transaction, so the commit rate stays above half of its earlier value. It does without the fee accounts,
   and if the same number of idle connections close.
 Got: the rate falls to about a tenth. The replacement connections are opened in advance, so logins are not the cause.

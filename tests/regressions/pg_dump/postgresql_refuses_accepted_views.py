@@ -1,6 +1,6 @@
 """PostgreSQL cannot load or run a dumped view that has a `record` column, or that combines two collations.
 
-Open: see docs/known-issues.md.
+Open: see the known issues in README.md.
 Severity: needless failure (psql or the query prints an error)
 Trigger: a view that fails in PostgreSQL as it was written
 Promise: C3

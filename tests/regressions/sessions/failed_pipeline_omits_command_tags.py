@@ -1,6 +1,6 @@
 """A failed pipeline omits the command tags of statements that preceded the error.
 
-Open: see docs/known-issues.md.
+Open: see the known issues in README.md.
 Severity: an error is attributed to an earlier statement, minor; the transaction rolls back as it should
 Trigger: plain use
 Promise: Q1
