@@ -139,3 +139,22 @@ A model-labelled review of 87494587, 06e10463 and f43b0d1e, by reading. The revi
 | Did READ COMMITTED (882dae07) weaken `row_checker.cc`? | No. It passes the statement instead of its transaction, and under snapshot isolation both have the same snapshot |
 
 The gap is open. To close it, a later observer must order the insertion after the rewrite's response, not only after the snapshot. `TransactionOrder` cannot yet raise the lower bound of a commit to an event.
+
+## Review of the changes from 3f5e11b6 to 4f6b0ab3
+
+A model-labelled review, by reading. The reviewer wrote none of these changes.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_restores_before_during_and_after_resizes` (a21de30d) | Yes. It expected the refusal of a point after a switch, which 701ad3bb made restorable | **Weaker in one case**: the refusal is now checked with `--standby`, and nothing is expected of a plain restore to that time. `RestoresTheCommitsAfterAResizeWithoutALaterOne` covers the latest point in a simulation, but not `--time`. The added wait weakens nothing |
+| `AppliesACommitThatBeganBeforeItsBaseBackup` (4783ede0) | Yes. It expected a standby to stop although the archive had the records | Stricter: the same error while those records are missing, then a promotion and every row |
+| `StopsAtAResizeAndCanBePromotedByForce` | No | As strict: `ExpectPromotionIsRefused` has the same calls and assertions |
+| `RestoresWholeTransactionsAndIssuesNewIds` (08a98e70) | No, but it accepted every gap | Stricter: `GapObserver` rejects a gap whose entries a member could have uploaded |
+| `archived_run.h` | No | Stricter: `FindDefects()` covers each backup's groups and incarnations, and plans the restores. The plan's group count differs from the backup's only after a switch |
+| `test_a_transaction_has_its_net_changes` and the test of a large `COPY` (ff329475) | Yes. PostgreSQL sends a row that one transaction inserts and deletes | As strict: every change is still compared, with the order of the kinds. No test keeps the old expectation for cluster version 4 |
+| `test_cluster_version.py`, `tests/next_release` (77efbd0b) | No. The binary's highest version has changed | The same assertions, from version 5 to 6. **No test on real processes rolls from 4 to 5**, the only step that changes formats |
+| `SqlWorkload`'s `has_published_tables` (7436ff66) | Yes. Its first transactions could get a documented `0A000` | No check differs. Only the order of statements in those transactions does |
+| `mutations.toml`, `run_mutations.py` | No | Stricter: two entries follow their source lines, and the others are new |
+| `FinishBuild` in `ddl_editor_test.cc` | No | Stricter: it checks the new status |
+
+The other changes only add tests. The cluster and SQL simulations never activate version 5, so their faults do not reach transient rows or a log's repair from peers.
