@@ -219,6 +219,8 @@ std::vector<Route> RoutingNetwork::AdmitFallbackRoutes(NodeId peer, int candidat
         fallback_.interval_count % 3 == 0 ? candidate : topology->SkipRelaysOfHost(candidate);
     auto& [forwarder, connect_time] =
         fallback_.attempts.try_emplace(candidate, first_choice, std::nullopt).first->second;
+    // A reload can have removed it.
+    if (!topology->IsOnThirdHost(forwarder, environment_.node_id, peer)) forwarder = first_choice;
     const bool may_connect = candidate_count-- > 0;
     if (may_connect && is_node_failure_likely && !AreSharedRoutesSlow(forwarder)) {
       if (!connect_time) connect_time = now;

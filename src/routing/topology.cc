@@ -33,10 +33,13 @@ bool Topology::AreOnDifferentHosts(NodeId left, NodeId right) const {
          host_indexes_.at(left) != host_indexes_.at(right);
 }
 
-NodeId Topology::GetFirstNodeOfHost(NodeId node) const {
+std::span<const NodeId> Topology::GetNodesOfHost(const NodeId& node) const {
   const auto entry = host_indexes_.find(node);
-  return entry == host_indexes_.end() ? node : nodes_by_host_[entry->second].front();
+  if (entry == host_indexes_.end()) return {&node, 1};
+  return nodes_by_host_[entry->second];
 }
+
+NodeId Topology::GetFirstNodeOfHost(NodeId node) const { return GetNodesOfHost(node).front(); }
 
 std::vector<Route> Topology::GetRoutes(NodeId source, NodeId destination) const {
   if (!AreOnDifferentHosts(source, destination) ||
@@ -128,18 +131,18 @@ std::vector<size_t> Topology::ListSpreadCandidates(NodeId node) const {
 }
 
 NodeId Topology::GetNextNodeOfHost(NodeId node) const {
-  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  const std::span<const NodeId> nodes = GetNodesOfHost(node);
   const auto next = std::ranges::upper_bound(nodes, node);
   return next == nodes.end() ? nodes.front() : *next;
 }
 
 NodeId Topology::SkipRelaysOfHost(NodeId node) const {
-  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  const std::span<const NodeId> nodes = GetNodesOfHost(node);
   return nodes.size() > kRelayKinds.size() ? std::max(node, nodes[kRelayKinds.size()]) : node;
 }
 
 NodeId Topology::GetRelay(NodeId node, RouteKind kind) const {
-  const std::vector<NodeId>& nodes = nodes_by_host_[host_indexes_.at(node)];
+  const std::span<const NodeId> nodes = GetNodesOfHost(node);
   return nodes[std::min(static_cast<size_t>(kind), nodes.size() - 1)];
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,9 @@ class Topology {
   NodeId SkipRelaysOfHost(NodeId node) const;
 
  private:
+  // A caller can hold a node that a reload has removed. Such a node is alone on its host, so the
+  // result is `node` itself, and must not outlive it.
+  std::span<const NodeId> GetNodesOfHost(const NodeId& node) const;
   // `kind` selects the first or the second relay of the node's host.
   NodeId GetRelay(NodeId node, RouteKind kind) const;
   void AppendRelay(NodeId end, RouteKind kind, Route& route) const;

@@ -34,6 +34,17 @@ TEST(TopologyTest, ManagerUsesItsRelayOnlyWithManyCoordinators) {
             std::vector{Route{RouteKind::kDirect}});
 }
 
+TEST(TopologyTest, RemovedNodeIsAloneOnItsHost) {
+  const Topology topology = BuildTopologyWithHostPerNode(1);
+  const NodeId removed{NodeRole::kData, kGroupCount, 0};
+  EXPECT_EQ(topology.GetNextNodeOfHost(removed), removed);
+  EXPECT_EQ(topology.SkipRelaysOfHost(removed), removed);
+  const std::vector<Route> routes =
+      topology.GetForwardedRoutes({NodeRole::kData, 0, 0}, {NodeRole::kData, 1, 0}, {removed});
+  ASSERT_EQ(routes.size(), 1);
+  EXPECT_EQ(routes.front().relays, std::vector{removed});
+}
+
 TEST(TopologyTest, CrashInALargeClusterProbesFewHosts) {
   const NodeId member{NodeRole::kData, 100, 0};
   for (const uint16_t coordinator_count : {1, 100}) {
