@@ -4,6 +4,6 @@ Found at 3f5e11b6 by a model-run tester of the core (promise, plain use). A comm
 
 The coordinator's `CopyTracker` keeps the log indexes of the removed group with the same number, so it takes each vote of the new group as copied.
 
-Fix: none yet.
+Fix: the tracker offsets each link's log indexes past those of the earlier links, so nothing that an earlier link has reported covers a new vote. No cost.
 
 Test: `tests/regressions/resize/readded_group_skips_third_copy.py`.

@@ -119,7 +119,7 @@ void GroupClient::Disconnect() {
   link_.reset();
   if (!std::exchange(is_open_, false)) return;
   ++link_epoch_;
-  copy_tracker_.RecordCopies(copy_tracker_.GetVoteIndex());  // No notice can arrive any more.
+  copy_tracker_.RecordDisconnection();
   outage_start_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   if (!HasSteppedDown(opened_term_)) recovery_time_.reset();

@@ -1,6 +1,5 @@
 """After remove-group and add-group, commits on the new group are acknowledged without waiting for their third copy.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G10; docs/guarantees.md, Copies of a commit: a client's acknowledgement waits second_standby_wait_ms for the slower standby
