@@ -70,17 +70,22 @@ Status RetireGroups(const ClusterOptions& options, ResizeClient& client, GroupId
   const bool is_local = IsLocalCluster(config);
   if (is_local) RETURN_IF_ERROR(StopNodes(config, members, SIGKILL));
   cluster::RemoveGroups(config, group_count);
-  RETURN_IF_ERROR(PublishGroups(config));
   if (!is_local) {
+    RETURN_IF_ERROR(PublishGroups(config));
     fmt::print(
         "Copy {} to every host, and run `snapshard cluster reload` there. The nodes of the groups "
         "from {} on then stop. Delete their data directories.\n",
         config.file.string(), group_count);
     return {};
   }
-  for (const NodeId member : members)
-    RETURN_IF_ERROR(GetSystemFileSystem().Remove(config.GetDataDirectory(member)));
-  return {};
+  // A repetition no longer finds `members` in the file, so a failed reload must not skip this.
+  RETURN_IF_ERROR(SaveConfig(config));
+  Status removal;
+  for (const NodeId member : members) {
+    if (removal.IsOk()) removal = GetSystemFileSystem().Remove(config.GetDataDirectory(member));
+  }
+  RETURN_IF_ERROR(ReloadLocalNodes(config, config.GetNodes()).GetStatus());
+  return removal;
 }
 
 // Starts the resize, or changes its options. Returns the status afterwards.
