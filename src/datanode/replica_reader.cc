@@ -19,14 +19,15 @@ Error MakeNotStoredError() {
 
 void ReplicaReader::ReadSlice(Snapshot snapshot, LogIndex prepared_index, KeyRange range,
                               RowVisitor visitor, Completion done) {
+  // First, because the layout of a member that lags may be that of a resize that has ended.
+  if (state_.GetAppliedIndex() < prepared_index) return done(MakeNotStoredError());
   const BucketLayout& layout = state_.GetLayout();
   if (layout.resize || environment_.node_id.group >= layout.map.group_count ||
       layout.FindMap(snapshot.GetVersion()) == nullptr) {
     return done(MakeError(sql_state::kObjectInUse,
                           "groups are being added or removed, or have been since the snapshot"));
   }
-  if (state_.GetAppliedIndex() < prepared_index || !state_.CanServeMap(layout.map.version) ||
-      !state_.HasStoredCommitsOf(snapshot)) {
+  if (!state_.CanServeMap(layout.map.version) || !state_.HasStoredCommitsOf(snapshot)) {
     return done(MakeNotStoredError());
   }
   if (worker_ == nullptr) {

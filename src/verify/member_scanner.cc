@@ -36,6 +36,7 @@ Task<Result<T>> MemberScanner::RepeatUntilTimeout(Function<Task<Result<T>>()> at
     // A member that answers stores the snapshot's commits once the cleanup horizon passes them.
     const bool is_storing = result.GetStatus().HasCode(sql_state::kObjectNotInPrerequisiteState);
     if (result.IsOk() || result.GetStatus().HasCode(sql_state::kSnapshotTooOld) ||
+        IsRefusedForResize(result.GetStatus()) ||
         loop_.GetTime() - start_time >=
             (is_storing ? std::max(timeout_, kMinRequestTimeout) : timeout_)) {
       co_return result;

@@ -7,6 +7,11 @@
 
 namespace snapshard::verify {
 
+// Such a scan needs a new snapshot, and the resize can wait for the release of the old one.
+inline bool IsRefusedForResize(const Status& status) {
+  return status.HasCode(sql_state::kObjectInUse);
+}
+
 // Scans the stores of the data nodes under one snapshot. It repeats a failed request until
 // `timeout` has passed, so a scan continues across a restart of its member.
 class MemberScanner {

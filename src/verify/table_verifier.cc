@@ -81,6 +81,7 @@ Task<Status> TableVerifier::ScanMember(NodeId member) {
       digests_[member].merge(*digests);
       continue;
     }
+    if (IsRefusedForResize(digests.GetStatus())) co_return digests.GetStatus();
     state_.members.erase(member);
     const bool has_other_member =
         std::ranges::count(state_.members, member.group, &NodeId::group) > 0;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <thread>
+
 #include "cluster/launcher.h"
 #include "cluster/resizing.h"
 #include "cluster/secrets.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 // The query of a foreign key returns nothing until it has read both tables.
 constexpr Duration kQueryTimeout = std::chrono::hours(24);
+constexpr Duration kResizePollInterval = std::chrono::milliseconds(500);
 
 // A transaction that keeps the plan's snapshot retained.
 struct Session {
@@ -137,24 +140,49 @@ struct DatabaseResult {
   std::vector<std::string> other_database_names;
 };
 
-Result<DatabaseResult> VerifyDatabase(const cluster::Config& config, const std::string& name,
-                                      Duration timeout) {
+// Returns the number of groups with buckets. `config` can list further ones.
+Result<GroupId> ReadSettledGroupCount(const cluster::Config& config, Duration timeout) {
+  ASSIGN_OR_RETURN(const ResizeStatus status,
+                   cluster::ResizeClient(config, timeout).SendRequest({}));
+  if (status.layout.resize) {
+    return MakeError(sql_state::kObjectInUse,
+                     "groups are being added or removed: repeat the command after the resize");
+  }
+  const GroupId group_count = status.layout.map.group_count;
+  if (group_count <= config.GetGroupCount()) return group_count;
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "{} has {} groups, but {} have buckets: copy the current file to this host",
+                   config.file.string(), config.GetGroupCount(), group_count);
+}
+
+Result<DatabaseResult> VerifyNewSnapshot(const cluster::Config& config, const std::string& name,
+                                         Duration timeout) {
   ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
   const auto loop = SystemEventLoop::Create();
   ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, name, timeout));
+  ASSIGN_OR_RETURN(const GroupId group_count, ReadSettledGroupCount(config, timeout));
   if (!session.other_database_names.empty())
     fmt::print("Database \"{}\":\n", absl::Utf8SafeCHexEscape(name));
   MemberScanner scanner(*loop, config, cluster_key, session.plan.snapshot, timeout);
   VerificationState state{.loop = *loop, .scanner = scanner};
-  // `config` can list further groups, which have no buckets.
-  ASSIGN_OR_RETURN(const ResizeStatus status,
-                   cluster::ResizeClient(config, timeout).SendRequest({}));
-  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, status.layout.map.group_count)));
+  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, group_count)));
   fmt::print(
       "Checked {} tables with {} rows and {} index entries on {} replicas, and {} foreign keys\n",
       session.plan.tables.size(), state.row_count, state.entry_count, state.members.size(),
       session.plan.foreign_keys.size());
   return DatabaseResult{state.problem_count, std::move(session.other_database_names)};
+}
+
+// Waits up to `timeout` for the end of a resize, and holds no snapshot between two attempts.
+Result<DatabaseResult> VerifyDatabase(const cluster::Config& config, const std::string& name,
+                                      Duration timeout) {
+  Result<DatabaseResult> result = VerifyNewSnapshot(config, name, timeout);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (IsRefusedForResize(result.GetStatus()) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kResizePollInterval);
+    result = VerifyNewSnapshot(config, name, timeout);
+  }
+  return result;
 }
 
 }  // namespace

@@ -6,6 +6,6 @@ Result: the resize "waits for the transactions that began before the switch" unt
 
 Cause: VerifyDatabase() (src/verify/verify.cc) keeps its snapshot while MemberScanner repeats the refused scans. The refusal is permanent for a snapshot from before the switch, and the purge waits for that snapshot.
 
-Fix: none yet.
+Fix: the command releases its snapshot when the manager or a member reports a resize, and tries again with a new one for up to `--timeout` seconds. Cost: the check of the current database starts again.
 
 Test: `tests/regressions/commands/verify_and_resize_wait_for_each_other.py`.

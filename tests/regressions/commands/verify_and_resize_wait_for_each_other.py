@@ -1,6 +1,5 @@
 """`cluster verify` during a resize keeps that resize from ending for its whole --timeout, by default 120 s, and then always fails.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: O40; verification.md: a member "could not be checked" if "it did not answer for --timeout seconds". operations.md: `cluster verify` runs after a resize's purge.
@@ -27,11 +26,11 @@ def reproduce(is_control):
         commands.enter_context(resize_support.run_in_background(cluster, "add-group", "--max-rows-per-second", 100))
         resize_support.wait_for_copied_rows(cluster)
         if not is_control:
-            commands.enter_context(resize_support.run_in_background(cluster, "verify"))
+            verification = commands.enter_context(resize_support.run_in_background(cluster, "verify"))
             time.sleep(2)
         commands.enter_context(resize_support.run_in_background(cluster, "resize", "--groups", 2, "--max-rows-per-second", 100000))
         if support.wait_until(lambda: "The buckets are on 2 groups" in resize_support.get_progress(cluster), TIMEOUT_S):
-            return []
+            return [] if is_control or verification.wait(60) == 0 else [f"verify has failed: {verification.stderr.read()}"]
         return [f"the resize of 4000 rows has not ended after {TIMEOUT_S} s: {resize_support.get_progress(cluster)}"]
 
 
