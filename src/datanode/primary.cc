@@ -267,10 +267,10 @@ void Primary::RunPeriodicWork() {
 
 bool Primary::HasSlowReads() const { return workers_.GetSlowReadTime() >= kStoreStallTimeout; }
 
-// A stalled write-back that delays no request may only be a long flush or checkpoint.
+// A stalled write-back that delays no request or resize may only be a long flush or checkpoint.
 bool Primary::IsBlockedByStore() const {
   const bool is_write_back_awaited =
-      !state_.GetPendingSpills().empty() ||
+      !state_.GetPendingSpills().empty() || state_.GetLastEditIndex() > state_.GetStoredIndex() ||
       state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
   return workers_.read_worker.GetStallTime() >= kStoreStallTimeout ||
          (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);

@@ -1,6 +1,5 @@
 """If the store of a remaining group's primary hangs before the switch of remove-group, that group serves nothing afterwards, and never hands over.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
 Promise: P5, G4, O40; docs/guarantees.md: "A primary ... whose store hangs while requests wait for it ... hands over"
