@@ -99,6 +99,7 @@ void GroupState::ResetTo(Progress progress) {
   prepared_.clear();
   committed_.clear();
   first_spill_indexes_.clear();
+  held_spill_sizes_.clear();
   for (StoredPrepare& prepare : progress_.prepares) {
     applied_index_ = prepare.index;
     VisitRecords<PrepareRecord>(prepare.record, [&](const auto& record) { ApplyRecord(record); });
@@ -209,6 +210,8 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
 
 void GroupState::ApplyRecord(const SpillRecord& record) {
   first_spill_indexes_.try_emplace(record.transaction_id, applied_index_);
+  if (progress_.resize.hold_index)
+    held_spill_sizes_.emplace_back(applied_index_, record.rows.size());
   RecordWrite();
   if (applied_index_ <= progress_.spill_index) return;
   std::optional<std::string_view> first_key;
@@ -262,6 +265,7 @@ void GroupState::ApplyRecord(const LayoutRecord& record) {
     required_edit_index_ = std::max(required_edit_index_, last_tag_index_);
   QueueEdit({.removes_all_rows = progress_.resize.ApplyLayout(
                  record.layout, environment_.node_id.group, applied_index_)});
+  if (!progress_.resize.hold_index) held_spill_sizes_.clear();
   CacheLayout();
 }
 
@@ -280,6 +284,7 @@ void GroupState::ApplyRecord(const StoreEditRecord& record) {
 
 void GroupState::ApplyRecord(const ExportHoldRecord& record) {
   if (!IsReplaying()) progress_.resize.AdvanceHold(record.index);
+  std::erase_if(held_spill_sizes_, [&](const auto& spill) { return spill.first <= record.index; });
 }
 
 void GroupState::ApplyRecord(const SealRecord& /*record*/) {
@@ -325,9 +330,15 @@ LogIndex GroupState::GetLastCommitIndex() const {
 
 size_t GroupState::ComputeCommitSizeAfter(LogIndex index) const {
   size_t size = 0;
+  LogIndex first_index = applied_index_;
   for (auto commit = committed_.rbegin();
-       commit != committed_.rend() && (*commit)->decision_index > index; ++commit)
+       commit != committed_.rend() && (*commit)->decision_index > index; ++commit) {
     size += (*commit)->size;
+    first_index = (*commit)->decision_index;
+  }
+  for (auto spill = held_spill_sizes_.rbegin();
+       spill != held_spill_sizes_.rend() && spill->first > first_index; ++spill)
+    size += spill->second;
   return size;
 }
 

@@ -148,6 +148,8 @@ class GroupState {
   LogIndex GetLastEditIndex() const { return last_edit_index_; }
   // Of the last decision among GetCommittedTransactions() and ResizeState::committed_loads, or 0.
   LogIndex GetLastCommitIndex() const;
+  // The bytes of the unstored commits after `index`, and of the spills since the first of them,
+  // which it keeps in the log.
   size_t ComputeCommitSizeAfter(LogIndex index) const;
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
@@ -274,6 +276,8 @@ class GroupState {
   LogIndex last_edit_index_ = 0;
   LogIndex last_tag_index_ = 0;
   LogIndex required_edit_index_ = 0;  // No request runs until the store has this one.
+  // The log index and the bytes of each spill after ResizeState::hold_index, in log order.
+  std::vector<std::pair<LogIndex, size_t>> held_spill_sizes_;
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;

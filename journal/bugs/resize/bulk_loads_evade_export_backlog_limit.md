@@ -4,6 +4,6 @@ Found at 3f5e11b6 by a model-run tester of the core (promise, rare fault). With 
 
 The limit on the export's backlog counts only buffered writes, not spilled rows.
 
-Fix: none yet.
+Fix: each member records the sizes of the spills after the hold, and the backlog includes those that follow its first commit. Cost: 16 bytes of memory per held spill, and a copy restarts in more cases.
 
 Test: `tests/regressions/resize/bulk_loads_evade_export_backlog_limit.py`.

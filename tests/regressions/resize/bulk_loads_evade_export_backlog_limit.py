@@ -1,6 +1,5 @@
 """While a new group is down during its copy, bulk loads make the sources' logs and dropped tables grow without limit.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: docs/operations.md, Add or remove groups: "If a new group is down or slow while 256 MiB of commits accumulate on a source, that copy starts again"
