@@ -1,14 +1,51 @@
 #include "datanode/import_link.h"
 
 namespace snapshard::datanode {
+namespace {
+
+constexpr size_t kMaxBoundSize = 4096;
+
+// Returns a superset of `range` whose bounds have at most kMaxBoundSize bytes.
+KeyRange ShortenBounds(const KeyRange& range) {
+  if (IsEmpty(range)) return {};
+  KeyRange result{range.begin.substr(0, kMaxBoundSize), range.end.substr(0, kMaxBoundSize)};
+  if (range.end.size() > kMaxBoundSize) {
+    // A key starts with a StorageId below the highest one, so it has such a byte.
+    result.end.resize(result.end.find_last_not_of('\xff') + 1);
+    result.end.back() = static_cast<char>(static_cast<unsigned char>(result.end.back()) + 1);
+  }
+  return result;
+}
+
+// The rows and each key of the cursor can have half the size of a log entry. A key may be scanned
+// twice, so the rows are logged with wider ranges. The scan advances only if its exact position is
+// kept, so a second record without rows restores that.
+void LogImport(LogWriter& log_writer, ImportRecord record) {
+  ImportCursor& cursor = record.cursor;
+  const KeyRange exact_range = std::move(cursor.scan_range);
+  cursor.scan_range = ShortenBounds(exact_range);
+  cursor.next_scan_range = ShortenBounds(cursor.next_scan_range);
+  log_writer.Append(record);
+  log_writer.EndEntry();
+  if (IsEmpty(exact_range) || exact_range.begin == cursor.scan_range.begin) return;
+  ++cursor.sequence;
+  cursor.scan_range.begin = exact_range.begin;
+  record.rows = {};
+  log_writer.Append(record);
+  log_writer.EndEntry();
+}
+
+}  // namespace
 
 void ImportLink::HandleMessage(std::string_view message) {
   const Result<ImportRecord> record = Decode<ImportRecord>(message);
   if (!record.IsOk() || record->source != link_->GetPeer().group) return link_.reset();
-  LogIndex index = 0;
-  if (context_.state.GetResizeState().AcceptsImport(*record)) {
-    context_.log_writer.Append(*record);
-    context_.log_writer.EndEntry();
+  LogIndex& index = context_.proposed_import_indexes[record->source];
+  // Behind an unapplied batch, the first record of LogImport() would have no effect, and the second
+  // would move the cursor past its rows.
+  if (index <= context_.state.GetAppliedIndex() &&
+      context_.state.GetResizeState().AcceptsImport(*record)) {
+    LogImport(context_.log_writer, *record);
     index = context_.log_writer.GetLastIndex();
   }
   reply_ = ReplyAfter(index, record->resize_id, record->source);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "datanode/group_state.h"
 #include "datanode/log_writer.h"
 #include "datanode/transaction_table.h"
@@ -55,6 +57,8 @@ class ResizeContext {
   // Null until a scan has met an untagged row, and the manager has sent its catalog.
   std::shared_ptr<const BucketResolver> resolver;
   bool needs_catalog = false;
+  // By source, the log index of the last ImportRecord that an ImportLink has proposed.
+  std::map<GroupId, LogIndex> proposed_import_indexes;
 
  private:
   uint64_t GetMaxRowsPerSecond() const;
