@@ -1,0 +1,10 @@
+# A parent's new constraint can take the name of a partition's own, so a backup or a dump does not restore whole
+
+Found by a model-run tester of partitions and restores, with random DDL against PostgreSQL 15 (promise, rare use). 3f5e11b6 has it too.
+`snapshard backup` announced an omitted `ATTACH PARTITION`, and loading a dump gave "constraint already exists".
+
+Cause: `DefectFinder::CheckConstraints()` compares only the names of checks with each other, and `InheritForeignKeys()` neither adopts nor renames a partition's key.
+
+Fix: none yet.
+
+Test: `tests/regressions/partitions/inherited_constraint_duplicates_name.py`.
