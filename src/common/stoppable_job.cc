@@ -32,7 +32,11 @@ class StoppableComputation final : public Computation {
       throw ComputationUnwind();
   }
   void Sleep(std::chrono::nanoseconds /*duration*/) override { throw ComputationUnwind(); }
-  void RunOffLoop(OffLoopWork /*kind*/, Function<void()> job) override { job(); }
+  void RunOffLoop(OffLoopWork kind, Function<void()> job) override {
+    if (kind == OffLoopWork::kLongFunctionCall && (is_abandoned_ == nullptr || *is_abandoned_))
+      throw ComputationUnwind();
+    job();
+  }
 
   int64_t max_cost_;
   const std::atomic<bool>* is_abandoned_;

@@ -9,7 +9,8 @@
 
 namespace snapshard {
 
-// Returns false if `job` was unwound, because it has reported more than `max_cost` to AddWork().
+// Returns false if `job` was unwound, because it has reported more than `max_cost` to AddWork(),
+// or was about to start an OffLoopWork::kLongFunctionCall.
 bool TryWithBoundedCost(int64_t max_cost, absl::FunctionRef<void()> job);
 
 // Returns false if `job` was unwound, because `is_abandoned` is set or the job has exceeded its

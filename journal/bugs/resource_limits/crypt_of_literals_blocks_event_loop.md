@@ -1,7 +1,7 @@
-# crypt() with literal arguments runs on the event loop, so it blocks all sessions, ignores statement_timeout and aborts others' transactions
+# crypt() with literal arguments runs on the event loop
 
-Found at 3f5e11b6 by the model-run tests of the area `stress` (hang, plain use). The test's docstring has the promise, the symptom and the cause.
+Found at 3f5e11b6 by the model-run tests of the area `stress`. The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: planning does not fold crypt(), and `TryWithBoundedCost()` unwinds instead of starting a long call. Cost: a cached plan computes the hash in each execution.
 
 Test: `tests/regressions/resource_limits/crypt_of_literals_blocks_event_loop.py`.

@@ -24,6 +24,7 @@ bool IsTooExpensiveToPlan(const Expression& node, bool has_folded_operand) {
     return node.type.id == TypeId::kBpchar && node.type.modifier > max_length;
   }
   if (node.function.definition == nullptr) return false;
+  if (HashesPassword(*node.function.definition)) return true;
   Row arguments;
   for (const ExpressionPtr& argument : node.arguments) arguments.push_back(argument->value);
   return EstimateCallCost(*node.function.definition, arguments) > kMaxCost ||

@@ -102,6 +102,8 @@ bool UsesRegularExpression(const FunctionDefinition& definition, RowView argumen
          arguments.size() > 1 && arguments[1].GetKind() == ValueKind::kString;
 }
 
+bool HashesPassword(const FunctionDefinition& definition) { return definition.name == "crypt"; }
+
 size_t call_cost_internal::EstimateSizeCost(const FunctionDefinition& definition,
                                             RowView arguments) {
   // These use the session, so they cannot leave its thread.

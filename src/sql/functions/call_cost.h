@@ -58,6 +58,10 @@ inline size_t EstimateCallCost(const FunctionDefinition& definition, RowView arg
 // Whether the call may compile a pattern, which EstimateCallCost() does not include.
 bool UsesRegularExpression(const FunctionDefinition& definition, RowView arguments);
 
+// Whether the call can take seconds whatever the size of its arguments. It then leaves the loop by
+// itself, and EstimateCallCost() does not include that time.
+bool HashesPassword(const FunctionDefinition& definition);
+
 // Returns function(call), which must use nothing of its context but the settings.
 // `shared_arguments` may be the owner of call.arguments, which saves a copy.
 template <typename T>
