@@ -221,6 +221,9 @@ class Interpreter {
       variables_.Declare(index, {TypeId::kText});
       CO_RETURN_IF_ERROR(Assign({index}, MakeText(text)));
     }
+    MemoryCharge error_charge;
+    error_charge.SetSize(std::ssize(error.message) + std::ssize(error.detail) +
+                         std::ssize(error.hint));
     const ScopedValue handled_error(handled_error_, &error);
     co_return co_await RunStatements(FindHandler(block, error.code)->body, /*ends_call=*/false);
   }
@@ -432,15 +435,17 @@ class Interpreter {
                                           : MakeNoHandlerError("RAISE without parameters");
     Error error{.code = raise.code.value_or(sql_state::kSuccessfulCompletion)};
     std::string condition = raise.condition;
+    MemoryCharge text_charge;
     for (size_t index = 0; index < raise.message_parts.size(); ++index) {
       error.message += raise.message_parts[index];
       if (index == raise.arguments.size()) break;
-      CO_ASSIGN_OR_RETURN(const auto text,
-                          co_await EvaluateText(raise.arguments[index], error.message.size()));
+      CO_ASSIGN_OR_RETURN(
+          const auto text,
+          co_await EvaluateText(raise.arguments[index], text_charge, error.message.size()));
       error.message += text.value_or("<NULL>");
     }
     for (const auto& [name, value] : raise.options) {
-      CO_ASSIGN_OR_RETURN(const auto text, co_await EvaluateText(value));
+      CO_ASSIGN_OR_RETURN(const auto text, co_await EvaluateText(value, text_charge));
       if (!text)
         co_return MakeError(sql_state::kNullValueNotAllowed,
                             "RAISE statement option cannot be null");
@@ -465,8 +470,9 @@ class Interpreter {
     CO_ASSIGN_OR_RETURN(const bool holds, co_await TestCondition(assertion.condition));
     if (holds) co_return Status();
     std::optional<std::string> message;
+    MemoryCharge text_charge;
     if (assertion.message) {
-      CO_ASSIGN_OR_RETURN(message, co_await EvaluateText(*assertion.message));
+      CO_ASSIGN_OR_RETURN(message, co_await EvaluateText(*assertion.message, text_charge));
     }
     co_return Error{sql_state::kAssertFailure, message.value_or("assertion failed")};
   }
@@ -557,8 +563,9 @@ class Interpreter {
                                        bool is_last = false) {
     QueryRequest request{
         .index = command.query, .max_row_count = max_row_count, .is_last = is_last};
+    MemoryCharge text_charge;
     if (command.is_dynamic) {
-      CO_ASSIGN_OR_RETURN(request.dynamic_text, co_await EvaluateText(command.query));
+      CO_ASSIGN_OR_RETURN(request.dynamic_text, co_await EvaluateText(command.query, text_charge));
       if (!request.dynamic_text)
         co_return MakeError(sql_state::kNullValueNotAllowed,
                             "query string argument of EXECUTE is null");
@@ -612,10 +619,13 @@ class Interpreter {
   }
 
   // `prefix_size` bytes precede the result in its message.
-  Task<Result<std::optional<std::string>>> EvaluateText(QueryIndex index, size_t prefix_size = 0) {
+  // Adds the text to `charge`, since its caller may hold it during nested calls.
+  Task<Result<std::optional<std::string>>> EvaluateText(QueryIndex index, MemoryCharge& charge,
+                                                        size_t prefix_size = 0) {
     CO_ASSIGN_OR_RETURN(const TypedValue value, co_await Evaluate(index));
     if (value.value.IsNull()) co_return std::nullopt;
     std::string text = FormatValue(value.type, value.value, host_.GetEvaluationContext().settings);
+    charge.AddSize(std::ssize(text));
     AddWork(text.size());
     if (prefix_size + text.size() <= kMaxMessageSize) co_return text;
     co_return MakeError(sql_state::kProgramLimitExceeded,

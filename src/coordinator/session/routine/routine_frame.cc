@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/query_memory.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
 #include "sql/catalog/unfinished_builds.h"
@@ -17,6 +18,9 @@ namespace ast = sql::ast;
 
 // A loop could otherwise make the IDs wrap around.
 constexpr CommandId kMaxCommandId = std::numeric_limits<CommandId>::max() / 2;
+
+// Of a call with the portal, the execution and the coroutines of its running query.
+constexpr int64_t kEstimatedFrameSize = int64_t{12} << 10;
 
 bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request) {
   const PlannedStatement* plan = portal.prepared->plan.get();
@@ -102,6 +106,10 @@ Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType re
     co_return MakeError(sql_state::kStatementTooComplex,
                         "stack depth limit exceeded: more than {} nested function calls",
                         kMaxDepth);
+  MemoryCharge frame_charge;
+  frame_charge.SetSize(kEstimatedFrameSize);
+  if (ExceedsQueryMemoryShare(static_cast<int64_t>(depth_) * kEstimatedFrameSize))
+    co_return MakeQueryMemoryError();
   if (const ObjectId type_id = routine_.GetDefinition().result_type_id;
       type_id >= sql::kFirstUserObjectId && result_type.IsRow()) {
     // A stored call can be older than its statement's catalog.

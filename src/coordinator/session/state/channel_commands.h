@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/query_memory.h"
 #include "sql/parser/ast_session.h"
 #include "sql/types/type.h"
 
@@ -25,26 +26,29 @@ class ChannelCommands {
                        "a channel name must have 1 to {} bytes, and a payload at most {} bytes",
                        sql::kMaxNameSize, kMaxPayloadSize);
     const size_t size =
-        total_size_ + sizeof(command) + command.channel.size() + command.payload.size();
+        GetTotalSize() + sizeof(command) + command.channel.size() + command.payload.size();
     if (size > kMaxTotalSize)
       return MakeError(sql_state::kProgramLimitExceeded,
                        "the notifications of a transaction exceed the limit of {} bytes",
                        kMaxTotalSize);
-    total_size_ = size;
+    if (ExceedsQueryMemoryShare(static_cast<int64_t>(size))) return MakeQueryMemoryError();
+    charge_.SetSize(static_cast<int64_t>(size));
     commands_.push_back(std::move(command));
     return {};
   }
 
   const std::vector<sql::ast::ChannelCommand>& GetCommands() const { return commands_; }
-  State SaveState() const { return {commands_.size(), total_size_}; }
+  State SaveState() const { return {commands_.size(), GetTotalSize()}; }
   void RestoreState(State state) {
     commands_.resize(state.command_count);
-    total_size_ = state.total_size;
+    charge_.SetSize(static_cast<int64_t>(state.total_size));
   }
 
  private:
+  size_t GetTotalSize() const { return charge_.GetSize(); }
+
   std::vector<sql::ast::ChannelCommand> commands_;
-  size_t total_size_ = 0;
+  MemoryCharge charge_;
 };
 
 }  // namespace snapshard
