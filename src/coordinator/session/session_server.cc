@@ -7,6 +7,7 @@
 #include "coordinator/session/views/session_functions.h"
 #include "coordinator/session/views/storage_statistics.h"
 #include "coordinator/session/views/system_views.h"
+#include "runtime/computation_scheduler.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/views.h"
@@ -179,18 +180,47 @@ Task<std::shared_ptr<const sql::Catalog>> SessionServer::PollCatalog() {
   }
 }
 
-Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
-  TransactionService& service = host_.GetTransactionService();
-  std::vector<std::shared_ptr<CatalogCache>> caches;  // Each round decodes only the changes.
-  while (true) {
-    const auto shared_catalog = co_await PollCatalog();
-    const auto previous_caches = std::exchange(caches, {});
-    for (const sql::DatabaseDefinition* database : sql::ListDatabases(*shared_catalog)) {
-      caches.push_back(host_.ShareCatalogCache(database->id));
-      const auto catalog = co_await caches.back()->LoadCatalog(service.GetCachedCatalog());
-      // A failure is a failover or a conflict with another coordinator; the next round tries again.
-      if (catalog.IsOk()) std::ignore = co_await sql::RemoveAbandonedBuilds(service, *catalog);
+Task<std::vector<std::shared_ptr<const sql::Catalog>>> SessionServer::PollDatabases(
+    DatabasePoll& poll) {
+  co_await PollCatalog();
+  const std::shared_ptr<const CatalogImage> image =
+      host_.GetTransactionService().GetCachedCatalog();
+  for (const ObjectId id : image->definitions.ListDifferences(poll.image.definitions)) {
+    const auto* definition = image->definitions.Find(id);
+    if (definition == nullptr) continue;
+    std::string_view bytes = (*definition)->bytes;
+    poll.caches.try_emplace(sql::RemoveDatabaseTag(bytes));
+  }
+  poll.image = *image;
+  std::vector<std::shared_ptr<const sql::Catalog>> catalogs;
+  for (auto entry = poll.caches.begin(); entry != poll.caches.end();) {
+    auto& [database_id, cache] = *entry;
+    cache = host_.ShareCatalogCache(database_id);
+    const auto catalog = co_await cache->LoadCatalog(image);
+    if (!catalog.IsOk()) {
+      ++entry;  // The next round tries again.
+    } else if (poll.has_work(**catalog) &&
+               (database_id == sql::kDatabaseId ||
+                (*catalog)->Find<sql::DatabaseDefinition>(database_id) != nullptr)) {
+      catalogs.push_back(*catalog);
+      ++entry;
+    } else {
+      entry = poll.caches.erase(entry);
     }
+    co_await host_.GetLoop().GetComputationScheduler().Yield();
+  }
+  co_return catalogs;
+}
+
+Task<> SessionServer::RemoveAbandonedBuildsPeriodically() {
+  DatabasePoll poll{.has_work = [](const sql::Catalog& catalog) {
+    return !catalog.ListTablesWithBuilds().empty();
+  }};
+  while (true) {
+    const auto catalogs = co_await PollDatabases(poll);
+    // A failure is a failover or a conflict with another coordinator; the next round tries again.
+    for (const auto& catalog : catalogs)
+      std::ignore = co_await sql::RemoveAbandonedBuilds(host_.GetTransactionService(), catalog);
   }
 }
 
@@ -208,15 +238,14 @@ Task<> SessionServer::ConvertTextViews() {
 Task<> SessionServer::RebuildStaleIndexes() {
   constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
   TransactionService& service = host_.GetTransactionService();
+  DatabasePoll poll{.has_work = [](const sql::Catalog& catalog) {
+    return !catalog.ListIndexesToRebuild().empty();
+  }};
   for (Duration delay = std::chrono::milliseconds(100);;) {
-    const auto shared_catalog = co_await PollCatalog();
+    const auto catalogs = co_await PollDatabases(poll);
     std::vector<std::pair<std::shared_ptr<const sql::Catalog>, ObjectId>> indexes;
-    for (const sql::DatabaseDefinition* database : sql::ListDatabases(*shared_catalog)) {
-      const auto cache = host_.ShareCatalogCache(database->id);
-      const auto catalog = co_await cache->LoadCatalog(service.GetCachedCatalog());
-      if (!catalog.IsOk()) continue;  // The next round tries again.
-      for (const ObjectId id : (*catalog)->ListIndexesToRebuild())
-        indexes.emplace_back(*catalog, id);
+    for (const auto& catalog : catalogs) {
+      for (const ObjectId id : catalog->ListIndexesToRebuild()) indexes.emplace_back(catalog, id);
     }
     if (indexes.empty()) continue;
     for (const auto& [catalog, id] : indexes) {

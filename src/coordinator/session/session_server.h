@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -32,6 +33,13 @@ class SessionServer {
   void Drain(Function<void()> on_drained);
 
  private:
+  // The progress of a periodic task that concerns all databases.
+  struct DatabasePoll {
+    bool (*has_work)(const sql::Catalog&) = nullptr;
+    CatalogImage image;                                        // Of the previous round.
+    std::map<ObjectId, std::shared_ptr<CatalogCache>> caches;  // Of the databases with work.
+  };
+
   // Counts a connection as a session until it is destroyed, or fails with 53300.
   Status AdmitSession(int32_t process_id);
   // Destroys the session at the end of the turn, unless it is committing then.
@@ -47,6 +55,9 @@ class SessionServer {
   Task<> ConvertTextViews();
   // Waits for at least a second, and returns the latest catalog that this loop has received.
   Task<std::shared_ptr<const sql::Catalog>> PollCatalog();
+  // Waits likewise, and returns the catalogs with work. It decodes only those that have changed or
+  // had work, and retains no other.
+  Task<std::vector<std::shared_ptr<const sql::Catalog>>> PollDatabases(DatabasePoll& poll);
 
   const uint16_t coordinator_index_;
   const size_t max_session_count_;

@@ -164,6 +164,8 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   for (const auto& [id, bytes] : built_in_definitions) {
     if (catalog->entries_.Find(id) == nullptr) changed_ids.Set(id);
   }
+  const std::vector<ObjectId> ids = changed_ids.ListKeys();
+  for (const ObjectId id : ids) catalog->encoded_size_ -= catalog->GetDefinitionSize(id);
   catalog->image_ = image;
   catalog->changed_definitions_ = {};
   catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ = {};
@@ -172,7 +174,6 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   catalog->logged_write_states_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
-  const std::vector<ObjectId> ids = changed_ids.ListKeys();
   for (const ObjectId id : ids) catalog->RemoveEntry(id);
   for (const ObjectId id : ids) {
     if (const auto* definition = image.definitions.Find(id)) {
@@ -181,6 +182,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
     } else if (built_in_definitions.contains(id)) {
       RETURN_IF_ERROR(catalog->AddEntry(id, built_in_definitions.at(id)));
     }
+    catalog->encoded_size_ += catalog->GetDefinitionSize(id);
   }
   // Release 3f5e11b6 changes a routine without updating its stored calls.
   for (const ObjectId id : ids) {
@@ -204,12 +206,14 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
 Status Catalog::Apply(const CatalogChange& change) {
   for (const auto& [id, bytes] : change.definitions) {
     if (changed_definitions_.Find(id) == nullptr) RecordCommittedPartitions(id);
+    encoded_size_ -= GetDefinitionSize(id);
     RemoveEntry(id);
   }
   for (auto [id, bytes] : change.definitions) {
     if (bytes) bytes = AddDatabaseTag(database_id_, *bytes);
     changed_definitions_.Set(id, std::make_shared<std::optional<std::string>>(bytes));
     if (bytes) RETURN_IF_ERROR(AddEntry(id, *bytes));
+    encoded_size_ += GetDefinitionSize(id);
     if (const auto* table = Find<TableDefinition>(id); table != nullptr && table->parent_id != 0)
       stored_partition_ids_.Set({table->parent_id, id});
   }
@@ -356,6 +360,8 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
     ASSIGN_OR_RETURN(object, snapshard::Decode<CatalogObject>(bytes));
   } else if (id == kSystemSchemaId || id == kInformationSchemaId) {
     object = *snapshard::Decode<CatalogObject>(GetBuiltInDefinitions().at(id));
+  } else if (!GetBuiltInDefinitions().contains(id)) {
+    return {};
   }
   if (auto* sequence = std::get_if<SequenceDefinition>(&object)) {
     sequence->committed_version = image_.GetDefinitionVersion(id);
@@ -379,9 +385,7 @@ Status Catalog::AddEntry(ObjectId id, std::string_view bytes) {
     }
   }
   std::vector<ObjectId> referenced_ids = ListReferencedIds(object);
-  auto entry = std::make_shared<const Entry>(
-      Entry{std::move(object), std::move(referenced_ids), bytes.size() + kDefinitionOverhead});
-  encoded_size_ += entry->encoded_size;
+  auto entry = std::make_shared<const Entry>(Entry{std::move(object), std::move(referenced_ids)});
   UpdateIndexes(id, *entry, true);
   entries_.Set(id, std::move(entry));
   return {};
@@ -391,8 +395,23 @@ void Catalog::RemoveEntry(ObjectId id) {
   const auto* entry = entries_.Find(id);
   if (entry == nullptr) return;
   UpdateIndexes(id, **entry, false);
-  encoded_size_ -= (*entry)->encoded_size;
   entries_.Erase(id);
+}
+
+size_t Catalog::GetDefinitionSize(ObjectId id) const {
+  std::string_view bytes;
+  if (const auto* changed = changed_definitions_.Find(id)) {
+    if (!(*changed)->has_value()) return 0;
+    bytes = ***changed;
+  } else if (const auto* committed = image_.definitions.Find(id)) {
+    bytes = (*committed)->bytes;
+  } else if (entries_.Find(id) != nullptr) {
+    bytes = GetBuiltInDefinitions().at(id);
+  } else {
+    return 0;
+  }
+  RemoveDatabaseTag(bytes);
+  return bytes.size() + kDefinitionOverhead;
 }
 
 void Catalog::UpdateIndexes(ObjectId id, const Entry& entry, bool is_added) {

@@ -35,7 +35,7 @@ inline ObjectId GetPublicSchemaId(ObjectId database_id) {
 }
 
 // The stored definition of an object in a created database starts with a tag that names it. Other
-// databases see that object as a std::monostate. Roles and databases belong to all databases.
+// databases have no entry for that object. Roles and databases belong to all databases.
 std::string AddDatabaseTag(ObjectId database_id, std::string_view bytes);
 // Returns the database of the removed tag, or kDatabaseId if there is none.
 ObjectId RemoveDatabaseTag(std::string_view& bytes);
@@ -189,12 +189,13 @@ class Catalog {
   struct Entry {
     CatalogObject object;
     std::vector<ObjectId> referenced_ids;  // The objects of which it is a dependent.
-    size_t encoded_size = 0;
   };
 
   // Requires: there is no object `id`.
   Status AddEntry(ObjectId id, std::string_view bytes);
   void RemoveEntry(ObjectId id);
+  // The part of GetEncodedSize() for the object `id`, of any database. 0 if there is none.
+  size_t GetDefinitionSize(ObjectId id) const;
   void UpdateIndexes(ObjectId id, const Entry& entry, bool is_added);
   // Requires: the object `id` has its committed definition.
   void RecordCommittedPartitions(ObjectId id);
@@ -210,7 +211,7 @@ class Catalog {
   PersistentSet<std::pair<ObjectId, ObjectId>> stored_partition_ids_;  // Parent, then partition.
   PersistentMap<ObjectId, LoggedWriteState> logged_write_states_;
 
-  PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;
+  PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;  // Omits other databases.
   size_t encoded_size_ = 0;
   // The views and pointers point into `entries_`.
   PersistentMap<std::string_view, const SchemaDefinition*> schemas_;

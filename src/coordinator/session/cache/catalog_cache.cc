@@ -44,6 +44,7 @@ Task<CatalogCache::CatalogResult> CatalogCache::LoadCatalog(
         decoding_finished_.NotifyAll();
       });
   co_await decoding_finished_.Wait();
+  if (pending_result_ == nullptr) worker_ = nullptr;  // An idle database keeps no thread.
   co_return **result;
 }
 
