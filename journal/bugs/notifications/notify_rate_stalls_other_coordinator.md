@@ -1,7 +1,7 @@
-# Transactions with a NOTIFY on one coordinator block another one that has many idle sessions, although no session listens
+# Transactions with a NOTIFY block a coordinator that has many idle sessions
 
-Found at 3f5e11b6 by the model-run tests of the area `stress` (hang, plain use). The test's docstring has the promise, the symptom and the cause.
+Found at 3f5e11b6 by the model-run tests of the area `stress`. The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `NotificationHub` indexes the listeners by channel, so a notification visits no other session. Senders still get no backpressure.
 
 Test: `tests/regressions/notifications/notify_rate_stalls_other_coordinator.py`.

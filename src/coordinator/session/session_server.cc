@@ -109,9 +109,7 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
     return reply;
   }
   if (request.kind == Kind::kNotify) {
-    // A session may terminate itself.
-    for (auto entry = sessions_.begin(); entry != sessions_.end();)
-      (entry++)->second->ReceiveNotifications(request);
+    host_.GetNotificationHub().Publish(request);
     return reply;
   }
   if (request.kind == Kind::kList) {

@@ -13,6 +13,7 @@
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/background_thread.h"
 #include "coordinator/session/host/latency_breakdown.h"
+#include "coordinator/session/host/notification_hub.h"
 #include "coordinator/session/host/serial_client_detector.h"
 #include "coordinator/session/host/session_directory.h"
 #include "coordinator/session/variables/variables.h"
@@ -50,6 +51,7 @@ class SessionHost {
   AdmissionControl& GetAdmissionControl() { return admission_control_; }
   SerialClientDetector& GetSerialClientDetector() { return serial_client_detector_; }
   LatencyRecorder& GetLatencyRecorder() { return latency_recorder_; }
+  NotificationHub& GetNotificationHub() { return notification_hub_; }
   SessionDirectory& GetDirectory() { return directory_; }
   // Returns the previous session's object if its values are the same, as they are within a pool.
   std::shared_ptr<const VariableValues> ShareInitialVariables(
@@ -81,6 +83,7 @@ class SessionHost {
   AdmissionControl admission_control_;
   SerialClientDetector serial_client_detector_{environment_.loop, options_.allows_busy_polling};
   LatencyRecorder latency_recorder_{environment_.loop};
+  NotificationHub notification_hub_{environment_.loop};
   SessionDirectory directory_;
   TimePoint next_login_log_time_;
   bool is_draining_ = false;

@@ -1,26 +1,12 @@
 // LISTEN and NOTIFY.
 
+#include <map>
+#include <set>
+
 #include "coordinator/session/protocol/session.h"
-#include "pgwire/message_reader.h"
+#include "runtime/computation_scheduler.h"
 
 namespace snapshard {
-namespace {
-
-// Returns those of the NotificationResponse `messages` whose channel is in `channels`.
-std::string SelectNotifications(std::string_view messages, const std::set<std::string>& channels) {
-  std::string selected;
-  while (!messages.empty()) {
-    const pgwire::Message message = **pgwire::PeekMessage(messages, messages.size());
-    pgwire::MessageReader reader(message.body);
-    reader.ReadInteger<int32_t>();
-    if (channels.contains(std::string(reader.ReadString())))
-      selected += messages.substr(0, message.GetFramedSize());
-    messages.remove_prefix(message.GetFramedSize());
-  }
-  return selected;
-}
-
-}  // namespace
 
 void Session::ApplyChannelCommands(bool is_outcome_known) {
   using enum sql::ast::ChannelCommand::Kind;
@@ -28,55 +14,63 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
                          .process_id = state_.identity.process_id,
                          .database_id = state_.block.GetDatabaseId()};
   std::set<std::pair<std::string_view, std::string_view>> sent_notifications;
+  // Only the last command of a channel counts, so UNLISTEN and LISTEN keep its notifications.
+  std::map<std::string, bool> is_listening_by_channel;
+  bool removes_other_channels = false;
   for (const auto& [kind, channel, payload] : state_.block.GetChannelCommands().GetCommands()) {
     if (!is_outcome_known) {
       // A request without notifications reports a possible loss to all listeners.
       if (kind == kNotify) return state_.host.GetDirectory().PublishNotifications(request);
-      continue;
-    }
-    if (kind == kListen) channels_.insert(channel);
-    if (kind == kUnlisten) channels_.erase(channel);
-    if (kind == kUnlisten && channel.empty()) channels_.clear();
-    if (kind == kNotify && sent_notifications.emplace(channel, payload).second)
+    } else if (kind == kUnlisten && channel.empty()) {
+      is_listening_by_channel.clear();
+      removes_other_channels = true;
+    } else if (kind != kNotify) {
+      is_listening_by_channel[channel] = kind == kListen;
+    } else if (sent_notifications.emplace(channel, payload).second) {
       request.notifications.push_back({channel, payload});
+    }
   }
-  queued_notifications_ = SelectNotifications(queued_notifications_, channels_);
-  if (!channels_.empty()) state_.host.GetDirectory().StartMonitoringPeers();
+  if (removes_other_channels) {
+    for (const auto& [database_id, channel] : listener_.GetChannels())
+      is_listening_by_channel.emplace(channel, false);
+  }
+  for (const auto& [channel, is_listening] : is_listening_by_channel) {
+    if (is_listening) {
+      listener_.AddChannel({request.database_id, channel});
+    } else {
+      listener_.RemoveChannel({request.database_id, channel});
+    }
+  }
+  if (!listener_.GetChannels().empty()) state_.host.GetDirectory().StartMonitoringPeers();
   if (!request.notifications.empty()) state_.host.GetDirectory().PublishNotifications(request);
 }
 
-void Session::ReceiveNotifications(const SessionRequest& request) {
-  if (channels_.empty() || !state_.connection.IsOpen()) return;
-  if (request.notifications.empty()) {
-    channels_.clear();
-    state_.Terminate(MakeError(sql_state::kAdminShutdown,
-                               "terminating connection because notifications from another "
-                               "coordinator may have been lost"));
-    return;
-  }
-  if (request.database_id != state_.block.GetDatabaseId()) return;
-  for (const auto& [channel, payload] : request.notifications) {
-    if (channels_.contains(channel))
-      pgwire::WriteNotification(queued_notifications_, request.process_id, channel, payload);
-  }
-  if (queued_notifications_.size() > 2 * ChannelCommands::kMaxTotalSize) {
-    channels_.clear();
-    state_.Terminate(MakeError(
-        sql_state::kProgramLimitExceeded,
-        "terminating connection because it has over {} bytes of undelivered notifications",
-        2 * ChannelCommands::kMaxTotalSize));
-  } else {
-    SendQueuedNotifications();
-  }
+bool Session::IsIdle() const { return state_.block.GetState() == TransactionBlock::State::kIdle; }
+
+size_t Session::SendNotifications() {
+  if (!is_waiting_for_message_ || !IsIdle() || !state_.connection.IsOpen() ||
+      state_.connection.IsCongested())
+    return 0;
+  const size_t size = listener_.TakeNotifications(GetOutput(), ClientConnection::kOutputWindowSize);
+  state_.connection.Flush();
+  return size;
 }
 
-void Session::SendQueuedNotifications() {
-  if (queued_notifications_.empty() || !is_waiting_for_message_ || !state_.connection.IsOpen() ||
-      state_.block.GetState() != TransactionBlock::State::kIdle ||
-      state_.connection.GetStream().GetQueuedSize() >= ChannelCommands::kMaxTotalSize)
-    return;
-  GetOutput() += std::exchange(queued_notifications_, {});
-  state_.connection.Flush();
+void Session::Disconnect(const Error& reason) {
+  if (state_.connection.IsOpen()) state_.Terminate(reason);
+}
+
+Task<> Session::SendPostponedReadyForQuery() {
+  ClientConnection& connection = state_.connection;
+  // Later notifications do not delay it further.
+  const size_t total_size = listener_.GetUndeliveredSize();
+  for (size_t size = 0; size < total_size && listener_.GetUndeliveredSize() > 0;) {
+    co_await connection.DrainOutput();
+    co_await state_.host.GetLoop().GetComputationScheduler().Yield();
+    size += listener_.TakeNotifications(GetOutput(), ClientConnection::kOutputWindowSize);
+  }
+  pgwire::WriteReadyForQuery(GetOutput(), pgwire::TransactionIndicator::kIdle);
+  connection.Flush();
 }
 
 }  // namespace snapshard

@@ -102,6 +102,10 @@ Task<> Session::Run(Function<Status()> admit_session) {
 Task<Status> Session::ServeMessages() {
   ClientConnection& connection = state_.connection;
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
+    if (std::exchange(is_ready_for_query_postponed_, false)) {
+      co_await SendPostponedReadyForQuery();
+      continue;
+    }
     if (state_.block.GetState() == BlockState::kIdle && state_.host.IsDraining() &&
         GetOutput().empty() && !is_skipping_to_sync_ && !is_rewound_) {
       co_await EndAfterOutput();
@@ -116,7 +120,7 @@ Task<Status> Session::ServeMessages() {
       state_.EndRequest();
       state_.StartClientTimeout();
       is_waiting_for_message_ = true;
-      SendQueuedNotifications();  // The wait below also ends when the socket has drained.
+      listener_.ScheduleDelivery();  // The wait below also ends when the socket has drained.
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
       co_await connection.WaitForInput();
       state_.host.GetSerialClientDetector().RecordActivity(state_.identity.process_id);
@@ -333,8 +337,11 @@ void Session::SendReadyForQuery() {
   state_.EndRequest();
   ReportVariableChanges(state_, GetOutput());
   const BlockState state = state_.block.GetState();
-  if (!queued_notifications_.empty() && state == BlockState::kIdle)
-    GetOutput() += std::exchange(queued_notifications_, {});
+  if (listener_.GetUndeliveredSize() > 0 && state == BlockState::kIdle) {
+    listener_.TakeNotifications(GetOutput(), ByteStream::kDrainThreshold);
+    is_ready_for_query_postponed_ = listener_.GetUndeliveredSize() > 0;
+    if (is_ready_for_query_postponed_) return state_.connection.Flush();
+  }
   pgwire::WriteReadyForQuery(GetOutput(),
                              state == BlockState::kExplicit ? TransactionIndicator::kInBlock
                              : state == BlockState::kFailed ? TransactionIndicator::kFailed

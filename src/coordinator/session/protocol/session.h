@@ -14,7 +14,7 @@
 namespace snapshard {
 
 // One client connection: a coroutine that runs the start-up and then the query protocols.
-class Session {
+class Session final : private NotificationHub::Listener::Handler {
  public:
   Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStream> stream,
           Function<void()> on_close);
@@ -24,8 +24,6 @@ class Session {
   SessionState& GetState() { return state_; }
   // Ends the session with 57P01 if it is waiting for the client outside a transaction.
   void EndIfIdle();
-  // Sends those of its channels to the client, at once or after the current transaction.
-  void ReceiveNotifications(const SessionRequest& request);
 
  private:
   // Beyond this many messages or statements, a pipeline or a script is bulk work: each further one
@@ -60,8 +58,11 @@ class Session {
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
   void ApplyChannelCommands(bool is_outcome_known);
-  // Has no effect unless the session is idle, and its socket has room.
-  void SendQueuedNotifications();
+  bool IsIdle() const override;
+  size_t SendNotifications() override;
+  void Disconnect(const Error& reason) override;
+  // First sends the undelivered notifications, as fast as the client reads them.
+  Task<> SendPostponedReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
   // The same on a replication connection.
@@ -121,8 +122,9 @@ class Session {
   bool is_rewound_ = false;
   std::optional<TimePoint> retry_deadline_;
   bool is_skipping_to_sync_ = false;
-  std::set<std::string> channels_;
-  std::string queued_notifications_;  // As protocol messages.
+  NotificationHub::Listener listener_{state_.host.GetNotificationHub(), state_.identity.process_id,
+                                      *this};
+  bool is_ready_for_query_postponed_ = false;
   bool is_waiting_for_message_ = false;
   // Last, because its frames refer to the other members.
   Task<> task_;
