@@ -133,9 +133,16 @@ sql::TimeZone GetLiteralTimeZone(const SessionState& session, const PreparedStat
   return prepared.plan != nullptr ? prepared.plan->time_zone.value_or(session_zone) : session_zone;
 }
 
+// The same for the date order of those literals.
+sql::AccessContext GetPlanningAccess(SessionState& session, const PreparedStatement& prepared) {
+  sql::AccessContext access = session.GetAccessContext();
+  if (prepared.plan != nullptr) access.date_order = prepared.plan->access.date_order;
+  return access;
+}
+
 Task<Status> ReplacePlan(SessionState& session, PreparedStatement& prepared) {
   const std::shared_ptr<const sql::Catalog>& catalog = GetPlanningCatalog(session, prepared);
-  const sql::AccessContext& access = session.GetAccessContext();
+  const sql::AccessContext access = GetPlanningAccess(session, prepared);
   for (sql::Type& type : prepared.parameter_types) type = sql::GetCurrentType(*catalog, type);
   const PlanningInputs inputs{catalog, access, prepared.parameter_types,
                               GetLiteralTimeZone(session, prepared)};
@@ -154,7 +161,8 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
   const std::shared_ptr<const sql::Catalog> catalog = GetPlanningCatalog(session, prepared);
   const auto get_plan = [&](const std::shared_ptr<const sql::Catalog>& other_catalog)
       -> Task<Result<std::shared_ptr<const PlannedStatement>>> {
-    const PlanningInputs inputs{other_catalog, session.GetAccessContext(), prepared.parameter_types,
+    const sql::AccessContext access = GetPlanningAccess(session, prepared);
+    const PlanningInputs inputs{other_catalog, access, prepared.parameter_types,
                                 GetLiteralTimeZone(session, prepared)};
     co_return co_await GetPlan(session, prepared.statement, inputs);
   };
