@@ -206,9 +206,13 @@ template <PrivilegeMask kPrivileges>
 Task<Result<Value>> GetNextValue(const FunctionCall& call) {
   auto& host = call.GetHost<CatalogHost>();
   CO_ASSIGN_OR_RETURN(const auto* sequence, OpenSequence(call, kPrivileges, "nextval"));
+  SequenceState& state = host.GetSequenceState();
+  Result<int64_t> result = co_await state.GetNextValue(*sequence);
+  for (auto newer = state.FindNewerDefinition(*sequence, result.GetStatus()); newer;
+       newer = state.FindNewerDefinition(*newer, result.GetStatus()))
+    result = co_await state.GetNextValue(*newer);
   CO_ASSIGN_OR_RETURN(const int64_t value,
-                      RecheckPrivilege(host, *sequence, kPrivileges,
-                                       co_await host.GetSequenceState().GetNextValue(*sequence)));
+                      RecheckPrivilege(host, *sequence, kPrivileges, std::move(result)));
   co_return Value::FromInteger(value);
 }
 
@@ -218,9 +222,18 @@ Task<Result<Value>> SetSequenceValue(const FunctionCall& call) {
   if (!host.GetAccessContext().is_administrator)
     CO_RETURN_IF_ERROR(
         (co_await ReadPermittedPosition(host, *sequence, kUpdatePrivilege)).GetStatus());
+  SequenceState& state = host.GetSequenceState();
+  SequenceDefinition definition = *sequence;
+  Status status = co_await state.WaitForLockRelease(definition);
+  while (auto newer = state.FindNewerDefinition(definition, status)) {
+    definition = *std::move(newer);
+    status = co_await state.WaitForLockRelease(definition);
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(CheckSequencePrivilege(host, *sequence, kUpdatePrivilege));
   CO_RETURN_IF_ERROR(co_await host.PreventRetry());
-  CO_RETURN_IF_ERROR(co_await host.GetSequenceState().SetValue(
-      *sequence, call[1].AsInteger(), call.arguments.size() == 2 || call[2].AsBool()));
+  CO_RETURN_IF_ERROR(co_await state.SetValue(definition, call[1].AsInteger(),
+                                             call.arguments.size() == 2 || call[2].AsBool()));
   co_return call[1];
 }
 

@@ -1,6 +1,7 @@
 #include "sql/catalog/sequence_state.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "sql/catalog/catalog.h"
 #include "txn/session_protocol.h"
@@ -27,22 +28,34 @@ Error MakeExhaustionError(const SequenceDefinition& sequence) {
                    is_ascending ? sequence.maximum : sequence.minimum);
 }
 
+// Returns the definition in `image`, unless it is absent or has the version of `sequence`.
+std::optional<SequenceDefinition> DecodeOtherVersion(const SequenceDefinition& sequence,
+                                                     const CatalogImage& image) {
+  const auto stored = image.definitions.FindOrDefault(sequence.id);
+  if (stored == nullptr || stored->version == sequence.committed_version) return std::nullopt;
+  std::string_view bytes = stored->bytes;
+  RemoveDatabaseTag(bytes);
+  Result<CatalogObject> object = Decode<CatalogObject>(bytes);
+  if (!object.IsOk()) return std::nullopt;
+  auto& newest = std::get<SequenceDefinition>(*object);
+  newest.committed_version = stored->version;
+  return std::move(newest);
+}
+
 // Returns the version of `sequence` in `image` if that differs only in its owner, grants or
 // comment, and otherwise the version of `sequence` itself.
 SnapshotVersion FindEquivalentVersion(const SequenceDefinition& sequence,
                                       const CatalogImage& image) {
-  const auto stored = image.definitions.FindOrDefault(sequence.id);
-  if (stored == nullptr || stored->version == sequence.committed_version)
-    return sequence.committed_version;
-  std::string_view bytes = stored->bytes;
-  RemoveDatabaseTag(bytes);
-  Result<CatalogObject> object = Decode<CatalogObject>(bytes);
-  if (!object.IsOk()) return sequence.committed_version;
-  auto& newest = std::get<SequenceDefinition>(*object);
-  newest.owner = sequence.owner;
-  newest.grants = sequence.grants;
-  newest.comment = sequence.comment;
-  return Encode(newest) == Encode(sequence) ? stored->version : sequence.committed_version;
+  const auto newest = DecodeOtherVersion(sequence, image);
+  return newest && AreSequencesEquivalent(sequence, *newest) ? newest->committed_version
+                                                             : sequence.committed_version;
+}
+
+// Its catalog version is never outdated, because SendOperation() validates the definition.
+TableAccessSet MakeWriteAccess(const SequenceDefinition& sequence) {
+  TableAccessSet accesses;
+  accesses.Add({sequence.id, TableAccess::kWrite, std::numeric_limits<SnapshotVersion>::max()});
+  return accesses;
 }
 
 // An operation that fails as outdated may have preceded the change, and so have taken effect. A
@@ -67,6 +80,13 @@ SequenceState::Update SendOperation(TransactionService& service, const SequenceD
 
 }  // namespace
 
+bool AreSequencesEquivalent(const SequenceDefinition& left, SequenceDefinition right) {
+  right.owner = left.owner;
+  right.grants = left.grants;
+  right.comment = left.comment;
+  return Encode(left) == Encode(right);
+}
+
 Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
                                                     SequenceOperation operation) {
   CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await service.UpdateSequence(operation));
@@ -78,6 +98,31 @@ Task<Result<SequencePosition>> SequenceState::ReadPosition(const SequenceDefinit
   CO_ASSIGN_OR_RETURN(const SequencePosition position,
                       co_await run_interruptibly_(SendOperation(service_, sequence, operation)));
   co_return operation.parameters.ClampPosition(position);
+}
+
+bool SequenceState::CanAccessSequence(const SequenceDefinition& sequence) {
+  return get_transaction_().CanAccessTables(MakeWriteAccess(sequence));
+}
+
+Task<Status> SequenceState::WaitForLockRelease(const SequenceDefinition& sequence) {
+  while (!CanAccessSequence(sequence)) {
+    const TableAccessSet accesses = MakeWriteAccess(sequence);
+    CO_RETURN_IF_ERROR(co_await get_transaction_().WaitForTables(accesses));
+    // This fails if the holder has committed another definition.
+    CO_RETURN_IF_ERROR((co_await ReadPosition(sequence)).GetStatus());
+  }
+  co_return Status();
+}
+
+std::optional<SequenceDefinition> SequenceState::FindNewerDefinition(
+    const SequenceDefinition& sequence, const Status& status) {
+  if (!status.HasCode(sql_state::kSerializationFailure) || !can_use_newer_definition_())
+    return std::nullopt;
+  auto newest = DecodeOtherVersion(sequence, *service_.GetCachedCatalog());
+  if (!newest || newest->committed_version < sequence.committed_version ||
+      newest->name != sequence.name || newest->schema_id != sequence.schema_id)
+    return std::nullopt;
+  return newest;
 }
 
 SequenceState::Update SequenceState::RunOperation(const SequenceDefinition& sequence,
@@ -114,8 +159,12 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     blocks_.erase(sequence.counter_id);
     operation.draw_count = std::max<uint64_t>(sequence.cache_size,
                                               std::min(block.statement_value_count, kMaxBlockSize));
-    CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await run_interruptibly_(RunOperation(sequence, operation)));
+    SequencePosition position;
+    // A draw that overlaps the grant of a lock may follow the holder's read, so it is discarded.
+    do {
+      CO_RETURN_IF_ERROR(co_await WaitForLockRelease(sequence));
+      CO_ASSIGN_OR_RETURN(position, co_await run_interruptibly_(RunOperation(sequence, operation)));
+    } while (!CanAccessSequence(sequence));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
     if (!values) co_return MakeExhaustionError(sequence);
     operation.sequence_version = FindEquivalentVersion(sequence, *service_.GetCachedCatalog());
@@ -142,6 +191,8 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   operation.new_position = {value, is_called};
   operation.reservation_retry_count = kMinReservationRetryCount;
   CO_RETURN_IF_ERROR((co_await run_interruptibly_(RunOperation(sequence, operation))).GetStatus());
+  // A lock that was granted meanwhile may belong to a RESTART, which discards the assignment.
+  CO_RETURN_IF_ERROR(co_await WaitForLockRelease(sequence));
   if (is_called) GetMutableCurrentValues().values[sequence.id] = value;
   co_return Status();
 }

@@ -15,6 +15,9 @@ namespace snapshard::sql {
 Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
                                                     SequenceOperation operation);
 
+// Whether the two definitions differ at most in their owners, grants and comments.
+bool AreSequencesEquivalent(const SequenceDefinition& left, SequenceDefinition right);
+
 // One session's use of sequences.
 //
 // A value normally costs one round trip to the manager. A statement that draws many values reserves
@@ -29,14 +32,25 @@ class SequenceState {
   };
 
   // `run_interruptibly` fails when the statement is canceled.
-  SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly)
-      : service_(service), run_interruptibly_(std::move(run_interruptibly)) {}
+  SequenceState(TransactionService& service, Function<Update(Update)> run_interruptibly,
+                Function<Transaction&()> get_transaction, Function<bool()> can_use_newer_definition)
+      : service_(service),
+        run_interruptibly_(std::move(run_interruptibly)),
+        get_transaction_(std::move(get_transaction)),
+        can_use_newer_definition_(std::move(can_use_newer_definition)) {}
 
   // These fail with 40001 if a later definition of `sequence` has been committed, unless it differs
   // only in its owner, grants or comment.
   Task<Result<int64_t>> GetNextValue(const SequenceDefinition& sequence);
+  // Requires: WaitForLockRelease() has succeeded.
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
   Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence);
+  // Waits while another transaction's DDL holds the lock of `sequence`. It takes no lock itself.
+  Task<Status> WaitForLockRelease(const SequenceDefinition& sequence);
+  // At READ COMMITTED, returns the later definition with which a call that has failed with `status`
+  // is repeated. There is none after a rename, since the name may denote another sequence.
+  std::optional<SequenceDefinition> FindNewerDefinition(const SequenceDefinition& sequence,
+                                                        const Status& status);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
   ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
@@ -65,11 +79,14 @@ class SequenceState {
   };
 
   CurrentValues& GetMutableCurrentValues();
+  bool CanAccessSequence(const SequenceDefinition& sequence);
   // Repeats `operation` until it has drawn or assigned, and returns the position before that.
   Update RunOperation(const SequenceDefinition& sequence, SequenceOperation operation);
 
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;
+  Function<Transaction&()> get_transaction_;
+  Function<bool()> can_use_newer_definition_;
   std::map<ObjectId, Block> blocks_;  // By counter ID.
   CurrentValues current_values_;
   std::optional<CurrentValues> checkpoint_values_;  // Empty until the first change.

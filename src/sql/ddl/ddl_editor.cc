@@ -6,6 +6,7 @@
 #include "common/computation.h"
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/sequence_state.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
 
@@ -94,18 +95,27 @@ void DdlEditor::ApplyChange(const CatalogChange& change) {
     replaced_definitions_.push_back(catalog_->Retain(id));
     if (bytes && replaced_definitions_.back() != nullptr)
       replacement_charge_.AddSize(kDecodedSizeFactor * std::ssize(*bytes));
-    AddAffectedTable(id);
+    // Store() decides for a changed sequence. One that is dropped as a dependent needs no lock.
+    if (drop_targets_.contains(id) || catalog_->Find<SequenceDefinition>(id) == nullptr)
+      AddAffectedTable(id);
     AddWork(kObjectCost);
   }
   CHECK_OK(catalog_->Apply(change));  // It decodes only what this class has just encoded.
 }
 
 void DdlEditor::AddAffectedTable(ObjectId id) {
-  if (catalog_->IsCommitted(id) && catalog_->Find<TableDefinition>(id))
+  if (catalog_->IsCommitted(id) &&
+      (catalog_->Find<TableDefinition>(id) || catalog_->Find<SequenceDefinition>(id)))
     affected_table_ids_.insert(id);
 }
 
 void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
+  if (const auto* sequence = std::get_if<SequenceDefinition>(&object)) {
+    // A change of only the owner, the grants or the comment blocks no draw.
+    const auto* old_sequence = catalog_->Find<SequenceDefinition>(id);
+    if (old_sequence != nullptr && !AreSequencesEquivalent(*old_sequence, *sequence))
+      AddAffectedTable(id);
+  }
   const auto* table = std::get_if<TableDefinition>(&object);
   if (table != nullptr && table->IsPartitioned()) {
     const auto old_table = catalog_->GetTable(id);

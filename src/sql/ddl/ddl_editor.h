@@ -53,7 +53,7 @@ class DdlEditor {
   const std::vector<ExpressionPtr>& GetTriggerCalls(bool is_before) const {
     return is_before ? before_trigger_calls_ : after_trigger_calls_;
   }
-  // The committed tables whose definitions the statement changes, or whose rows it scans.
+  // The committed tables and sequences that the statement changes, or whose rows it scans.
   const std::set<ObjectId>& GetAffectedTableIds() const { return affected_table_ids_; }
   // The committed tables that the statement names as its target, even if it leaves them unchanged.
   const std::set<ObjectId>& GetOpenedTableIds() const { return opened_table_ids_; }

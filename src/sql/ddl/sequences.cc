@@ -131,6 +131,7 @@ Status DdlEditor::Apply(const ast::AlterSequence& statement) {
                                                          statement.has_if_exists));
   if (!relation.Exists()) return {};
   const SequenceDefinition& old = *relation.sequence;
+  AddAffectedTable(old.id);  // Even if no option changes: applications lock a sequence this way.
   SequenceDefinition sequence = old;
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, statement.options, false));
   if (statement.options.restart) {

@@ -48,8 +48,10 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       read_view_(read_view),
       run_routine_(run_routine),
       on_close_(std::move(on_close)),
-      sequences_(host.GetTransactionService(),
-                 std::bind_front(RunSequenceUpdate, std::ref(interrupter))),
+      sequences_(
+          host.GetTransactionService(), std::bind_front(RunSequenceUpdate, std::ref(interrupter)),
+          [this]() -> Transaction& { return block.GetTransaction(); },
+          [this] { return block.IsReadCommitted() && !GetCatalog().HasUncommittedChange(); }),
       statement_end_timestamp_(identity.start_timestamp),
       statement_deadline_(
           host.GetLoop(),
