@@ -1,0 +1,28 @@
+"""A DELETE of two rows gets 23503 from a NO ACTION key, although an earlier cascading key on the same column deletes the reference.
+
+Open: see the known issues in README.md.
+Severity: needless failure
+Trigger: rare use
+Promise: Q1
+Expected: the statement succeeds, as it does in PostgreSQL 15 for both orders of the rows.
+Got: 23503.
+Cause: the cascade of the other deleted row removes the referencing row first, and the actions of one row do not excuse a reference
+    to another row (src/sql/planner/cascade_paths.cc).
+"""
+
+import support
+from sql_support import check_cases
+
+SETUP = """CREATE TABLE accounts (id int PRIMARY KEY);
+    CREATE TABLE transfers (id int PRIMARY KEY, source_id int REFERENCES accounts ON DELETE CASCADE, target_id int);
+    ALTER TABLE transfers ADD FOREIGN KEY (target_id) REFERENCES accounts ON DELETE CASCADE;
+    ALTER TABLE transfers ADD FOREIGN KEY (target_id) REFERENCES accounts"""
+
+
+def reproduce(is_control):
+    return check_cases(SETUP, [[("TRUNCATE accounts, transfers", "TRUNCATE TABLE"), (f"INSERT INTO accounts VALUES {rows}", "INSERT 0 2"),
+                                (f"INSERT INTO transfers VALUES (1, {2 if is_control else 1}, 2)", "INSERT 0 1"),
+                                ("DELETE FROM accounts", "DELETE 2")] for rows in ("(1), (2)", "(2), (1)")])
+
+
+support.run_reproduction(reproduce)
