@@ -35,6 +35,8 @@ Status DdlEditor::Apply(const ast::RefreshMaterializedView& statement) {
                    OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
   TableDefinition table = *relation.table;
   table.is_populated = !statement.is_without_data;
+  // The query may read the previous storage, which is empty if the view was not populated.
+  if (table.is_populated && !relation.table->is_populated) StoreTable(table);
   ReplaceStorage(table);
   if (!statement.is_without_data) return FillMaterializedView(table);
   StoreTable(table);
