@@ -269,6 +269,10 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
   if (view != nullptr) {
     view_ids_.push_back(view->id);
     RecordRelationUse(view->id);
+    // A nested view also restricts the statement's role, although its privileges do not apply.
+    if (access_ != &statement_access_)
+      relation_uses_.push_back(
+          {view->id, statement_access_.role, statement_access_.is_administrator});
   }
   const auto query = LoadQuery(relation);
   // A role that owns objects cannot be dropped, so an unknown owner is the administrator.

@@ -41,6 +41,7 @@ void SetCollations(const NamedExpressions& outputs, std::vector<NamedColumn>& co
 
 StatementBinder::StatementBinder(const BindContext& context)
     : catalog_(context.catalog),
+      statement_access_(context.access),
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
       variables_(context.variables),

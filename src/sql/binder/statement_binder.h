@@ -438,6 +438,7 @@ class StatementBinder {
   Result<BindResult> BindCopyFrom(const ast::Copy& copy);
 
   const Catalog& catalog_;
+  const AccessContext& statement_access_;
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
   const VariableNames* variables_;  // Null within a view.
