@@ -210,6 +210,9 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunStatement(
     absl::FunctionRef<bool()> update_inputs) {
   constexpr size_t kStatementCost = 2000;
   AddWork(kStatementCost);
+  // Each level of a recursion can hold another one, which the cache no longer counts.
+  const auto statement_charge =
+      dynamic_statement != nullptr ? dynamic_statement->AcquireMemoryCharge() : nullptr;
   CO_ASSIGN_OR_RETURN(const bool may_defer,
                       co_await (portals_.empty() ? StartStatement(std::move(dynamic_statement),
                                                                   requests, update_inputs)
