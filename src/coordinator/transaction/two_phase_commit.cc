@@ -24,6 +24,15 @@ Counter unknown_outcome_counter("coordinator_unknown_outcomes_total",
                                 "Commits that were answered with 08007.");
 Histogram commit_histogram("coordinator_commit_seconds", "Time for the prepare and the decision.");
 
+// Returns the newest catalog version under which a table of `accesses` was first locked or written.
+SnapshotVersion FindNewestCatalogVersion(const TableAccessSet& accesses) {
+  SnapshotVersion version = 0;
+  for (const TableAccess& access : accesses.GetAccesses()) {
+    if (access.DependsOnDefinition()) version = std::max(version, access.catalog_version);
+  }
+  return version;
+}
+
 }  // namespace
 
 void TwoPhaseCommit::StartAttempt() {
@@ -118,8 +127,17 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
   state_ = State::kDeciding;
   attempt_.RequestPolling(cluster_.loop);
   reservations_.Release();
-  session_protocol::Commit request = BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(),
-                                                        locks_.GetTableAccesses(), catalog_change);
+  const TableAccessSet& accesses = locks_.GetTableAccesses();
+  session_protocol::Commit request =
+      BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(), accesses, catalog_change);
+  // At READ COMMITTED, a routine's queries can use a later catalog than the last statement does.
+  if (const SnapshotVersion version = FindNewestCatalogVersion(accesses);
+      attempt_.snapshot.HasEndedStatement() && catalog_change == nullptr &&
+      version > attempt_.snapshot.GetVersion()) {
+    const auto latest = cluster_.proxy.ShareCachedSnapshot();
+    request = BuildCommitRequest(attempt_.id, *latest, accesses, /*change=*/nullptr);
+    request.base_version = std::min(request.base_version, version);
+  }
   attempt_.snapshot.AddCommitConditions(request);
   request.map_version = attempt_.map_version;
   // After DDL, the writers of a row that it has read may use other keys.
@@ -128,9 +146,8 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
   const auto is_scanned = [](const TableAccess& access) {
     return (access.kinds & TableAccess::kPlainRead) != 0;
   };
-  request.is_provisional |=
-      context_.is_serializable && !attempt_.participants.empty() &&
-      std::ranges::any_of(locks_.GetTableAccesses().GetAccesses(), is_scanned);
+  request.is_provisional |= context_.is_serializable && !attempt_.participants.empty() &&
+                            std::ranges::any_of(accesses.GetAccesses(), is_scanned);
   for (Participant& participant : attempt_.participants) {
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)
