@@ -3,6 +3,7 @@
 #include "sql/catalog/triggers.h"
 #include "sql/executor/operator.h"
 #include "sql/expression/evaluator.h"
+#include "txn/catalog_image.h"
 
 namespace snapshard::sql {
 
@@ -76,8 +77,11 @@ Task<Status> FirePendingTriggers(PendingChecks& checks, bool is_commit,
     const DeferrableCheck& check = *event->trigger.check;
     const auto* table = catalog->Find<TableDefinition>(check.table_id);
     if (table == nullptr ||
-        std::ranges::count(table->triggers, check.key_id, &TriggerDefinition::id) == 0)
-      continue;
+        std::ranges::count(table->triggers, check.key_id, &TriggerDefinition::id) == 0) {
+      // Only the transaction's own DDL cancels an event. Otherwise `catalog` precedes the trigger.
+      if (catalog->HasUncommittedChange()) continue;
+      co_return MakeConcurrentSchemaChangeError();
+    }
     CO_RETURN_IF_ERROR(
         (co_await EvaluateAsync(*event->trigger.expression, event->rows, context)).GetStatus());
   }
