@@ -2,6 +2,7 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/options.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <thread>

@@ -155,22 +155,25 @@ Task<Status> ReplacePlan(SessionState& session, PreparedStatement& prepared) {
   co_return Status();
 }
 
+Task<Result<std::shared_ptr<const PlannedStatement>>> GetPlanInCatalog(
+    SessionState& session, const PreparedStatement& prepared,
+    const std::shared_ptr<const sql::Catalog>& catalog) {
+  const sql::AccessContext access = GetPlanningAccess(session, prepared);
+  const PlanningInputs inputs{catalog, access, prepared.parameter_types,
+                              GetLiteralTimeZone(session, prepared)};
+  co_return co_await GetPlan(session, prepared.statement, inputs);
+}
+
 // Fails if `prepared` would lack a privilege, or get fewer rows, under `latest`.
 Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement& prepared,
                                  const LatestPrivileges& latest) {
   const std::shared_ptr<const sql::Catalog> catalog = GetPlanningCatalog(session, prepared);
-  const auto get_plan = [&](const std::shared_ptr<const sql::Catalog>& other_catalog)
-      -> Task<Result<std::shared_ptr<const PlannedStatement>>> {
-    const sql::AccessContext access = GetPlanningAccess(session, prepared);
-    const PlanningInputs inputs{other_catalog, access, prepared.parameter_types,
-                                GetLiteralTimeZone(session, prepared)};
-    co_return co_await GetPlan(session, prepared.statement, inputs);
-  };
   Result<std::shared_ptr<const PlannedStatement>> latest_plan = prepared.plan;
-  if (latest.catalog != catalog) latest_plan = co_await get_plan(latest.catalog);
+  if (latest.catalog != catalog)
+    latest_plan = co_await GetPlanInCatalog(session, prepared, latest.catalog);
   // After a swap of two tables, a retry reads the one that the role may read.
   if (latest_plan.GetStatus().HasCode(sql_state::kInsufficientPrivilege) &&
-      (co_await get_plan(latest.newest)).IsOk())
+      (co_await GetPlanInCatalog(session, prepared, latest.newest)).IsOk())
     co_return MakeConcurrentSchemaChangeError();
   // At READ COMMITTED, the statement precedes any DDL that its snapshot lacks.
   if (!latest_plan.IsOk() || session.block.IsReadCommitted()) co_return latest_plan.GetStatus();
