@@ -281,7 +281,8 @@ Status StatementBinder::ExpandView(Scope& scope, const Relation& relation, Bound
       .search_path = access_->search_path,
       .role = owner,
       .is_administrator = !checks_view_owners_ || catalog_.FindRole(owner) == nullptr,
-      .allows_row_security = access_->allows_row_security};
+      .allows_row_security = access_->allows_row_security,
+      .ignores_forced_row_security = access_->ignores_forced_row_security};
   const ScopedValue access(access_, &owner_access);
   const ScopedValue current_view(current_view_, view);
   const ScopedValue recording(record_, nullptr);

@@ -28,6 +28,8 @@ struct AccessContext {
   bool is_dumping =
       false;  // row_security is off and search_path is empty, as in pg_dump's session.
   bool allows_row_security = true;  // The setting row_security.
+  // Within a referential action, FORCE ROW LEVEL SECURITY does not apply to a table's owner.
+  bool ignores_forced_row_security = false;
   DateOrder date_order = DateOrder::kMonthFirst;
 
   bool operator==(const AccessContext&) const = default;

@@ -54,9 +54,9 @@ bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
 
 bool IsSubjectToRowSecurity(const Catalog& catalog, const AccessContext& access,
                             const TableDefinition& table) {
+  const bool is_forced = table.forces_row_security && !access.ignores_forced_row_security;
   return table.has_row_security &&
-         !(table.forces_row_security ? IsSuperuser(catalog, access)
-                                     : HasRole(catalog, access, table.owner));
+         !(is_forced ? IsSuperuser(catalog, access) : HasRole(catalog, access, table.owner));
 }
 
 bool IsPolicyForRole(const Catalog& catalog, const AccessContext& access,

@@ -78,6 +78,9 @@ Task<Status> SessionState::RunAsOwner(std::string owner, bool is_restricted, Tas
   const ScopedValue<const std::string*> role(definer_role, &owner);
   const ScopedValue restriction(is_in_restricted_operation,
                                 is_in_restricted_operation || is_restricted);
+  // The only unrestricted task is a referential action.
+  const ScopedValue exemption(access_.ignores_forced_row_security,
+                              access_.ignores_forced_row_security || !is_restricted);
   const SessionVariables::State outer_state = variables.GetState();
   // The temporary is destroyed before `role`, so that nested roles end first.
   const Status status = co_await std::exchange(task, {});
