@@ -1,6 +1,7 @@
 // The decoders of node messages, log records, expressions, rows and keys. None may crash, and the
 // encoding of an accepted input is a fixed point.
 
+#include "common/cluster_version.h"
 #include "datanode/log_record.h"
 #include "fuzz/sample_values.h"
 #include "manager/command.h"
@@ -57,6 +58,8 @@ void CheckRow(std::string_view bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace snapshard;
+  // A node has activated the version of each message that it decodes.
+  CHECK_OK(ActivateClusterVersion(kMaxClusterVersion));
   for (const auto check :
        {CheckCodec<data_protocol::Request>, CheckCodec<data_protocol::Reply>,
         CheckCodec<session_protocol::Request>, CheckCodec<session_protocol::Reply>,
