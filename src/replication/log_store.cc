@@ -81,7 +81,9 @@ Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
           bytes.IsOk() ? DecodeExtent(extent, *bytes, first_index) : bytes.GetStatus();
       if (!views.IsOk()) {
         failures->Push({extent, views.GetStatus()});
-        return views.GetStatus();
+        if (entries.empty()) return views.GetStatus();
+        // Another member can continue after these entries, although its own log has earlier damage.
+        break;
       }
       for (const EntryView& view : *views)
         entries.push_back({view.term, std::string(view.payload)});

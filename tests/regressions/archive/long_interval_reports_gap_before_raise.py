@@ -11,7 +11,6 @@ Cause: LogHead::upload_interval_ms exists only from cluster version 5 on. Withou
 Repeats: 3 of 3 runs; control 0 of 1. A cluster that was upgraded from 3f5e11b6 shows it too.
 """
 
-import json
 import tempfile
 import time
 
@@ -23,17 +22,9 @@ UPLOAD_INTERVAL_S = 12
 UPLOAD_OFFSET_S = 8  # From the data group's upload to that of the managers.
 
 
-def create_cluster_of_version(cluster, cluster_version):
-    """A new cluster starts at the version in its managers' directories."""
-    cluster.run_command("init", "--hosts", "127.0.0.1", "--groups", 1, "--coordinators", 1, "--port", support.arguments.port)
-    cluster.run_command("prepare", "--host", "127.0.0.1")
-    for path in cluster.directory.glob("data/manager-*/node.json"):
-        path.write_text(json.dumps({**json.loads(path.read_text()), "format_version": cluster_version}))
-
-
 def reproduce(is_control):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as location, archive_support.manage_new_cluster() as cluster:
-        create_cluster_of_version(cluster, 5 if is_control else 4)
+        archive_support.create_cluster_of_version(cluster, 5 if is_control else 4)
         operator_support.write_settings(cluster.directory, archive_location=location, archive_interval_ms=100)
         archive_support.start_nodes(cluster)
         archive_support.wait_for_base_backup(location)
