@@ -34,11 +34,16 @@ AppliedPolicies ListAppliedPolicies(const Catalog& catalog, const AccessContext&
 
 // A view restricts only a role that cannot read all rows of the view's relations itself.
 bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
-                      const Catalog& privileges, const Catalog& newest) {
+                      const Catalog& catalog, const Catalog& privileges, const Catalog& newest) {
+  const auto is_replaced_routine = [&](const QueryDependency& dependency) {
+    const auto* routine = catalog.Find<RoutineDefinition>(dependency.object_id);
+    return routine != nullptr && IsRoutineReplaced(*routine, newest);
+  };
   const auto* latest = newest.Find<ViewDefinition>(view.id);
   if (latest == nullptr || view.IsText() ||
       (latest->query.tree == view.query.tree &&
-       latest->is_security_barrier <= view.is_security_barrier) ||
+       latest->is_security_barrier <= view.is_security_barrier &&
+       std::ranges::none_of(view.query.dependencies, is_replaced_routine)) ||
       HasRole(privileges, access, latest->owner))
     return false;
   return std::ranges::any_of(view.query.dependencies, [&](const QueryDependency& dependency) {
@@ -71,7 +76,7 @@ bool IsRowAccessRestricted(const RelationUse& use, const Catalog& catalog,
                            const Catalog& newest) {
   const AccessContext latest_access = MakeAccessContext(latest_use);
   if (const auto* view = catalog.Find<ViewDefinition>(use.relation_id))
-    return IsViewRestricted(*view, latest_access, privileges, newest);
+    return IsViewRestricted(*view, latest_access, catalog, privileges, newest);
   const TableDefinition& table = *catalog.Find<TableDefinition>(use.relation_id);
   const auto* latest = newest.Find<TableDefinition>(table.id);
   if (latest == nullptr) latest = privileges.Find<TableDefinition>(table.id);

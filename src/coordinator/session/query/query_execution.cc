@@ -183,8 +183,15 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
     return use.relation_id == latest_use.relation_id &&
            !sql::IsRowAccessRestricted(use, *catalog, latest_use, *latest.catalog, *latest.newest);
   };
+  // A view that a definer's code reads also restricts the role that has called that code.
+  const auto is_unrestricted_for_outer_role = [&](ObjectId view_id) {
+    const sql::RelationUse use{view_id, std::string(session.GetOuterRole()),
+                               session.IsOuterRoleAdministrator()};
+    return is_unrestricted(use, use);
+  };
   if (std::ranges::equal(prepared.plan->relation_uses, (*latest_plan)->relation_uses,
-                         is_unrestricted))
+                         is_unrestricted) &&
+      std::ranges::all_of(prepared.plan->view_ids, is_unrestricted_for_outer_role))
     co_return Status();
   co_return MakeConcurrentSchemaChangeError();
 }
@@ -445,7 +452,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                     ? "SELECT FOR UPDATE"
                                     : GetCommandName(plan.command));
   }
-  if (!session.GetAccessContext().is_administrator)
+  if (!session.GetAccessContext().is_administrator ||
+      (!plan.view_ids.empty() && !session.IsOuterRoleAdministrator()))
     CO_RETURN_IF_ERROR(co_await CheckLatestPrivileges(session, prepared));
   for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
   for (const ObjectId id : plan.domain_ids) session.block.RecordDefinitionUse(id);

@@ -42,9 +42,9 @@ Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefi
   session.block.RecordPrivilegeCheck(accesses);
   if (latest.newest == nullptr) co_return Status();
   CO_RETURN_IF_ERROR(check(*latest.catalog));
-  // Its body decides what the caller may do with the owner's privileges.
-  if (routine.is_security_definer && !session.block.IsReadCommitted() &&
-      sql::IsRoutineReplaced(routine, *latest.newest))
+  // Its body decides what the outer role may do with a definer's privileges.
+  if ((routine.is_security_definer || session.definer_role != nullptr) &&
+      !session.block.IsReadCommitted() && sql::IsRoutineReplaced(routine, *latest.newest))
     co_return MakeConcurrentSchemaChangeError();
   co_return Status();
 }
@@ -83,7 +83,7 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
   if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !routine.IsEventTrigger() &&
-      !session.GetAccessContext().is_administrator)
+      (!session.GetAccessContext().is_administrator || !session.IsOuterRoleAdministrator()))
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
   session.block.RecordDefinitionUse(routine.id);
   const ScopedValue definer(session.definer_role,

@@ -88,17 +88,24 @@ Task<Status> SessionState::RunAsOwner(std::string owner, bool is_restricted, Tas
   co_return status;
 }
 
+std::string_view SessionState::GetOuterRole() const {
+  const std::string_view role = *variables.GetState().current->GetText("role");
+  return role == "none" ? std::string_view(identity.user) : role;
+}
+
+bool SessionState::IsOuterRoleAdministrator() const {
+  return GetOuterRole() == host.GetOptions().superuser_name;
+}
+
 const sql::AccessContext& SessionState::GetAccessContext() {
   const bool has_other_role =
       definer_role != nullptr ? *definer_role != access_.role : has_definer_access_;
   if (access_source_ != variables.GetState().current || has_other_role) [[unlikely]] {
     has_definer_access_ = definer_role != nullptr;
     access_source_ = variables.GetState().current;
-    const std::string_view role =
-        has_definer_access_ ? *definer_role : *access_source_->GetText("role");
     access_.search_path = access_source_->search_path;
     access_.date_order = access_source_->date_order;
-    access_.role = role == "none" ? identity.user : role;
+    access_.role = has_definer_access_ ? std::string_view(*definer_role) : GetOuterRole();
     access_.is_administrator = access_.role == host.GetOptions().superuser_name;
     access_.database_name = identity.database;
     access_.configured_database_name = host.GetOptions().database_name;

@@ -48,6 +48,9 @@ class SessionState final : public sql::FunctionHost,
   const sql::Catalog& GetCatalog() override { return *block.GetCatalog(); }
   Result<std::shared_ptr<const sql::Catalog>> FindLatestPrivileges() override;
   const sql::AccessContext& GetAccessContext() override;
+  // The current role outside SECURITY DEFINER routines and RunAsOwner().
+  std::string_view GetOuterRole() const;
+  bool IsOuterRoleAdministrator() const;
   sql::SequenceState& GetSequenceState() override { return sequences_; }
   bool IsReadOnly() override { return block.GetModes().is_read_only; }
   std::string_view GetAdministratorName() override;
