@@ -1,0 +1,7 @@
+# ROW_COUNT after WITH ... (UPDATE ...) SELECT ... INTO is the query's full row count instead of 1
+
+Found by a model-run tester of READ COMMITTED, in a comparison with PostgreSQL 15. 3f5e11b6 has it too. The test's docstring has the promise, the symptom and what is known of the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/row_count_of_select_into_counts_all_rows.py`.

@@ -1,0 +1,30 @@
+"""ROW_COUNT after WITH ... (UPDATE ...) SELECT ... INTO is the query's full row count instead of 1.
+
+Open: see the known issues in README.md.
+Severity: wrong
+Trigger: rare use
+Promise: Q1
+Expected: 1, as in PostgreSQL 15.
+Got: 3.
+Cause: not diagnosed.
+"""
+
+import support
+from sql_support import check_cases
+
+SETUP = """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+    INSERT INTO accounts VALUES (1, 0), (2, 0), (3, 0);
+    CREATE FUNCTION count_rows(max_id int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE first_id int; selected_count int;
+    BEGIN
+      WITH updated AS (UPDATE accounts SET balance = 1 WHERE id <= max_id RETURNING id) SELECT id INTO first_id FROM updated;
+      GET DIAGNOSTICS selected_count = ROW_COUNT;
+      RETURN selected_count;
+    END $$"""
+
+
+def reproduce(is_control):
+    return check_cases(SETUP, [[(f"SELECT count_rows({1 if is_control else 3})", ["1"])]])
+
+
+support.run_reproduction(reproduce)
