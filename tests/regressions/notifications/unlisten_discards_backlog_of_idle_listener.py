@@ -1,6 +1,5 @@
 """UNLISTEN discards the unsent part of an earlier burst of notifications to an idle listener, without an error.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: applications.md: "A listener on any coordinator receives the notifications of committed transactions, between its own transactions."

@@ -60,17 +60,20 @@ void Session::Disconnect(const Error& reason) {
   if (state_.connection.IsOpen()) state_.Terminate(reason);
 }
 
-Task<> Session::SendPostponedReadyForQuery() {
-  ClientConnection& connection = state_.connection;
+Task<> Session::SendUndeliveredNotifications() {
   // Later notifications do not delay it further.
   const size_t total_size = listener_.GetUndeliveredSize();
   for (size_t size = 0; size < total_size && listener_.GetUndeliveredSize() > 0;) {
-    co_await connection.DrainOutput();
+    co_await state_.connection.DrainOutput();
     co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     size += listener_.TakeNotifications(GetOutput(), ClientConnection::kOutputWindowSize);
   }
+}
+
+Task<> Session::SendPostponedReadyForQuery() {
+  co_await SendUndeliveredNotifications();
   pgwire::WriteReadyForQuery(GetOutput(), pgwire::TransactionIndicator::kIdle);
-  connection.Flush();
+  state_.connection.Flush();
 }
 
 }  // namespace snapshard

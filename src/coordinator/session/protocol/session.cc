@@ -101,6 +101,7 @@ Task<> Session::Run(Function<Status()> admit_session) {
 
 Task<Status> Session::ServeMessages() {
   ClientConnection& connection = state_.connection;
+  bool has_waited_for_message = false;
   for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
     if (std::exchange(is_ready_for_query_postponed_, false)) {
       co_await SendPostponedReadyForQuery();
@@ -127,7 +128,14 @@ Task<Status> Session::ServeMessages() {
       is_waiting_for_message_ = false;
       state_.StopClientTimeout();
       message_count = 0;
+      has_waited_for_message = true;
       continue;
+    }
+    // The next transaction could discard them with UNLISTEN, or have them wait for its end.
+    if (std::exchange(has_waited_for_message, false) && listener_.GetUndeliveredSize() > 0 &&
+        IsIdle() && message->type != frontend::kTerminate) {
+      co_await SendUndeliveredNotifications();
+      connection.Flush();
     }
     const bool must_drain = connection.IsOutputFull() || connection.IsCongested();
     const bool is_sync = message->type == frontend::kSync;

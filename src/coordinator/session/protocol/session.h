@@ -61,7 +61,8 @@ class Session final : private NotificationHub::Listener::Handler {
   bool IsIdle() const override;
   size_t SendNotifications() override;
   void Disconnect(const Error& reason) override;
-  // First sends the undelivered notifications, as fast as the client reads them.
+  // As fast as the client reads them.
+  Task<> SendUndeliveredNotifications();
   Task<> SendPostponedReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
