@@ -1,7 +1,7 @@
 # Journal
 
 One file per decision: the problem, the options with their numbers, and what failed. The figures are
-those of their day; [docs](../docs) has the current ones. [Status](status.md) has the targets, results and unfinished work.
+those of their day; [docs](../docs) has the current ones. [Status](status.md) has the open bugs, what the fixes cost, and what is not checked.
 
 [bugs](bugs) has one file per bug: who found it, how it showed, its cause, its fix and its test. Its
 promise IDs are those of the [list of promises](promises.md).

@@ -158,3 +158,10 @@ A model-labelled review, by reading. The reviewer wrote none of these changes.
 | `FinishBuild` in `ddl_editor_test.cc` | No | Stricter: it checks the new status |
 
 The other changes only add tests. The cluster and SQL simulations never activate version 5, so their faults do not reach transient rows or a log's repair from peers.
+
+## Review of the decoder fuzzer's change (5081f730)
+
+A model-labelled review, by reading. The reviewer did not write the change.
+
+The old test was wrong: it ran at cluster version 4, where `Encode()` panics by contract on a valid value of version 5. The new one has the same 14 checks at the highest version.
+Neither checks that bytes of version 4 encode again at version 4.

@@ -1,104 +1,84 @@
 # Status
 
-The targets of each open issue, what was measured, and what is left. [Known issues](../README.md#known-issues) has the open bugs, and
-[suspected bugs](suspected-bugs.md) the unconfirmed ones. All reviews and tests named here are model-run.
+The state of release 0.5.0, which only fixes bugs of 3f5e11b6. All tests and reviews named here are model-run. The version of this file at 3f5e11b6 has the speed, failover and scale targets with their results.
 
-## First
+## Open bugs, worst first
 
-**`RandomFeedTest.DeliversEachCommitWholeAndInOrder` fails for new seeds**, of 1200000 to 1202999 at 14c57ff8. None has an expected-failure test.
+74 scripts are expected failures, and the [known issues](../README.md#known-issues) list each one. [Suspected bugs](suspected-bugs.md) have no script. No open script loses a confirmed commit.
 
-| Seeds | Failure |
-|---|---|
-| 1201566 | `55000`: the slot lacks the consumer's position. A gap is not ruled out |
-| 1200634, 1201407 | A consumer never finishes |
-| 1200513, 1201186, 1201433, 1202120 | The checker does not expect the `0A000` for a rewrite of a published table |
-
-Also open:
-
-- [The collapse of `fees`](failures-at-peak.md#open) after client timeouts has no test. The second cascade after a failover is [fixed](failures-at-peak.md).
-- `RandomErasureTest` fails for seeds 1200117 and 1201230, because the test ignores a `40001` of `VACUUM FULL`. It should repeat the statement.
-- Beside 26 busy loops on 4 cores, `parallel_pg_restore_fails` failed in 3 of 4 runs, and `unpreempted_steps_block_event_loop` in 1 of 3: a `CREATE VIEW` blocked the loop for 1.56 s.
-  `small_transfer_keeps_primary_on_slow_host` and `session_without_progress_never_expires` have failed at load averages above 130, undiagnosed.
-- The comment on `has_aborted_predecessor` in `data_protocol.h` still says that it is not forwarded. The optimization profile predates the removal of validated reads.
-
-## Issue 31: known wrong answers
-
-| Target | Result |
-|---|---|
-| No known lost data, wrong answer or leak | None is confirmed, but see the feed's seeds above. [Seed 840539](bugs/ddl/removed_index_rejects_update.md) is fixed, and the [early answer](lock-handovers.md) that weakened P4 is removed |
-| An independent test of each change | Met, though only briefly for [a false `23503`](bugs/storage/published_row_has_wrong_key_writer.md) on published tables |
-| 20,000 new seeds of each simulation | **Partly.** At 239ab278, the cluster and SQL simulations pass seeds 1300000 to 1319999, and READ COMMITTED passes all of them. At 14c57ff8, both resize simulations, the archive, the standby, parallel reports and SERIALIZABLE pass 3,000 each. The feed and erasure do not |
-| Legacy code only in the migration | **Missed:** `ON CONFLICT` also uses it to infer released indexes |
-| Data and backups of all three releases open | Met. `upgrade_of_large_catalog_aborts_manager` exits with 2, because f82de28 itself aborts in its setup; a copy that tolerates that passes |
-| Tests and bug reports grouped by component | Met |
-
-Unique keys are checked at the end of a statement, [on purpose](statement-order.md). `cluster url` prints the password unless it gets `--passfile`. [Three damaged stores](scrubbing.md) are not merged.
-
-## Issue 32: speed
-
-Only row 9 is met. [Rows 1 to 6](../docs/performance-cluster.md) ran once or twice for 30 s, on machines with 9 to 59% CPU steal, where the message model had a p99 of 136 to 1,083 ms.
-[The others](../docs/performance.md) ran for seconds; only rows 7 and 9 had the current optimization profile.
-
-| Row | Must | Result |
+| Kind | Bugs | State |
 |---|---|---|
-| 1. Pipelined, within 50 ms | 120,000/s | No rate is within 50 ms. 120,000/s is sustained at 0.9 and 1.5 s; 67159d07 did not sustain it |
-| 2. Interactive, local | 60 ms | 1.3 and 3.5 s |
-| 3. Interactive, remote | 150 ms | Not sustained |
-| 4. Load B | 75 ms | 3.9 s, against 205 ms for 67159d07 |
-| 5. Zipf; fee accounts | 60,000/s within 75 ms | 238 and 729 ms; 248 and 3,998 ms |
-| 6. One account | 10,000/s | Sustained in one of two runs |
-| 7. One machine, against PostgreSQL | 3 times | 2.6 times: 80,000/s, and 100,000/s pipelined, for 4 s. For 8 s on another machine, 70,000/s had 30 to 33 ms (2.5 times), 80,000/s had 68 to 75 ms, and 100,000/s pipelined 32 to 62 ms. At 904e18fb, 55 s of the latter had 57 and 61 ms |
-| 8. `payments` and TPC-C | 2 times | [At most 0.6 to 0.9 times](payments-and-tpcc.md) on a noisy machine; TPC-C 0.65 and 1.8 times in two closed loops |
-| 9. One client's latency | 1.2 times | 1.07 times, by busy-polling on 10 cores |
-| 10. Finance reports | None slower, median 2 times | [Median 3.0 times; one is 9% slower](row-redistribution.md). That a report adds at most 20% to the transfer p99 is not shown |
-| 11. Interactive Zipf | 1 time | [0.64 times](urgent-commits.md): 5,146/s with 64 clients, and 4,562/s with 1,000 |
+| Security, rare use | An open transaction ignores the replacement of [a function below a view's function](bugs/security/open_transaction_ignores_nested_function.md) | The direct call is fixed. A call must learn that it runs for a view or a policy |
+| Omitted changes | The feed omits [writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as PostgreSQL does | Partly fixed. The rest needs every write logged for the feed |
+| Wrong answers, none in plain use | A canceled `setval()`; locks after a failed transaction; a `NOT VALID` foreign key; a locking portal; the scale of a power; `DROP COLUMN ... CASCADE`; `ROW_COUNT`; a replaced routine at READ COMMITTED; `FOR UPDATE` of a row that the query updates | Reproduced. **No fix was attempted** |
+| Lost notifications | After [a missed reload](bugs/notifications/missed_reload_loses_notifications.md) | Not attempted |
+| Hangs, mostly in plain use | Hot accounts; a starved table lock; an online index build; two quadratic plans over views; many partitions; the switch of a resize | Not attempted |
+| Regressions of this release | At cluster version 4, the archive stalls if all three members have lost [one entry](bugs/archive/lost_entry_stalls_archive_before_raise.md) or [one extent](bugs/archive/nearby_damage_stalls_archive_before_raise.md). A needless 40001 beside [a sequence's migration](bugs/sequences/sequence_then_table_migration_aborts_writer.md), or [a new deferred trigger](bugs/read_committed/new_deferred_trigger_fails_commit.md) | The fixes that cause them stay, because those ended a loss or a wrong answer |
+| Needless failures | The rest, mainly in routines, SERIALIZABLE and DDL | Not attempted |
 
-Next: [39% fewer reports](sustained-load.md) than 67159d07; starved coordinators. [Two independent workloads](independent-workloads.md) have 0.62 and 0.51 times PostgreSQL's rate on four cores; their worst gap, `nextval()`, is not fixed.
-[Validated reads](validated-reads.md) showed no gain, and are removed. Held responses have only a simulated gain, in packets.
+Known limits without a script or a new attempt: three damaged stores are not merged, managers that all lose commits cannot always detect it, and a standby stops at a resize.
 
-## Issue 33: failures and scale
+## Fixed
 
-| Target | Result |
+Of the 176 scripts of known bugs, 125 pass. So do 43 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
+
+Three results are weaker than a full fix:
+
+- `REVOKE ... ON ALL FUNCTIONS IN SCHEMA` gives 0A000 if the schema has a built-in extension. It was silently ignored for those functions, and now also fails for a usual hardening script.
+- [READ COMMITTED](../docs/read-committed.md) documents three more causes of 40001: the deferred trigger above, a result column that is dropped during a wait, and very large notices.
+- The rebuild of stale indexes in further databases has no test, because none can be stale yet.
+
+## What the testers found
+
+| Tester | Work | Finds |
+|---|---|---|
+| Core | 10 recorded histories with 513,715 transactions, 202 faults and 116 resizes; eight of them on 3f5e11b6 | No lost commit. Three bugs of resizes, fixed. Of 15 reports in one overloaded run, 8 were read, and none was confirmed or ruled out singly |
+| Clients | 14,500 generated reports, 180,000 batches with a replayed feed, seven client libraries; on 3f5e11b6 | Two quadratic plans, open. A date literal, fixed |
+| Operator | Faults with an archive, a feed and a standby; rolling upgrades from 3f5e11b6; MinIO | Seven bugs, fixed. One truncated a restore after a jump of the clock |
+| Of the fixes: DDL and backups | Random DDL against PostgreSQL, with restores and upgrades | Two older bugs, open |
+| Of the fixes: privileges | 39 scenarios and 1,696 reports | Two regressions and two older leaks, fixed; one older failure, open |
+| Of the fixes: READ COMMITTED | Three recorded histories, and 1,300 comparisons | Two regressions, fixed; three older wrong answers, open |
+| Of the fixes: archive, feed and repair | A rolling upgrade with damage; 6,526 transactions against a replica | One regression, partly fixed |
+| Of the fixes: resizes | 20 resizes with 16 kills; three fixes were only read | The rest of that regression, and a failure of `verify`, open |
+| Of the fixes: sessions | About 900 comparisons | Two regressions: notifications, fixed; sequences, open |
+
+The first three ran for 45 to 55 minutes. The last ones ran for about 10 minutes, not 30, and did not test fdc209ed or the race of f03a9e91. No history was recorded on the final commit.
+
+## Costs
+
+**Nothing was timed against 3f5e11b6 on a quiet machine.** The figures are from single runs on a loaded one. Each bug's file has the cost of its fix.
+
+| Area | Cost |
 |---|---|
-| Writes resume within 1 s, 2 s and 3 s | [Once each](../docs/performance-cluster.md#failures-at-peak), the slowest transaction took 0.6 s after a crash, 1.5 and 2.4 s after a silent failure, and 2.7 s on a zone's survivors |
-| The p99 recovers within 5 s | In 3 of 7 faults of data and manager machines |
-| No transaction over 2 s | Missed: 2.4 s at a partition, and 4.9 s beside a starved data machine |
-| 2,500 clients write again within 5 s | 3.8 s after a crash. 9.4 s after a silent failure, or 4.6 s if they are on eight machines |
-| One slow coordinator, within 1.5 times | Met for pipelined clients. Interactive ones overloaded those machines anyway |
-| [The hour](../docs/performance-hour.md), at 904e18fb | Every total right, and a p99 of 70 and then 59 ms. **Missed:** 94 handovers without a fault, and the caches were still filling. A later build still had about 120 in 32 minutes |
-| A ledger ten times the cache | Not shown: the table files were only three times the cache |
-| 400,000/s through failures | Not repeated. An earlier build had 395,318 of 395,833/s |
-| [Throughput per core](../docs/performance-scale.md) at 256 groups, 80% | 55%. The tail was worse than before, and the stored data of that run was not verified |
-| The manager's headroom, 2 times | 1.7 times shown, with its loop 70% busy. [Its benchmark](manager-fan-out.md) reaches 1.1 million/s |
+| Definitions | Any DDL on a used function, view or domain gives 40001 to open writers. An interactive transaction makes one more round trip to the manager for a routine's first read of a table, and for a definer's first use of a view or routine |
+| READ COMMITTED | A round trip for each nested query that does not lock all it reads. `read_committed_deadlocks_end_slowly` reached 1.9 s of its limit of 2 s, against 0.95 s |
+| Partitions | A read and DDL in one transaction can give 40001 without `LOCK TABLE`. 20,000 rows through a trigger on 300 partitions take 1.9 s instead of 1.0 s |
+| Change feed | Rows that one transaction inserts and deletes are logged. A loop of `INSERT` and `DELETE` on a new table is 2 to 5 times slower |
+| Archive | `cluster down` takes 2 s longer. `remove-group` waits for the archive |
+| Storage | `VACUUM FULL` waits for free space. A resize on a slow store causes handovers: 4 in 80 s, with syncs of 2.5 s |
+| Sequences | Their DDL takes a lock. Beside 15 migrations, 69 of 574 transactions got the 40001 above |
+| Restores | Beside other data, new roles get no `LOGIN` or attributes. After a failed restore, only superusers can use the database |
 
-## Issue 34: growth
+## Tests that failed once
 
-No panel was seen in Grafana, because no package was available.
-
-| Part | Result |
+| Test | Cause |
 |---|---|
-| 1. Change log; 4. change feed | [Built](change-feed.md), and independently tested. Lag at most 77 ms at 128,000/s; no measurable cost without a publication. Debezium itself was never run. The simulation never advances a slot's hold |
-| 2. Add and remove groups | [Built](bucket-moves.md), and independently tested. 200,000 rows/s per source with 12 million rows. The p99 rose 3.5 times, against a must of 1.5 |
-| 3. Point-in-time restore | [Built](continuous-backup.md), and independently tested, far below the peak. Lag 0.5 s |
-| 5. Rolling upgrades, key rotation | [Built](cluster-version.md), and independently tested |
-| 6. Standby region | [Built](standby-region.md), and independently tested. Lag 0.9 s at 80 ms and 15,600/s; promotion in 0.7 s. It stops at a resize, and it decodes the log apart from the feed |
+| `DeadlockTrafficTest.CommitsContinue/1`, `test_random_foreign_keys`, `stop_hides_failed_upload` | Regressions of first versions of fixes; fixed |
+| `sql_ddl_test` | Two new tests used an unregistered function; fixed |
+| `decoder_fuzzer` | It ran at cluster version 4; [changed and reviewed](changed-fault-tests.md) |
+| The build and clang-tidy in CI | A missing include, and a coroutine lambda with captures; fixed |
+| `test_databases.py::test_statements_have_the_results_of_postgresql` | 55P03 under a `lock_timeout` of 77 ms, at a load average near 100. **The cause is unconfirmed** |
 
-## Issue 35: applications
+`test_restores_before_during_and_after_resizes` is [weaker in one case](changed-fault-tests.md): it expects nothing of a plain `--time` restore right after a switch.
 
-| Part | Result |
-|---|---|
-| 1. READ COMMITTED; 3. partitions; 4. slow queries | Built |
-| 2. Functions and triggers | Built. A transfer as a function had 81 to 84% of a pipeline's rate; the target is 90%. [Row triggers](overlapped-writes.md) are up to 3.4 times slower than PostgreSQL's |
-| 5. What schemas need | [Built](erasure-and-databases.md), except temporary tables, GIN entries and `pgp_*`. |
-| 6. SERIALIZABLE | [Built](serializable.md), and independently tested for cycles. It costs the wallet 6 to 9% with interactive clients, and 13 to 18% with pipelined ones |
-| Eight of ten schemas load; three run | Eight load, but three of them only because a GIN index is accepted without entries. pgledger, pg-boss and River gave PostgreSQL's results |
+## Not checked
 
-## Unfinished work
+- ASan, TSan and the whole mutation run. Several new rules have no mutation entry.
+- The cluster and SQL simulations run at cluster version 4. No test in CI rolls real processes from 4 to 5; the testers did that with 3f5e11b6, before the last fixes.
+- The 16 skipped scripts, most of which need the binary of an earlier release.
+- Debezium, which neither Debian nor conda-forge packages.
+- Random tests for each cause, and 20,000 new seeds of each simulation.
 
-b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain; cherry-pick it. Two commits lack a run of the whole suite, and are not applied: 747a9ab1 repeats `ADD PRIMARY KEY` beside DDL, the probable cause of `parallel_pg_restore_fails`, and 6cf2ba42 keeps a primary through bursts of CPU steal.
+## Unapplied work
 
-## Gaps in testing
-
-- At 14c57ff8, ASan and UBSan found nothing in 227 pytest cases, 25 seeds and a wallet load with faults. TSan has not run since 67159d07, and neither has the whole mutation run or fault catalog. Many new mutation entries were never run.
-- No recorded history had shared deltas, which need over 32 coordinator hosts. Overlapped writes have no fault test.
-- [Several fault tests were changed](changed-fault-tests.md). The SQL checker is weaker than that of 67159d07 in one case.
+b5eeb8ce has guessed global index entries and sequence blocks, which showed no gain. 6cf2ba42 keeps a primary through bursts of CPU steal, and lacks a run of the whole suite.

@@ -4,7 +4,12 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- From reading: if a cluster is copied during a base backup and started from that copy, against the manual, that backup can mix two histories within about 2.5 s.
+- From reading: at READ COMMITTED, a write by primary key that shares its snapshot with a whole transaction or a trigger can miss a row of a `FOR KEY SHARE` holder that committed without being awaited.
+- From reading: at READ COMMITTED, a run that has called `setval()` keeps a replaced routine or view, and a running statement or an open cursor keeps its policies.
+- A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
+- From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
+- A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs. `--time` picks one of two steps if the clock showed that time twice.
+- After `SET DateStyle` and then DDL, a prepared statement keeps its first date order, where PostgreSQL reads the literal again.
 
 [The review of the statement order](statement-order-review.md) lists the differences from PostgreSQL that its manual allows.
 
@@ -20,21 +25,21 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
 - A lock timeout in some waits of an automatic retry fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.
 - A kill during the compaction after `DROP TABLE` left its 96 MB until the next drop. Continuous `COPY` may starve the sweeps, and a start with a damaged store may load the whole retained log.
-- `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006. In 1,500 random cases the cursor kept its rows, but a portal that locks all rows at its first Execute sees earlier DDL on its tables.
+- `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006. In 1,500 random cases the cursor kept its rows.
 - A rolled-back `TRUNCATE` of an empty table gives 40001 to an older transaction that writes it and then reads.
 - A pipeline that resumes an earlier portal is not retried as a whole. A deferred commit ignores timeouts for 1 s.
 - With only the primary's host at 25 to 35 Mbit/s, rows of 6 MB stopped writes for 6 to 8 s. A DDL statement of 15 MB at 100 Mbit/s delayed a write for 10.6 s.
 - A link that another node of the host fills can cause a handover. An overloaded machine had seven handovers for slow round trips in 200 s.
 - Decoded fragments of up to 32 MiB and decoded definitions are not charged. Canceled regular expression matches run to their end.
-- `COPY ... WHERE` refuses `schema.table.column`. `PREPARE ... AS SELECT ... INTO` gives 42601, and `COMMENT` on a view's column 42809.
+- `COPY ... WHERE` refuses `schema.table.column`. `PREPARE ... AS SELECT ... INTO` gives 42601.
 - With `query_memory_mb = 64` and `spill_limit_mb = 1`, a backup could not check a unique index over values of 6 MB, and exited with 1. A restore of 5,000 empty tables took over 240 s.
 - Under faults, `cluster verify` twice exited with "no longer retained". A lost coordinator explains that, but a data failover was not ruled out.
 - `verify` reports that an address belongs to another node if `replace-member` reuses its ports during the check.
-- Generated columns refuse `quote_literal()`. `0.0001 ^ -1.25` has another scale than in PostgreSQL.
+- Generated columns refuse `quote_literal()`.
 - Under faults, two transactions waited 20 s for an advisory lock whose holder ran `CREATE INDEX` and got 40001.
 - SQL simulation seed 3187 of 45c4b11, a writer that starves behind DDL, was not diagnosed and has not recurred.
 - A released view that casts a column's text such as `4/3-2024` to `date` gives 22007, as any query does. Only literals are converted.
-- `CREATE VIEW` gives 42803 for the whole row of a join that is grouped by a `FULL` or converted `USING` column. `DROP COLUMN ... CASCADE` drops a view of a join's whole row, which PostgreSQL keeps.
+- `CREATE VIEW` gives 42803 for the whole row of a join that is grouped by a `FULL` or converted `USING` column.
 - With two chains of 240 views, a scan of `pg_views` took 29 s before their conversion was stored.
 - A join on records that can differ in their field types, that are nested, or that come from `unnest`, is a nested loop.
 - If 5% packet loss starts on all members of a group at once, `PrimaryPlacement` hands over needlessly in 19 of 600 simulated seeds ([details](primary-placement.md)).
@@ -46,14 +51,21 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Once, on overloaded cores, two data primaries handed over 1.55 s after a paused manager's successor was elected, which aborted open transactions. The 250 ms `kInitialReplyTimeout` is a guess.
 - `links/small_transfer_keeps_primary_on_slow_host` failed once at a load average of 240, and passed on an idle machine. The cause is unknown.
 - `SessionServer::RemoveSessions()` aborts a disconnected whole transaction that has passed its locks on, and so all its dependents. That may cause the collapse of `fees`.
-- The rebuild of stale indexes covers only the configured database, which matters once a release raises `kFunctionVersion`. `snapshard_lock_waits.table_name` is NULL for another database's table.
+- `snapshard_lock_waits.table_name` is NULL for another database's table.
 - On 484 noisy machines, the closed loop's p99 was 1.5 to 7 s instead of the earlier 0.4 to 0.6 s, and one run fell to 152,000/s. Open-loop `payments` on 8 groups fell behind. Regressions are not ruled out.
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
 - A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
-- A resize checks no free disk space, bulk loads can delay its switch without limit, and a rate limit of 200 rows/s was exceeded fivefold. `cluster verify` waits for a configured group that has no buckets yet.
+- A resize checks no free disk space, bulk loads can delay its switch without limit, and a rate limit of 200 rows/s was exceeded fivefold.
 - A coordinator that starts and crashes within 250 ms can lose a notification, which listeners learn only when it returns.
 - With cold caches on a saturated host, two parallel reports once took 11 and 18 s.
+- Seeds 7100074 and 1200133 of `RandomFeedTest.DeliversEachCommitWholeAndInOrder` stall in their setup's `ALTER TABLE`. The probable cause is [the starved table lock](bugs/global_locks/table_lock_starves_behind_waiting_writers.md).
+- A standby stops at a resize, and at a writer that is older than the archived log. Only the manager's primary completes base backups, so none may follow if only its host loses the archive.
+- In a resize, no stall rule covers `move_worker`, `WaitForMap()` has no timeout, and a target of `remove-group` removes no dropped storage during its copy. All three are from reading.
+- `cluster verify` reads stores with known damage. From reading, a member cannot upload its good copy of an extent if its preceding extent is damaged.
+- At READ COMMITTED, a function that returns a table's rows gives 40001 if a column is dropped while it waits. PostgreSQL gives 42804.
+- Each database with a session has its own copy of all roles on each event loop, and `LISTEN` subscriptions are not charged.
+- `ON CONFLICT DO NOTHING` always gives 55000 on a table with a deferrable unique key. A transaction that exchanges unique values and then drops that constraint stops a subscriber that still has it.
 
 ## Tests
 
