@@ -20,7 +20,7 @@ Known limits without a script or a new attempt: three damaged stores are not mer
 
 ## Fixed
 
-Of the 176 scripts of known bugs, 125 pass. So do 43 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
+Of the 176 scripts of known bugs, 125 pass. So do 44 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
 
 Three results are weaker than a full fix:
 
@@ -41,6 +41,7 @@ Three results are weaker than a full fix:
 | Of the fixes: archive, feed and repair | A rolling upgrade with damage; 6,526 transactions against a replica | One regression, partly fixed |
 | Of the fixes: resizes | 20 resizes with 16 kills; three fixes were only read | The rest of that regression, and a failure of `verify`, open |
 | Of the fixes: sessions | About 900 comparisons | Two regressions: notifications, fixed; sequences, open |
+| Of that fix of notifications | Backlogs with 11 kinds of next message | A lost idle timeout, fixed. That last fix had no further tester |
 
 The first three ran for 45 to 55 minutes. The last ones ran for about 10 minutes, not 30, and did not test fdc209ed or the race of f03a9e91. No history was recorded on the final commit.
 

@@ -64,7 +64,9 @@ Task<> Session::SendUndeliveredNotifications() {
   // Later notifications do not delay it further.
   const size_t total_size = listener_.GetUndeliveredSize();
   for (size_t size = 0; size < total_size && listener_.GetUndeliveredSize() > 0;) {
+    state_.StartClientTimeout();
     co_await state_.connection.DrainOutput();
+    state_.StopClientTimeout();
     co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     size += listener_.TakeNotifications(GetOutput(), ClientConnection::kOutputWindowSize);
   }
