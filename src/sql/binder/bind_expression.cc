@@ -178,13 +178,16 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
   std::vector<std::string> names;
   const size_t first_reference = references_.size();
   for (const NamedExpression& column : range.row_fields ? *range.row_fields : range.columns) {
+    if (column.is_dropped) continue;
     RecordUse(column.expression, position_);
     fields.push_back(column.expression);
     names.push_back(column.name);
     collations_.push_back(column.GetImplicitCollation());
   }
-  for (ColumnUse& use : std::span(references_).subspan(first_reference))
+  for (ColumnUse& use : std::span(references_).subspan(first_reference)) {
     use.is_in_whole_row = range.relation_id != 0;
+    use.is_in_join_row = range.is_join;
+  }
   if (range.is_scalar) return fields.front();
   ExpressionPtr row = MakeRow(std::move(fields), names);
   PopFieldCollations(row);
@@ -565,7 +568,10 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
     return MakeError(sql_state::kFeatureNotSupported,
                      "selecting field \"{}\" of a computed record is not supported", node.field);
   }
-  if (record_ != nullptr) recorded_expression_->row_relation_id = row_relation_ids_[row];
+  if (record_ != nullptr) {
+    recorded_expression_->row_relation_id = row_relation_ids_[row];
+    record_->has_field_selection = true;
+  }
   if (const std::optional<size_t> index = FindField(*row, GetFieldName(catalog_, node))) {
     if (const auto entry = field_collations_.find(row); entry != field_collations_.end())
       collations_.push_back({entry->second[*index].id});

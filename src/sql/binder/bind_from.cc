@@ -53,6 +53,7 @@ NamedExpressions SelectColumns(const NamedExpressions& columns,
     selected.push_back(position < columns.size()
                            ? columns[position]
                            : NamedExpression{"", MakeConstant({}, TypeId::kText)});
+    selected.back().is_dropped = selected.back().name.empty();
   }
   return selected;
 }

@@ -173,8 +173,8 @@ std::string QueryFormatter::FormatAlias(const ast::FromItem& item, PrintedRange&
       item.alias.name.empty() && !own_name.empty() ? own_name : GetWrittenName(item));
   range.row_text = range.name + ".*";
   for (const std::string& name : names) {
-    range.columns.push_back(
-        {name.empty() ? "NULL::text" : range.name + "." + QuoteIdentifier(name), name});
+    range.columns.push_back({name.empty() ? "NULL::text" : range.name + "." + QuoteIdentifier(name),
+                             name, name.empty()});
   }
   if (has_column_list) return " " + range.name + FormatColumnList(item, names);
   return range.name == QuoteIdentifier(own_name) ? "" : " " + range.name;
@@ -210,10 +210,12 @@ std::string QueryFormatter::FormatColumnList(const ast::FromItem& item,
 
 std::string QueryFormatter::AddRowSubquery(const std::string& text, const ast::FromItem& item,
                                            PrintedRange& range) {
-  size_t index = 0;
-  const std::string outputs = JoinItems(range.columns, [&](const PrintedColumn& column) {
-    return column.text + " AS " + QuoteIdentifier(item.column_names[index++]);
-  });
+  std::string outputs;
+  for (size_t index = 0; index < range.columns.size(); ++index) {
+    if (range.columns[index].is_dropped) continue;
+    outputs += fmt::format("{}{} AS {}", outputs.empty() ? "" : ", ", range.columns[index].text,
+                           QuoteIdentifier(item.column_names[index]));
+  }
   const std::string name = ReserveRangeName(GetWrittenName(item));
   // Keys that are columns of the item would not determine the columns of another FROM item.
   if (range.is_grouped && !range.is_nullable && range.has_column_use) {

@@ -25,6 +25,7 @@ class QueryFormatter {
   struct PrintedColumn {
     std::string text;
     std::string name;  // That of a select item with `text`.
+    bool is_dropped = false;
   };
 
   struct PrintedRange {

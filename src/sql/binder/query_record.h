@@ -67,6 +67,7 @@ struct QueryRecord {
   std::set<ObjectId> whole_row_relation_ids;
   std::set<ObjectId> grouped_table_ids;
   std::vector<NamedColumn> output_columns;
+  bool has_field_selection = false;
 };
 
 // What a binder passes to the one that converts a text view for it.

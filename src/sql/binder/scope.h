@@ -37,8 +37,9 @@ struct NamedExpression {
   std::string name;
   ExpressionPtr expression;
   ast::Position position = 0;
-  ObjectId domain_id = 0;  // For an output of a query: the domain that is its declared type, or 0.
-  Collation collation;     // Id::kNone stands for that of its type.
+  ObjectId domain_id = 0;   // For an output of a query: the domain that is its declared type, or 0.
+  Collation collation;      // Id::kNone stands for that of its type.
+  bool is_dropped = false;  // Within a view: it was dropped after the view was created.
 
   // The collation of a reference to this column, which is never explicit.
   Collation GetImplicitCollation() const {

@@ -61,6 +61,7 @@ class StatementBinder {
     ast::Position position = 0;
     bool is_aggregated = false;
     bool is_in_whole_row = false;  // Of a table or a view.
+    bool is_in_join_row = false;
   };
 
   // The sizes of `references_` and `columns_` before an expression was bound.
