@@ -1,7 +1,10 @@
 # A numeric power whose result is a power of ten can have another scale than in PostgreSQL
 
-Suspected in a model-run review, and reproduced on 3f5e11b6. The test's docstring has the promise, the symptom and the cause.
+Suspected in a model-run review, and reproduced on 3f5e11b6.
 
-Fix: none yet. Another estimate changes the last digit of results near a power of ten, so it needs a new function version and a rebuild of the indexes that use `^`.
+Cause: the scale follows from an estimate of the result's decimal exponent. PostgreSQL's has 8 digits and ours has 16, so they can lie on different sides of an integer.
 
-Test: `tests/regressions/data_types/power_of_ten_has_other_scale.py`.
+Fix: a power of ten takes its scale from an estimate that is rounded like PostgreSQL's. Its value stays the same, so indexes stay valid in a rolling upgrade, except one on the result's text.
+A result within about 1e-8 of a power of ten, but not equal to it, can still have one digit more or less than PostgreSQL's. Changing those would change stored index keys.
+
+Test: `tests/regressions/data_types/power_of_ten_has_other_scale.py`, with 1,512 powers whose text equals that of PostgreSQL 15.

@@ -100,19 +100,42 @@ double EstimatePowerLogarithm(const Numeric& base, const Numeric& exponent) {
   return product.IsOk() ? product->ToDouble() : HUGE_VAL * excess.GetSign() * exponent.GetSign();
 }
 
+// The decimal exponent from which PostgreSQL derives the scale of base^exponent. It rounds the
+// logarithm to 8 digits, so for a power of ten it can be one too close to zero. Requires: base > 0.
+Result<int> EstimateRoundedPowerExponent(const Numeric& base, const Numeric& exponent) {
+  constexpr double kLog10OfE = 0.434294481903252;  // PostgreSQL has these 15 digits.
+  const int scale = std::max(8 - EstimateLogarithmExponent(base), 0);
+  const FixedPoint arithmetic(scale + kGuardDigits);
+  ASSIGN_OR_RETURN(const Numeric logarithm, arithmetic.Round(arithmetic.GetLogarithm(base), scale));
+  ASSIGN_OR_RETURN(const Numeric product, logarithm.Multiply(exponent));
+  ASSIGN_OR_RETURN(const Numeric rounded_product, product.Round(scale));
+  return static_cast<int>(rounded_product.ToDouble() * kLog10OfE);
+}
+
+bool IsPowerOfTen(const Numeric& number) {
+  const std::string digits = number.GetDigits();
+  return digits.starts_with('1') && digits.find_first_not_of('0', 1) == std::string::npos;
+}
+
 // Computes base^exponent as e^(exponent * ln(base)). Requires: base > 0.
 Result<Numeric> ComputeInexactPower(const Numeric& base, const Numeric& exponent) {
   const double estimate = EstimatePowerLogarithm(base, exponent);
   if (estimate < -kMaxExponent) return Numeric(0, Numeric::kMaxResultScale);
   if (estimate > kMaxExponent) return MakeNumericOverflowError();
   const int result_exponent = static_cast<int>(estimate * std::numbers::log10e);
-  const int scale = SelectScale(result_exponent, std::max(base.GetScale(), exponent.GetScale()));
+  const int argument_scale = std::max(base.GetScale(), exponent.GetScale());
+  const int scale = SelectScale(result_exponent, argument_scale);
   if (estimate == 0 && base.Compare(Numeric(1)) == 0) return Numeric(1).Round(scale);
   const FixedPoint arithmetic(scale + kGuardDigits + std::max(result_exponent, 0) +
                               std::max(exponent.GetExponent(), 0));
-  return arithmetic.Round(
-      arithmetic.GetExponential(arithmetic.Multiply(arithmetic.GetLogarithm(base), exponent)),
-      scale);
+  ASSIGN_OR_RETURN(Numeric power, arithmetic.Round(arithmetic.GetExponential(arithmetic.Multiply(
+                                                       arithmetic.GetLogarithm(base), exponent)),
+                                                   scale));
+  // Only trailing zeros may depend on the rounded estimate, because indexes store these values.
+  if (!IsPowerOfTen(power) || power.GetExponent() == 0) return power;
+  ASSIGN_OR_RETURN(const int rounded_exponent, EstimateRoundedPowerExponent(base, exponent));
+  return power.Round(
+      std::max(SelectScale(rounded_exponent, argument_scale), power.TrimScale().GetScale()));
 }
 
 // Computes base^exponent by repeated squaring, with only the digits that the result needs.
