@@ -1,12 +1,11 @@
 """ROW_COUNT after WITH ... (UPDATE ...) SELECT ... INTO is the query's full row count instead of 1.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1
 Expected: 1, as in PostgreSQL 15.
 Got: 3.
-Cause: not diagnosed.
+Cause: RoutineFrame::ReadResult() applied max_row_count only to a query that can stop early.
 """
 
 import support
@@ -24,7 +23,8 @@ SETUP = """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
 
 
 def reproduce(is_control):
-    return check_cases(SETUP, [[(f"SELECT count_rows({1 if is_control else 3})", ["1"])]])
+    return check_cases(SETUP, [[(f"SELECT count_rows({1 if is_control else 3})", ["1"]),
+                                ("SELECT sum(balance) FROM accounts", ["1" if is_control else "3"])]])
 
 
 support.run_reproduction(reproduce)

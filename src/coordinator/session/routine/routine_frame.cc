@@ -22,6 +22,7 @@ constexpr CommandId kMaxCommandId = std::numeric_limits<CommandId>::max() / 2;
 // Of a call with the portal, the execution and the coroutines of its running query.
 constexpr int64_t kEstimatedFrameSize = int64_t{12} << 10;
 
+// Whether the execution ends after `request.max_row_count` rows.
 bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request) {
   const PlannedStatement* plan = portal.prepared->plan.get();
   return request.max_row_count != sql::program::QueryRequest::kAllRows && plan != nullptr &&
@@ -459,6 +460,10 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   for (PortalRows* rows = portal.rows.get(); rows != nullptr && result.row_count < max_row_count;) {
     if (rows->HasBufferedRow()) {
       const sql::RowView row = rows->TakeRow();
+      // A SELECT with a modifying WITH query runs to its end, but returns no further rows.
+      if (portal.tag_count == Portal::TagCount::kSentRows &&
+          result.row_count == request.max_row_count)
+        continue;
       if (keeps_rows) CO_RETURN_IF_ERROR(result.rows.AddRow(row));
       ++result.row_count;
     } else if (rows->CanRefill()) {
