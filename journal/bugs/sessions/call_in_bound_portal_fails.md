@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `history` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: only a SELECT starts at its Bind. CALL and DO start at their Execute, as utility statements do in PostgreSQL. No cost.
 
 Test: `tests/regressions/sessions/call_in_bound_portal_fails.py`.

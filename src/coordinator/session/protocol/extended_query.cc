@@ -73,10 +73,11 @@ bool IsExecuteNext(MessageQueue& messages, std::string_view portal_name) {
 }
 
 // A portal can stay open beside other statements, and must not see their writes.
-// One that acquires locks starts at its Execute, with Portal::bind_visibility.
-bool StartsAtBind(const sql::ExecutablePlan& plan, std::string_view portal_name,
+// One that acquires locks starts at its Execute, with Portal::bind_visibility. So do CALL and
+// DO, which are utility statements in PostgreSQL.
+bool StartsAtBind(const PlannedStatement& plan, std::string_view portal_name,
                   MessageQueue& messages) {
-  return !sql::AcquiresLocks(plan) &&
+  return plan.command == sql::CommandKind::kSelect && !sql::AcquiresLocks(*plan.plan) &&
          (!portal_name.empty() || !IsExecuteNext(messages, portal_name));
 }
 
@@ -210,7 +211,7 @@ Result<std::shared_ptr<Portal>> Session::HandleBind(ClientMessage& message) {
   std::shared_ptr<Portal> portal = std::move(message.portal);
   const bool starts_now =
       statement != nullptr && statement->GetNode().GetIf<sql::ast::Query>() != nullptr &&
-      StartsAtBind(*portal->prepared->plan->plan, message.bind.portal_name, messages_);
+      StartsAtBind(*portal->prepared->plan, message.bind.portal_name, messages_);
   RETURN_IF_ERROR(state_.portals.Add(message.bind.portal_name, portal));
   if (starts_now) return portal;
   pgwire::WriteEmptyMessage(GetOutput(), backend::kBindComplete);
