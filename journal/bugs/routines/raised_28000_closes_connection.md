@@ -2,6 +2,6 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `routines` (promise, rare use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: `SessionRoles` records that its check has found the login role or the database dropped, and 28000 ends the session only then. No cost.
 
 Test: `tests/regressions/routines/raised_28000_closes_connection.py`.

@@ -310,7 +310,8 @@ Task<bool> Session::RecoverFromError(Status error) {
       co_return true;
     }
     error = state_.interrupter.GetReason();
-  } else if (error.HasCode(sql_state::kInvalidAuthorizationSpecification)) {
+  } else if (error.HasCode(sql_state::kInvalidAuthorizationSpecification) &&
+             state_.roles.IsLoginInvalid()) {
     state_.Terminate(error.GetError());
   } else if (Transaction* transaction = state_.block.FindTransaction();
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {

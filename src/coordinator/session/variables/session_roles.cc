@@ -5,11 +5,13 @@ namespace snapshard {
 Status SessionRoles::CheckRolesExist(const sql::Catalog& catalog,
                                      const SessionVariables& variables) const {
   if (login_role_id_ != 0 && catalog.Find<sql::RoleDefinition>(login_role_id_) == nullptr) {
+    is_login_invalid_ = true;
     return MakeError(sql_state::kInvalidAuthorizationSpecification,
                      R"(terminating connection because role "{}" was dropped)", login_name_);
   }
   if (const ObjectId id = catalog.GetDatabaseId();
       id != sql::kDatabaseId && catalog.Find<sql::DatabaseDefinition>(id) == nullptr) {
+    is_login_invalid_ = true;
     return MakeError(sql_state::kInvalidAuthorizationSpecification,
                      "terminating connection because its database was dropped");
   }

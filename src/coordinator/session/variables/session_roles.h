@@ -25,10 +25,13 @@ class SessionRoles {
   // Fails with 28000 if `catalog` lacks its database or the login role, and with 42704 if it lacks
   // the role of SET ROLE, either the current one or the one that a rollback restores.
   Status CheckRolesExist(const sql::Catalog& catalog, const SessionVariables& variables) const;
+  // Whether that check has failed with 28000. A routine can raise the same code.
+  bool IsLoginInvalid() const { return is_login_invalid_; }
 
  private:
   std::string login_name_;
   ObjectId login_role_id_ = 0;
+  mutable bool is_login_invalid_ = false;
   StringMap<ObjectId> set_role_ids_;
 };
 
