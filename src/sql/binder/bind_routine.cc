@@ -25,14 +25,15 @@ struct Overload {
 };
 
 // Returns nothing if the arguments of `node` do not fit the parameters by their number and names.
+// Only CALL, for which `is_procedure` is set, has arguments for output parameters.
 std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDefinition& routine,
-                                        const ast::FunctionCall& node,
+                                        const ast::FunctionCall& node, bool is_procedure,
                                         std::span<const ObjectId> argument_domain_ids) {
   const size_t argument_count = argument_domain_ids.size();
   const std::vector<RoutineParameter>& parameters = routine.parameters;
   std::list<size_t> open_indexes;
   for (size_t index = 0; index < parameters.size(); ++index) {
-    if (routine.is_procedure || parameters[index].IsInput()) open_indexes.push_back(index);
+    if (is_procedure || parameters[index].IsInput()) open_indexes.push_back(index);
   }
   Overload overload{&routine};
   const size_t positional_count = argument_count - node.argument_names.size();
@@ -134,7 +135,7 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
     domain_ids[index] = GetDomainId(node.arguments[index].get());
   std::vector<Overload> overloads;
   for (const RoutineDefinition* routine : routines) {
-    if (auto overload = MatchParameters(catalog_, *routine, node, domain_ids))
+    if (auto overload = MatchParameters(catalog_, *routine, node, is_procedure, domain_ids))
       overloads.push_back(*std::move(overload));
   }
   for (ExpressionPtr& argument : arguments) argument = RefreshParameter(argument);

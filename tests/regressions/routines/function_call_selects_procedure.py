@@ -1,6 +1,5 @@
 """A function call gives 42809 if it matches a procedure of the same name through that procedure's OUT parameters.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: Q1
