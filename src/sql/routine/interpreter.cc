@@ -353,10 +353,7 @@ class Interpreter {
       CO_RETURN_IF_ERROR(AssignLoopTargets(loop, std::move(row), origin));
       CO_RETURN_IF_ERROR(co_await RunIteration(loop));
     }
-    if (result.row_count == 0) {
-      CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
-      CO_RETURN_IF_ERROR(AssignRow(loop.targets, row));
-    }
+    if (result.row_count == 0) CO_RETURN_IF_ERROR(AssignFirstRow(loop.targets, result));
     co_return result.row_count > 0;
   }
 
@@ -430,9 +427,11 @@ class Interpreter {
   }
 
   Task<Status> Run(const Raise& raise, Position /*position*/) {
-    if (raise.is_rethrow)
-      co_return handled_error_ != nullptr ? *handled_error_
-                                          : MakeNoHandlerError("RAISE without parameters");
+    if (raise.is_rethrow) {
+      if (handled_error_ == nullptr) co_return MakeNoHandlerError("RAISE without parameters");
+      host_.RecordRaise(handled_error_->code);
+      co_return *handled_error_;
+    }
     Error error{.code = raise.code.value_or(sql_state::kSuccessfulCompletion)};
     std::string condition = raise.condition;
     MemoryCharge text_charge;
@@ -518,8 +517,16 @@ class Interpreter {
       return MakeError(sql_state::kNoDataFound, "query returned no rows");
     if ((execution.is_strict || is_write) && result.row_count > 1)
       return MakeError(sql_state::kTooManyRows, "query returned more than one row");
+    return AssignFirstRow(execution.targets, result);
+  }
+
+  // Without a row, the targets or their fields become NULL.
+  Status AssignFirstRow(std::span<const Target> targets, QueryResult& result) {
+    const DataType& type = variables_.GetType(targets[0].variable);
+    if (result.row_count == 0 && targets.size() == 1 && targets[0].field.empty() && type.IsRow())
+      return Assign(targets[0], {type.MakeNullRow(), TypeId::kRecord});
     ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
-    return AssignRow(execution.targets, row);
+    return AssignRow(targets, row);
   }
 
   Status AssignCallOutputs(const Query& query, QueryResult& result) {

@@ -9,16 +9,26 @@
 namespace snapshard::sql::program {
 namespace {
 
+// Whether `row` is what a variable of `type` holds after a query without rows, or an outer join.
+bool IsMissingRow(const Record& row, const DataType& type) {
+  return std::ranges::all_of(row.fields, &Value::IsNull) &&
+         std::ranges::equal(row.names, type.fields, {}, {}, &DataType::name);
+}
+
 Result<Value> ConvertRow(const Value& row, const DataType& target, const Catalog& catalog,
                          const EvaluationContext& context) {
   const Record& source = row.AsRecord();
+  const bool is_missing = IsMissingRow(source, target);
   Record record;
   for (const DataType& field : target.fields) {
     const size_t index = record.fields.size();
     const TypedValue value = index < source.fields.size()
                                  ? TypedValue{source.fields[index], source.types[index]}
                                  : TypedValue();
-    ASSIGN_OR_RETURN(record.fields.emplace_back(), ConvertValue(value, field, catalog, context));
+    Value& converted = record.fields.emplace_back();
+    if (!is_missing) {
+      ASSIGN_OR_RETURN(converted, ConvertValue(value, field, catalog, context));
+    }
     record.types.push_back(field.type.Is(TypeId::kUnknown) ? TypeId::kText : field.type);
     record.names.push_back(field.name);
   }

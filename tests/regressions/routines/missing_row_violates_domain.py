@@ -1,6 +1,5 @@
 """SELECT * INTO a %ROWTYPE variable fails with 23502 if it finds no row and a column's domain forbids NULL, so IF NOT FOUND is never reached.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: F1; docs/functions.md lists %ROWTYPE, domains, INTO, FOR and FOUND as supported
@@ -30,8 +29,15 @@ BEGIN
     FOR payment IN SELECT * FROM payments WHERE id >= first_id LOOP total := total + payment.amount; END LOOP;
     RETURN total;
 END $$;
+CREATE FUNCTION get_amount(payment payments) RETURNS numeric LANGUAGE sql AS 'SELECT payment.amount';
+CREATE FUNCTION copy_payment(query text) RETURNS numeric LANGUAGE plpgsql AS $$
+DECLARE payment payments%ROWTYPE; copied payments%ROWTYPE;
+BEGIN EXECUTE query INTO payment; copied := payment; RETURN get_amount(copied); END $$;
 """
-CASES = [[("SELECT has_payment(2)", ["f"])], [("SELECT add_payment(1)", ["f"])], [("SELECT sum_payments(2)", ["0"])]]
+CASES = [[("SELECT has_payment(2)", ["f"])], [("SELECT add_payment(1)", ["f"])], [("SELECT sum_payments(2)", ["0"])],
+         [("SELECT copy_payment('SELECT 1, 2 WHERE false')", ["NULL"])],
+         [("SELECT copy_payment('SELECT payments.* FROM (SELECT 2 AS id) ids LEFT JOIN payments USING (id)')", ["NULL"])]]
+VIOLATIONS = [[(f"SELECT copy_payment('SELECT {fields}')", "ERROR 23502")] for fields in ["1 AS id, NULL::numeric AS amount", "NULL, NULL"]]
 
 support.run_reproduction(lambda is_control: sql_support.check_cases(
-    f"CREATE DOMAIN amount AS numeric {'' if is_control else 'NOT NULL'};" + SCHEMA, CASES))
+    f"CREATE DOMAIN amount AS numeric {'' if is_control else 'NOT NULL'};" + SCHEMA, CASES if is_control else CASES + VIOLATIONS))
