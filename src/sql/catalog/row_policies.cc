@@ -1,6 +1,8 @@
 #include "sql/catalog/row_policies.h"
 
 #include <algorithm>
+#include <set>
+#include <vector>
 
 #include "common/codec.h"
 #include "sql/catalog/routine_calls.h"
@@ -32,20 +34,31 @@ AppliedPolicies ListAppliedPolicies(const Catalog& catalog, const AccessContext&
   return applied;
 }
 
-// A view restricts only a role that cannot read all rows of the view's relations itself.
-bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
-                      const Catalog& catalog, const Catalog& privileges, const Catalog& newest) {
-  const auto is_replaced_routine = [&](const QueryDependency& dependency) {
-    const auto* routine = catalog.Find<RoutineDefinition>(dependency.object_id);
-    return routine != nullptr && IsRoutineReplaced(*routine, newest);
-  };
+// The objects that `view` names, directly or through other views.
+std::set<ObjectId> ListNestedDependencies(const ViewDefinition& view, const Catalog& catalog) {
+  std::set<ObjectId> ids;
+  for (std::vector<const ViewDefinition*> pending = {&view}; !pending.empty();) {
+    const ViewDefinition* current = pending.back();
+    pending.pop_back();
+    for (const QueryDependency& dependency : current->query.dependencies) {
+      const auto* nested = catalog.Find<ViewDefinition>(dependency.object_id);
+      if (ids.insert(dependency.object_id).second && nested != nullptr) pending.push_back(nested);
+    }
+  }
+  return ids;
+}
+
+bool IsViewQueryReplaced(const ViewDefinition& view, const Catalog& newest) {
   const auto* latest = newest.Find<ViewDefinition>(view.id);
-  if (latest == nullptr || view.IsText() ||
-      (latest->query.tree == view.query.tree &&
-       latest->is_security_barrier <= view.is_security_barrier &&
-       std::ranges::none_of(view.query.dependencies, is_replaced_routine)) ||
-      HasRole(privileges, access, latest->owner))
-    return false;
+  return latest != nullptr && !view.IsText() &&
+         (latest->query.tree != view.query.tree ||
+          latest->is_security_barrier > view.is_security_barrier);
+}
+
+// A view restricts only a role that cannot read all rows of the view's relations itself.
+bool CanRestrictRole(const ViewDefinition& view, const AccessContext& access,
+                     const Catalog& privileges, const Catalog& newest) {
+  if (HasRole(privileges, access, privileges.Find<ViewDefinition>(view.id)->owner)) return false;
   return std::ranges::any_of(view.query.dependencies, [&](const QueryDependency& dependency) {
     const Relation relation = privileges.FindRelation(dependency.object_id);
     const auto* table = newest.Find<TableDefinition>(dependency.object_id);
@@ -53,6 +66,19 @@ bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
            (!HasPrivilege(privileges, access, relation.GetOwnedObject(), kSelectPrivilege) ||
             (table != nullptr && IsSubjectToRowSecurity(privileges, access, *table)));
   });
+}
+
+bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
+                      const Catalog& catalog, const Catalog& privileges, const Catalog& newest) {
+  const auto is_replaced = [&](ObjectId id) {
+    if (const auto* nested = catalog.Find<ViewDefinition>(id))
+      return IsViewQueryReplaced(*nested, newest);
+    const auto* routine = catalog.Find<RoutineDefinition>(id);
+    return routine != nullptr && IsRoutineReplaced(*routine, newest);
+  };
+  return CanRestrictRole(view, access, privileges, newest) &&
+         (IsViewReplaced(view, newest) ||
+          std::ranges::any_of(ListNestedDependencies(view, catalog), is_replaced));
 }
 
 }  // namespace
@@ -92,12 +118,46 @@ bool IsRowAccessRestricted(const RelationUse& use, const Catalog& catalog,
          });
 }
 
+bool DoRoutinesRestrictRows(std::span<const ObjectId> routine_ids, const RelationUse& use,
+                            const Catalog& privileges, const Catalog& newest) {
+  const AccessContext access = MakeAccessContext(use);
+  const auto has_routine = [&](const auto& ids) {
+    return std::ranges::find_first_of(ids, routine_ids) != ids.end();
+  };
+  if (const auto* view = privileges.Find<ViewDefinition>(use.relation_id)) {
+    return has_routine(ListNestedDependencies(*view, privileges)) &&
+           CanRestrictRole(*view, access, privileges, newest);
+  }
+  const auto* table = privileges.Find<TableDefinition>(use.relation_id);
+  return table != nullptr && IsSubjectToRowSecurity(privileges, access, *table) &&
+         has_routine(ListAppliedPolicies(privileges, access, *table).routine_ids);
+}
+
+bool IsViewReplaced(const ViewDefinition& view, const Catalog& newest) {
+  const Relation successor = newest.FindRelation(view.schema_id, view.name);
+  return (successor.Exists() && successor.GetId() != view.id) || IsViewQueryReplaced(view, newest);
+}
+
+bool HasOtherOverloads(const RoutineDefinition& routine, const Catalog& catalog,
+                       const Catalog& newest) {
+  const auto list_overloads = [&](const Catalog& source) {
+    std::set<ObjectId> ids;
+    for (const RoutineDefinition* overload : source.ListRoutines(routine.name)) {
+      if (overload->schema_id == routine.schema_id) ids.insert(overload->id);
+    }
+    return ids;
+  };
+  return list_overloads(catalog) != list_overloads(newest);
+}
+
 bool IsRoutineReplaced(const RoutineDefinition& routine, const Catalog& newest) {
   const auto* latest = newest.Find<RoutineDefinition>(routine.id);
-  return latest != nullptr && (latest->body != routine.body ||
-                               latest->is_security_definer != routine.is_security_definer ||
-                               (routine.is_security_definer && latest->owner != routine.owner) ||
-                               Encode(latest->settings) != Encode(routine.settings));
+  return latest != nullptr &&
+         (latest->body != routine.body || latest->is_strict != routine.is_strict ||
+          Encode(latest->parameters) != Encode(routine.parameters) ||
+          latest->is_security_definer != routine.is_security_definer ||
+          (routine.is_security_definer && latest->owner != routine.owner) ||
+          Encode(latest->settings) != Encode(routine.settings));
 }
 
 }  // namespace snapshard::sql

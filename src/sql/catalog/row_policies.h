@@ -2,6 +2,10 @@
 
 // Which row-level security policies apply to a role, and whether later DDL has tightened them.
 
+#include <compare>
+#include <span>
+#include <string>
+
 #include "sql/catalog/access.h"
 
 namespace snapshard::sql {
@@ -12,7 +16,7 @@ struct RelationUse {
   std::string role;
   bool is_administrator = false;  // As in AccessContext.
 
-  bool operator==(const RelationUse&) const = default;
+  auto operator<=>(const RelationUse&) const = default;
 };
 
 bool IsSubjectToRowSecurity(const Catalog& catalog, const AccessContext& access,
@@ -26,7 +30,17 @@ bool IsRowAccessRestricted(const RelationUse& use, const Catalog& catalog,
                            const RelationUse& latest_use, const Catalog& privileges,
                            const Catalog& newest);
 
-// Whether `newest` has `routine` with another body, other settings or another effective role.
+// Whether a policy that applies to `use` calls one of `routine_ids`, or a view that restricts it.
+bool DoRoutinesRestrictRows(std::span<const ObjectId> routine_ids, const RelationUse& use,
+                            const Catalog& privileges, const Catalog& newest);
+
+// Whether `newest` has `view` with another query, or another relation under its name.
+bool IsViewReplaced(const ViewDefinition& view, const Catalog& newest);
+// Whether the name of `routine` denotes other routines of its schema in `newest` than in `catalog`.
+bool HasOtherOverloads(const RoutineDefinition& routine, const Catalog& catalog,
+                       const Catalog& newest);
+// Whether `newest` has `routine` with another body, other defaults, strictness or settings, or
+// another effective role.
 bool IsRoutineReplaced(const RoutineDefinition& routine, const Catalog& newest);
 
 }  // namespace snapshard::sql

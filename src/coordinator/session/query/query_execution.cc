@@ -177,6 +177,12 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
     co_return MakeConcurrentSchemaChangeError();
   // At READ COMMITTED, the statement precedes any DDL that its snapshot lacks.
   if (!latest_plan.IsOk() || session.block.IsReadCommitted()) co_return latest_plan.GetStatus();
+  const auto is_replaced_view = [&](ObjectId id) {
+    return sql::IsViewReplaced(*catalog->Find<sql::ViewDefinition>(id), *latest.newest);
+  };
+  if (std::ranges::any_of(prepared.plan->view_ids, is_replaced_view) &&
+      IsWithinRowRestriction(session, latest))
+    co_return MakeConcurrentSchemaChangeError();
   // Without USAGE on a schema, a name can denote a relation in another one.
   const auto is_unrestricted = [&](const sql::RelationUse& use,
                                    const sql::RelationUse& latest_use) {
@@ -212,6 +218,10 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
       const LatestPrivileges latest,
       co_await LoadLatestPrivileges(session, GetPlanningCatalog(session, prepared), accesses));
   session.block.RecordPrivilegeCheck(accesses);
+  if (prepared.plan->routine_use != sql::RoutineUse::kNone && !session.block.IsReadCommitted()) {
+    session.block.GetRelationUses().insert(prepared.plan->relation_uses.begin(),
+                                           prepared.plan->relation_uses.end());
+  }
   if (latest.newest == nullptr) co_return Status();
   const Status status = co_await CheckPlanPrivileges(session, prepared, latest);
   if (reads_rows || session.block.IsReadCommitted() ||

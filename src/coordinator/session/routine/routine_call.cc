@@ -42,9 +42,13 @@ Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefi
   session.block.RecordPrivilegeCheck(accesses);
   if (latest.newest == nullptr) co_return Status();
   CO_RETURN_IF_ERROR(check(*latest.catalog));
-  // Its body decides what the outer role may do with a definer's privileges.
-  if ((routine.is_security_definer || session.definer_role != nullptr) &&
-      !session.block.IsReadCommitted() && sql::IsRoutineReplaced(routine, *latest.newest))
+  if (session.block.IsReadCommitted() ||
+      (!sql::IsRoutineReplaced(routine, *latest.newest) &&
+       !sql::HasOtherOverloads(routine, session.GetCatalog(), *latest.newest)))
+    co_return Status();
+  // Its body decides what the outer role may do with a definer's privileges, or which rows it sees.
+  if (routine.is_security_definer || session.definer_role != nullptr ||
+      IsWithinRowRestriction(session, latest))
     co_return MakeConcurrentSchemaChangeError();
   co_return Status();
 }
@@ -86,6 +90,8 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
       (!session.GetAccessContext().is_administrator || !session.IsOuterRoleAdministrator()))
     CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
   session.block.RecordDefinitionUse(routine.id);
+  session.running_routine_ids.push_back(routine.id);
+  const absl::Cleanup end_call = [&session] { session.running_routine_ids.pop_back(); };
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);
   const ScopedValue trigger_depth(session.trigger_depth,

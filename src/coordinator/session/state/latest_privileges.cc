@@ -1,5 +1,7 @@
 #include "coordinator/session/state/latest_privileges.h"
 
+#include <algorithm>
+
 namespace snapshard {
 namespace {
 
@@ -42,6 +44,14 @@ Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session) {
   TableAccessSet accesses;
   accesses.Add({session.roles.GetLoginRoleId(), TableAccess::kRole});
   co_return co_await LoadLatestPrivileges(session, session.block.GetCatalog(), accesses);
+}
+
+bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& latest) {
+  return !session.running_routine_ids.empty() &&
+         std::ranges::any_of(session.block.GetRelationUses(), [&](const sql::RelationUse& use) {
+           return sql::DoRoutinesRestrictRows(session.running_routine_ids, use, *latest.catalog,
+                                              *latest.newest);
+         });
 }
 
 Task<Result<bool>> IsCurrentSuperuser(SessionState& session) {

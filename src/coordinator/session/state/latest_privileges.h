@@ -22,6 +22,10 @@ Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session,
 // The same for the session's catalog, and for a privilege that concerns no table.
 Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session);
 
+// Whether a running routine decides which rows a policy or a view shows. The definitions that it
+// uses, at any depth, must then be current too. Requires: `latest.newest` is not null.
+bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& latest);
+
 // Whether the current role is a superuser both in the snapshot and now.
 Task<Result<bool>> IsCurrentSuperuser(SessionState& session);
 // Otherwise fails with 42501 and `message`.

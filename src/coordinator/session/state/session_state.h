@@ -145,6 +145,7 @@ class SessionState final : public sql::FunctionHost,
   int64_t trigger_depth = 0;
   const sql::Value* ddl_commands = nullptr;  // Within an event trigger; see MakeEventTriggerCall().
   RoutineFrame* routine_frame = nullptr;     // Of the innermost running call.
+  std::vector<ObjectId> running_routine_ids;  // The outermost call first.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
   bool is_in_restricted_operation = false;    // See RunAsOwner().
   // In a whole transaction, the statement whose last request lets the next one start early.

@@ -424,6 +424,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   pending_checks_.reset();
   channel_commands_ = {};
   checked_table_ids_.clear();
+  relation_uses_.clear();
   used_definitions_.clear();
   catalog_.reset();
   state_ = State::kIdle;

@@ -19,6 +19,7 @@
 #include "coordinator/session/state/stage_clock.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
+#include "sql/catalog/row_policies.h"
 #include "sql/executor/pending_checks.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
@@ -148,6 +149,8 @@ class TransactionBlock {
   // REVOKE that was acknowledged before the client sent the current statement.
   bool NeedsLatestPrivileges(const TableAccessSet& accesses) const;
   void RecordPrivilegeCheck(const TableAccessSet& accesses);
+  // Those of the statements that call routines, which may run for a policy or a view.
+  std::set<sql::RelationUse>& GetRelationUses() { return relation_uses_; }
   // A statement uses the routine, view or domain `id`. If the transaction also locks or writes, its
   // commit fails unless that definition is still current. At READ COMMITTED, a run that misses an
   // earlier holder of its locks is instead repeated after DDL.
@@ -332,6 +335,7 @@ class TransactionBlock {
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
   int64_t start_timestamp_ = 0;
   std::set<ObjectId> checked_table_ids_;  // Of RecordPrivilegeCheck().
+  std::set<sql::RelationUse> relation_uses_;
   // Of RecordDefinitionUse(), each with the version of the catalog at its first use.
   std::map<ObjectId, SnapshotVersion> used_definitions_;
   State state_ = State::kIdle;
