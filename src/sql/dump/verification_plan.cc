@@ -57,7 +57,7 @@ VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapsh
     if (table->IsPartitioned()) continue;
     const std::string name = FormatQualifiedName(catalog, *table);
     for (const ColumnDefinition& column : table->columns) {
-      if (column.is_dropped || column.type.id != TypeId::kEnum) continue;
+      if (column.is_dropped || column.type.id != TypeId::kEnum || !table->is_populated) continue;
       plan.enum_columns.push_back(
           {fmt::format("column {} of table {}", QuoteIdentifier(column.name), name),
            FormatLabelQuery(catalog, *table, column)});
