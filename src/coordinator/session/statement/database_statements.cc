@@ -1,5 +1,7 @@
 #include "coordinator/session/statement/database_statements.h"
 
+#include <set>
+
 namespace snapshard {
 namespace {
 
@@ -10,16 +12,22 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 Task<Status> WaitForSessions(SessionState& session, const sql::ast::DropDatabase& statement) {
   using enum SessionRequest::Kind;
   EventLoop& loop = session.host.GetLoop();
+  // FORCE awaits only the sessions that preceded it, because a pool replaces them without end.
+  std::set<std::pair<int32_t, std::optional<int64_t>>> initial_sessions;
   for (const TimePoint deadline = loop.GetTime() + kSessionEndTimeout; loop.GetTime() < deadline;) {
     CO_ASSIGN_OR_RETURN(SessionReply reply, co_await session.QuerySessions(kList));
     std::erase_if(reply.sessions,
                   [&](const auto& other) { return other.database != statement.name; });
-    if (reply.sessions.empty()) co_return Status();
+    bool must_wait = !statement.terminates_sessions && !reply.sessions.empty();
+    const bool is_first_list = initial_sessions.empty();
     for (const SessionActivity& other : reply.sessions) {
-      if (statement.terminates_sessions)
-        CO_RETURN_IF_ERROR(
-            (co_await session.QuerySessions(kTerminate, other.process_id)).GetStatus());
+      if (!statement.terminates_sessions) break;
+      if (is_first_list) initial_sessions.emplace(other.process_id, other.session_start);
+      must_wait |= initial_sessions.contains({other.process_id, other.session_start});
+      CO_RETURN_IF_ERROR(
+          (co_await session.QuerySessions(kTerminate, other.process_id)).GetStatus());
     }
+    if (!must_wait) co_return Status();
     CO_RETURN_IF_ERROR(co_await session.interrupter.RunInterruptibly(Sleep(loop, kPollInterval)));
   }
   co_return MakeError(sql_state::kObjectInUse, R"(database "{}" is being accessed by other users)",
