@@ -1,7 +1,10 @@
 # If one coordinator's host misses the `reload` of add-coordinator, the new coordinator's listeners silently lose its notifications
 
-Found at 3f5e11b6 by the model-run tests of the area `upgrade` (promise, ordinary fault). The test's docstring has the promise, the symptom and the cause.
+Found at 3f5e11b6 by the model-run tests of the area `upgrade` (promise, ordinary fault).
 
-Fix: none yet.
+Cause: a coordinator sent notifications only to the coordinators of its configuration, but answered the monitoring link of any other, which therefore saw no failure.
+
+Fix: a publisher closes the monitoring links of the coordinators to which it has not sent, and logs a warning. Their listeners get 57P01, as for any other possible loss. It needs no new message.
+A notification is still missed if it commits between an event loop's first `LISTEN` and the arrival of that loop's monitoring request.
 
 Test: `tests/regressions/notifications/missed_reload_loses_notifications.py`.

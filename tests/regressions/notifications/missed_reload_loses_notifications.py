@@ -1,6 +1,5 @@
 """If one coordinator's host misses the `reload` of add-coordinator, the new coordinator's listeners silently lose its notifications.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: "A listener on any coordinator receives the notifications of committed transactions", or it is disconnected with 57P01 (docs/applications.md)
@@ -40,7 +39,10 @@ def reproduce(is_control):
             time.sleep(1)
             operator_support.run_statements(old_url, ["NOTIFY payments, '1'"])
             support.wait_until(lambda: listener.execute("SELECT 1") and payloads, timeout_s=10)
-        except psycopg.errors.AdminShutdown:
+        except psycopg.OperationalError as error:
+            # libpq keeps only the text of an error that an idle connection receives with its end.
+            if "notifications from another coordinator may have been lost" not in str(error):
+                raise
             return []
         return [] if payloads == ["1"] else [f"after 10 s, the connected listener has the payloads {payloads}; expected ['1']"]
 

@@ -3,11 +3,22 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/logging.h"
+
 namespace snapshard {
 namespace {
 
-// Bounds what a flood of unauthenticated cancel requests can allocate.
+// Bounds what a flood of unauthenticated cancel requests can allocate. It applies to each target,
+// so that a paused coordinator does not block the requests for the others.
 constexpr size_t kMaxExchangeCount = 512;
+constexpr size_t kMaxUnansweredSize = size_t{32} << 20;
+constexpr Duration kNotificationReplyTimeout = std::chrono::seconds(5);
+
+// Without a role, this request has no effect and an empty reply.
+bool IsMonitoringRequest(const SessionRequest& request) {
+  return request.kind == SessionRequest::Kind::kGetSnapshot && !request.role_id &&
+         !request.is_superuser;
+}
 
 }  // namespace
 
@@ -87,25 +98,43 @@ Task<Result<SessionReply>> SessionDirectory::SendRequest(SessionRequest request)
   co_return *std::move(outcome->reply);
 }
 
+bool SessionDirectory::NotificationLink::IsFull() const {
+  return exchange != nullptr && unanswered_size > kMaxUnansweredSize;
+}
+
+bool SessionDirectory::NotificationLink::IsStalled(TimePoint now) const {
+  return IsFull() && now - progress_time > kNotificationReplyTimeout;
+}
+
+bool SessionDirectory::HasNotificationBacklog() {
+  return std::ranges::any_of(notification_links_, [&](const auto& entry) {
+    return entry.second.IsFull() && !entry.second.IsStalled(GetLoop().GetTime());
+  });
+}
+
 void SessionDirectory::PublishNotifications(const SessionRequest& request) {
-  constexpr size_t kMaxUnansweredSize = size_t{32} << 20;
+  const auto indexes =
+      std::make_shared<const std::vector<uint16_t>>(options_.get_coordinator_indexes());
   size_t size = sizeof(request);
   for (const auto& [channel, payload] : request.notifications)
     size += channel.size() + payload.size();
-  for (const uint16_t index : options_.get_coordinator_indexes()) {
+  for (const uint16_t index : *indexes) {
     if (index == environment_.node_id.index) continue;
     NotificationLink& peer = notification_links_[index];
-    if (peer.exchange == nullptr || peer.unanswered_size > kMaxUnansweredSize) {
+    if (peer.unanswered_sizes.empty()) peer.progress_time = GetLoop().GetTime();
+    if (peer.exchange == nullptr || peer.IsStalled(GetLoop().GetTime())) {
       const bool has_lost_requests = !peer.unanswered_sizes.empty();
-      peer = {};
-      peer.exchange = std::make_unique<Exchange>([&peer](std::optional<std::string_view> reply) {
-        if (reply && !peer.unanswered_sizes.empty()) {
-          peer.unanswered_size -= peer.unanswered_sizes.front();
-          peer.unanswered_sizes.pop_front();
-        } else {
-          peer.exchange = nullptr;
-        }
-      });
+      peer = {.progress_time = GetLoop().GetTime()};
+      peer.exchange =
+          std::make_unique<Exchange>([this, &peer](std::optional<std::string_view> reply) {
+            if (reply && !peer.unanswered_sizes.empty()) {
+              peer.progress_time = GetLoop().GetTime();
+              peer.unanswered_size -= peer.unanswered_sizes.front();
+              peer.unanswered_sizes.pop_front();
+            } else {
+              peer.exchange = nullptr;
+            }
+          });
       peer.exchange->link = environment_.network.Connect(
           {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
       if (has_lost_requests) {
@@ -118,9 +147,23 @@ void SessionDirectory::PublishNotifications(const SessionRequest& request) {
   }
   const auto shared_request = std::make_shared<const SessionRequest>(request);
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index)
-    group_.PostToDirectory(index, [shared_request](SessionDirectory& target) {
+    group_.PostToDirectory(index, [shared_request, indexes](SessionDirectory& target) {
       target.handle_request_(*shared_request);
+      target.CloseUnknownPeerLinks(*indexes);
     });
+}
+
+// Such a peer has not received the notifications. It disconnects its listeners when its link
+// closes.
+void SessionDirectory::CloseUnknownPeerLinks(const std::vector<uint16_t>& known_indexes) {
+  std::erase_if(monitoring_exchange_ids_, [&](const auto& entry) {
+    const auto& [index, exchange_ids] = entry;
+    if (exchange_ids.empty() || std::ranges::count(known_indexes, index) > 0) return false;
+    LogWarning("cannot send notifications to coordinator-{}: update cluster.toml and reload",
+               index);
+    for (const uint64_t id : exchange_ids) exchanges_.erase(id);
+    return true;
+  });
 }
 
 void SessionDirectory::StartMonitoringPeers() {
@@ -143,7 +186,7 @@ void SessionDirectory::ConnectPeerMonitors() {
         });
     peer.exchange->link = environment_.network.Connect(
         {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
-    // Without a role, this request has no effect and an empty reply.
+    // See IsMonitoringRequest().
     peer.exchange->link->Send(SessionRequest{.kind = SessionRequest::Kind::kGetSnapshot});
   }
   monitor_timer_->Start(kReconnectionInterval);
@@ -174,12 +217,15 @@ void SessionDirectory::QueryCoordinator(uint64_t call_id, uint16_t coordinator_i
                                         const SessionRequest& request) {
   const SessionReply failure{.unreachable_coordinators = {coordinator_index}};
   ++calls_.at(call_id).missing_reply_count;
-  if (exchanges_.size() >= kMaxExchangeCount) return AddReply(call_id, failure);
+  size_t& exchange_count = outgoing_exchange_counts_[coordinator_index];
+  if (exchange_count >= kMaxExchangeCount) return AddReply(call_id, failure);
 
+  ++exchange_count;
   const uint64_t exchange_id = next_id_++;
   auto exchange = std::make_unique<Exchange>([=, this](std::optional<std::string_view> message) {
     Result<SessionReply> reply = Decode<SessionReply>(message.value_or(""));
     exchanges_.erase(exchange_id);
+    --outgoing_exchange_counts_[coordinator_index];
     AddReply(call_id, reply.IsOk() ? *std::move(reply) : failure);
   });
   exchange->link =
@@ -205,14 +251,19 @@ void SessionDirectory::AddReply(uint64_t call_id, SessionReply reply) {
 
 void SessionDirectory::AcceptLink(std::unique_ptr<Link> link) {
   const uint64_t exchange_id = next_id_++;
+  const uint16_t peer_index = link->GetPeer().index;
   const auto is_publisher = std::make_shared<bool>(false);
   auto exchange = std::make_unique<Exchange>([=, this](std::optional<std::string_view> message) {
     const Result<SessionRequest> request = Decode<SessionRequest>(message.value_or(""));
     if (request.IsOk()) {
       *is_publisher = request->kind == SessionRequest::Kind::kNotify;
+      if (IsMonitoringRequest(*request)) monitoring_exchange_ids_[peer_index].insert(exchange_id);
       ServeRequest(exchange_id, *request);
     } else {
       exchanges_.erase(exchange_id);
+      if (const auto ids = monitoring_exchange_ids_.find(peer_index);
+          ids != monitoring_exchange_ids_.end())
+        ids->second.erase(exchange_id);
       if (*is_publisher) ServeRequest(exchange_id, {.kind = SessionRequest::Kind::kNotify});
     }
   });

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -146,8 +147,11 @@ class SessionDirectory {
   // withdraw the request.
   Task<Result<SessionReply>> SendRequest(SessionRequest request);
   // Every loop receives the requests of this one in order, and at most once. A coordinator that may
-  // have missed some gets a kNotify request without notifications.
+  // have missed some gets a kNotify request without notifications. One that the configuration lacks
+  // loses its monitoring links instead.
   void PublishNotifications(const SessionRequest& request);
+  // Whether the sessions that have published notifications must wait before they publish more.
+  bool HasNotificationBacklog();
   // From now on, this loop gets such a request whenever another coordinator becomes unreachable or
   // reachable again: it may have committed a notification without publishing it.
   void StartMonitoringPeers();
@@ -162,7 +166,11 @@ class SessionDirectory {
   };
 
   struct NotificationLink {
+    bool IsFull() const;
+    bool IsStalled(TimePoint now) const;
+
     std::unique_ptr<Exchange> exchange;
+    TimePoint progress_time;  // Of the last reply, or of the first request after all were answered.
     std::deque<size_t> unanswered_sizes;
     size_t unanswered_size = 0;  // Their sum.
   };
@@ -173,6 +181,7 @@ class SessionDirectory {
   };
 
   void ConnectPeerMonitors();
+  void CloseUnknownPeerLinks(const std::vector<uint16_t>& known_indexes);
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
   void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
   void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
@@ -187,7 +196,10 @@ class SessionDirectory {
   Function<SessionReply(const SessionRequest&)> handle_request_;
   std::map<uint64_t, Call> calls_;
   std::map<uint64_t, std::unique_ptr<Exchange>> exchanges_;
-  std::map<uint16_t, NotificationLink> notification_links_;  // By coordinator index.
+  // These are by coordinator index.
+  std::map<uint16_t, size_t> outgoing_exchange_counts_;
+  std::map<uint16_t, std::set<uint64_t>> monitoring_exchange_ids_;  // Incoming.
+  std::map<uint16_t, NotificationLink> notification_links_;
   std::map<uint16_t, PeerMonitor> peer_monitors_;
   std::unique_ptr<Timer> monitor_timer_;
   StatementStatistics statement_statistics_;

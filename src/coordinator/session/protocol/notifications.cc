@@ -42,7 +42,15 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
     }
   }
   if (!listener_.GetChannels().empty()) state_.host.GetDirectory().StartMonitoringPeers();
-  if (!request.notifications.empty()) state_.host.GetDirectory().PublishNotifications(request);
+  if (request.notifications.empty()) return;
+  state_.host.GetDirectory().PublishNotifications(request);
+  has_published_notifications_ = true;
+}
+
+Task<> Session::WaitForNotificationBacklog() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  while (state_.connection.IsOpen() && state_.host.GetDirectory().HasNotificationBacklog())
+    co_await Sleep(state_.host.GetLoop(), kPollInterval);
 }
 
 bool Session::IsIdle() const { return state_.block.GetState() == TransactionBlock::State::kIdle; }

@@ -112,6 +112,10 @@ Task<Status> Session::ServeMessages() {
       co_await EndAfterOutput();
       break;
     }
+    if (std::exchange(has_published_notifications_, false)) {
+      co_await WaitForNotificationBacklog();
+      continue;
+    }
     message_position_ = connection.GetInputPosition();
     CO_ASSIGN_OR_RETURN(ClientMessage* const message, messages_.TakeMessage());
     if (message == nullptr) {

@@ -63,6 +63,7 @@ class Session final : private NotificationHub::Listener::Handler {
   void Disconnect(const Error& reason) override;
   // As fast as the client reads them.
   Task<> SendUndeliveredNotifications();
+  Task<> WaitForNotificationBacklog();
   Task<> SendPostponedReadyForQuery();
 
   Task<> HandleQuery(std::string_view body);
@@ -126,6 +127,7 @@ class Session final : private NotificationHub::Listener::Handler {
   NotificationHub::Listener listener_{state_.host.GetNotificationHub(), state_.identity.process_id,
                                       *this};
   bool is_ready_for_query_postponed_ = false;
+  bool has_published_notifications_ = false;
   bool is_waiting_for_message_ = false;
   // Last, because its frames refer to the other members.
   Task<> task_;
