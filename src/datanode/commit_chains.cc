@@ -93,10 +93,17 @@ void CommitChains::RequireAbort(LocalTransaction& transaction) {
   }
 }
 
+LocalTransaction* CommitChains::FindUndecidedPredecessor(
+    const LocalTransaction& transaction) const {
+  for (const TransactionId id : transaction.predecessor_ids) {
+    if (const auto entry = transactions_.find(id); entry != transactions_.end())
+      return entry->second.get();
+  }
+  return nullptr;
+}
+
 bool CommitChains::MayHaveUndecidedPredecessor(const LocalTransaction& transaction) const {
-  return transaction.may_chain_elsewhere ||
-         std::ranges::any_of(transaction.predecessor_ids,
-                             [&](TransactionId id) { return transactions_.contains(id); });
+  return transaction.may_chain_elsewhere || FindUndecidedPredecessor(transaction) != nullptr;
 }
 
 void CommitChains::ReleaseRowsBehindPredecessors(LocalTransaction& transaction) {

@@ -51,6 +51,8 @@ class CommitChains {
   // The coordinators of the dependents are told to abort them.
   void RequireAbort(LocalTransaction& transaction);
 
+  // Returns one on this group, or null.
+  LocalTransaction* FindUndecidedPredecessor(const LocalTransaction& transaction) const;
   // Whether `transaction` may have an undecided predecessor on any group.
   bool MayHaveUndecidedPredecessor(const LocalTransaction& transaction) const;
   // Releases the rows whose chains contain all undecided predecessors of `transaction`, so that the

@@ -5,6 +5,8 @@ namespace {
 
 using data_protocol::ContentionPolicy;
 
+constexpr Duration kDecisionPollInterval = std::chrono::milliseconds(1);
+
 // The error ends the request's run in the trial, and is discarded.
 Status StopTrial(LocalTransaction& transaction) {
   transaction.lock_request.unlink();
@@ -160,6 +162,19 @@ Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
   if (request_.IsInTrial())
     transaction.RecordFailure(status, transaction.command_starts.back().command_id);
   co_return status;
+}
+
+Task<Status> LockRequester::WaitForPredecessors() {
+  LocalTransaction& transaction = GetTransaction();
+  const CommitChains& chains = transactions_.GetChains();
+  if (chains.FindUndecidedPredecessor(transaction) == nullptr) co_return Status();
+  LockTimeout timeout(request_);
+  while (LocalTransaction* predecessor = chains.FindUndecidedPredecessor(transaction)) {
+    CO_RETURN_IF_ERROR(timeout.CheckExpiry());
+    transactions_.MarkAwaited(*predecessor);
+    co_await Sleep(request_.GetLoop(), kDecisionPollInterval);
+  }
+  co_return Status();
 }
 
 bool LockRequester::HasNewLock() const {

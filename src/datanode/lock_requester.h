@@ -39,6 +39,8 @@ class LockRequester {
   LockResult TryLock(std::string_view key, LockMode mode);
   // Follows the result kWaiting. Fails unless the lock is granted.
   Task<Status> WaitForLock(std::string_view row_key);
+  // Returns once the transaction's predecessors on this group are decided, or at the lock timeout.
+  Task<Status> WaitForPredecessors();
 
   // Whether the last request has acquired a lock or a claim.
   bool HasNewLock() const;

@@ -449,6 +449,9 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
     if (transaction.spills->Contains(key)) co_return false;
     while (transaction.spills->IsFull()) co_await transaction.changed.Wait();
   }
+  // Only a prepare logs the predecessors, so a spill must follow their decisions.
+  if (!transaction.predecessor_ids.empty() && IsCommandSpilling())
+    CO_RETURN_IF_ERROR(co_await requester_.WaitForPredecessors());
   std::string buffer;
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
   if (existing) {
@@ -525,17 +528,24 @@ void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange
                          request_.GetMessage().command_id);
 }
 
-bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) const {
+bool RequestAccess::IsCommandSpilling() const {
   const LocalTransaction& transaction = *request_.GetTransaction();
   const auto& acquisitions = transaction.owner.acquisitions;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();
   const DataNodeOptions& options = context_.transactions.GetOptions();
   return (acquisitions.GetSize() > start.acquisition_count + options.spill_threshold ||
           transaction.writes.GetSize() > start.write_size + options.spill_threshold_size) &&
-         start.command_id == request_.GetMessage().command_id &&
-         newest.writer_id == kInvalidTransactionId && transaction.predecessor_ids.empty() &&
-         !request_.IsInTrial() && !transaction.IsOrdered() && requester_.HasNewLock() &&
-         acquisitions.GetLast().lock->key == key && !acquisitions.GetLast().previous_mode;
+         start.command_id == request_.GetMessage().command_id && !request_.IsInTrial() &&
+         !transaction.IsOrdered();
+}
+
+bool RequestAccess::CanSpill(std::string_view key, const RowVersion& newest) const {
+  const LocalTransaction& transaction = *request_.GetTransaction();
+  const auto& acquisitions = transaction.owner.acquisitions;
+  return IsCommandSpilling() && newest.writer_id == kInvalidTransactionId &&
+         context_.transactions.GetChains().FindUndecidedPredecessor(transaction) == nullptr &&
+         requester_.HasNewLock() && acquisitions.GetLast().lock->key == key &&
+         !acquisitions.GetLast().previous_mode;
 }
 
 Status RequestAccess::BufferWrite(RowWrite write) {

@@ -123,6 +123,8 @@ class RequestAccess final : public ShardAccess {
   bool RespectsNewRowReservations(LockMode mode, LockWaitPolicy policy) const;
   // As in TransactionTable, for the transaction's lock request.
   Task<bool> WaitForPendingRelease();
+  // Whether the running command is large enough, and runs in a mode, to spill its new rows.
+  bool IsCommandSpilling() const;
   bool CanSpill(std::string_view key, const RowVersion& newest) const;
 
   Request& request_;

@@ -2,6 +2,9 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `commit` (promise, plain use). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: only an undecided predecessor prevents a spill. A statement that has reached the spill threshold waits for the decisions of its predecessors on that group,
+subject to `lock_timeout`, so a stalled predecessor does not fill its memory either. A predecessor waits for no lock, so that wait closes no cycle.
+
+Cost: one such wait, which the commit would have had anyway.
 
 Test: `tests/regressions/hot_rows/bulk_insert_after_hot_row_fails.py`.
