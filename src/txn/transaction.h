@@ -60,6 +60,7 @@ struct FragmentRequest {
   // Runs under the snapshot of the last TakeLatestSnapshot().
   bool uses_latest_snapshot = false;
   bool accepts_any_replica = false;  // It only reads, and every group has the same result.
+  bool is_broadcast = false;         // Every group gets it, because no key selects its rows.
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
@@ -151,8 +152,8 @@ class Transaction {
 
   // Returns a command ID above all earlier ones, for a statement or a step of one.
   virtual CommandId StartCommand() = 0;
-  // Sends `request` at once, so that several streams run in parallel. A group runs the requests
-  // that acquire locks in the order of these calls, each to its end.
+  // Sends `request` without a wait for the caller, so that several streams can run in parallel. A
+  // group runs the requests that acquire locks in the order of these calls, each to its end.
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
   // The bytes of all transactions that wait to be sent on the link to `group`.
   virtual size_t GetQueuedRequestSize(GroupId /*group*/) const { return 0; }
@@ -160,6 +161,12 @@ class Transaction {
   // requests then wait for their locks and read the newest versions, where others would fail with
   // 40001.
   virtual void MarkWhole() = 0;
+  // Whether the attempt has failed only in order to take its locks in the order of its requests.
+  // That happens at most twice, and is no conflict.
+  virtual bool NeedsSequentialAttempt() const { return false; }
+  // Whether other transactions may depend on this whole one, which has all its rows and has met no
+  // error. It then commits without a further lock or input, and its abort would abort them too.
+  virtual bool MayHaveDependents() const { return false; }
   // `handler` is called whenever a request starts to queue for a contended row.
   virtual void SetContentionHandler(Function<void()> /*handler*/) {}
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
