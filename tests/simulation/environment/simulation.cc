@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 
 namespace snapshard::simulation {
@@ -124,6 +125,10 @@ Simulation::Simulation(const SimulationOptions& options)
     : options_(options), scheduler_(options.seed), network_(scheduler_, options.packet_delay) {
   static std::once_flag watchdog_flag;
   std::call_once(watchdog_flag, StartMemoryWatchdog);
+  // A new cluster starts at the highest version.
+  const char* version = std::getenv("SNAPSHARD_CLUSTER_VERSION");
+  CHECK_OK(ActivateClusterVersion(version != nullptr ? std::strtoul(version, nullptr, 10)
+                                                     : kMaxClusterVersion));
   // Errors remain visible, because a failed assertion reports itself as one.
   SetLogLevel(std::getenv("SNAPSHARD_SIMULATION_LOG") != nullptr ? LogLevel::kInfo
                                                                  : LogLevel::kError);
