@@ -81,7 +81,7 @@ bool SequenceOperation::IsBlockedAt(const SequencePosition& position) const {
 
 bool SequenceOperation::ReservesAt(const SequencePosition& position) const {
   return IsSetval() && position.reservation_retry_count == 0 && new_position &&
-         parameters.IsBehind(*new_position, position);
+         (always_reserves || parameters.IsBehind(*new_position, position));
 }
 
 SequencePosition SequenceOperation::ApplyTo(const SequencePosition& position) const {

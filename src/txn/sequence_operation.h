@@ -69,9 +69,9 @@ struct SequenceParameters {
 
 // Reads the position, and then draws values or assigns one.
 //
-// A setval() can arrive after its statement has been canceled. To move a sequence back it therefore
-// takes two operations: one reserves the sequence, and one assigns the position if that reservation
-// still holds. Every draw ends it first.
+// A setval() can arrive after its statement has been canceled. It therefore takes two operations:
+// one reserves the sequence, and one assigns the position if that reservation still holds. Every
+// draw and every read of a session ends it first.
 struct SequenceOperation {
   ObjectId counter_id = 0;  // The position is removed with the catalog object of this ID.
   // The definition that supplied `parameters`, which must be current. 0 suffices for a read.
@@ -84,6 +84,8 @@ struct SequenceOperation {
   // Above 0 for a setval(): how often other sessions retry before they end its reservation.
   uint32_t reservation_retry_count = 0;
   uint64_t ended_reservation_id = 0;  // Any other reservation blocks a draw or a setval().
+  // Otherwise, as before cluster version 5, a setval() reserves only to move the sequence back.
+  bool always_reserves = false;
 
   // Not encoded: the manager's state, which it sets when it applies a setval().
   struct Context {
@@ -104,7 +106,7 @@ struct SequenceOperation {
 
   SNAPSHARD_FIELDS(counter_id, sequence_id, sequence_version, parameters, draw_count, new_position,
                    expected_position)
-  SNAPSHARD_ADDED_FIELDS(reservation_retry_count, ended_reservation_id)
+  SNAPSHARD_ADDED_FIELDS(reservation_retry_count, ended_reservation_id, AddedIn<5>(always_reserves))
 };
 
 }  // namespace snapshard

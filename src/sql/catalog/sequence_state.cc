@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/cluster_version.h"
 #include "sql/catalog/catalog.h"
 #include "txn/session_protocol.h"
 
@@ -13,6 +14,8 @@ constexpr uint64_t kMaxBlockSize = 16384;
 // For a setval()'s first reservation, and for any. Each one that is lost doubles the count.
 constexpr uint32_t kMinReservationRetryCount = 4;
 constexpr uint32_t kMaxReservationRetryCount = 1024;
+
+using OperationSender = Function<SequenceState::Update(const SequenceOperation&)>;
 
 Error MakeExhaustionError(const SequenceDefinition& sequence) {
   if (sequence.has_uncommitted_cycle) {
@@ -78,6 +81,44 @@ SequenceState::Update SendOperation(TransactionService& service, const SequenceD
   }
 }
 
+// Repeats `operation` until it has drawn or assigned, and returns the position before that.
+SequenceState::Update RunOperation(OperationSender send, SequenceOperation operation) {
+  uint64_t blocking_id = 0;
+  uint32_t retry_count = 0;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await send(operation));
+    if (operation.IsBlockedAt(position)) {
+      if (std::exchange(blocking_id, position.reservation_id) != position.reservation_id)
+        retry_count = 0;
+      if (++retry_count >= position.reservation_retry_count)
+        operation.ended_reservation_id = blocking_id;
+    } else if (operation.ReservesAt(position)) {
+      operation.ended_reservation_id = position.reservation_id + 1;
+      operation.reservation_retry_count =
+          std::min(2 * operation.reservation_retry_count, kMaxReservationRetryCount);
+    } else {
+      co_return position;
+    }
+  }
+}
+
+// Returns a position that no canceled setval() can replace afterwards.
+SequenceState::Update RunRead(OperationSender send, SequenceOperation operation) {
+  CO_ASSIGN_OR_RETURN(SequencePosition position, co_await send(operation));
+  if (position.reservation_retry_count > 0) {
+    // A setval() without `new_position` only waits for a reservation, or ends it.
+    operation.reservation_retry_count = kMinReservationRetryCount;
+    CO_ASSIGN_OR_RETURN(position, co_await RunOperation(std::move(send), operation));
+  }
+  co_return operation.parameters.ClampPosition(position);
+}
+
+OperationSender MakeSender(TransactionService& service, const SequenceDefinition& sequence) {
+  return [&](const SequenceOperation& operation) {
+    return SendOperation(service, sequence, operation);
+  };
+}
+
 }  // namespace
 
 bool AreSequencesEquivalent(const SequenceDefinition& left, SequenceDefinition right) {
@@ -89,15 +130,12 @@ bool AreSequencesEquivalent(const SequenceDefinition& left, SequenceDefinition r
 
 Task<Result<SequencePosition>> ReadSequencePosition(TransactionService& service,
                                                     SequenceOperation operation) {
-  CO_ASSIGN_OR_RETURN(const SequencePosition position, co_await service.UpdateSequence(operation));
-  co_return operation.parameters.ClampPosition(position);
+  return RunRead([&service](const SequenceOperation& read) { return service.UpdateSequence(read); },
+                 operation);
 }
 
 Task<Result<SequencePosition>> SequenceState::ReadPosition(const SequenceDefinition& sequence) {
-  const SequenceOperation operation = sequence.MakeOperation();
-  CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                      co_await run_interruptibly_(SendOperation(service_, sequence, operation)));
-  co_return operation.parameters.ClampPosition(position);
+  return run_interruptibly_(RunRead(MakeSender(service_, sequence), sequence.MakeOperation()));
 }
 
 bool SequenceState::CanAccessSequence(const SequenceDefinition& sequence) {
@@ -125,28 +163,6 @@ std::optional<SequenceDefinition> SequenceState::FindNewerDefinition(
   return newest;
 }
 
-SequenceState::Update SequenceState::RunOperation(const SequenceDefinition& sequence,
-                                                  SequenceOperation operation) {
-  uint64_t blocking_id = 0;
-  uint32_t retry_count = 0;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const SequencePosition position,
-                        co_await SendOperation(service_, sequence, operation));
-    if (operation.IsBlockedAt(position)) {
-      if (std::exchange(blocking_id, position.reservation_id) != position.reservation_id)
-        retry_count = 0;
-      if (++retry_count >= position.reservation_retry_count)
-        operation.ended_reservation_id = blocking_id;
-    } else if (operation.ReservesAt(position)) {
-      operation.ended_reservation_id = position.reservation_id + 1;
-      operation.reservation_retry_count =
-          std::min(2 * operation.reservation_retry_count, kMaxReservationRetryCount);
-    } else {
-      co_return position;
-    }
-  }
-}
-
 Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequence) {
   has_drawn_value_ = true;
   SequenceOperation operation = sequence.MakeOperation();
@@ -163,7 +179,8 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
     // A draw that overlaps the grant of a lock may follow the holder's read, so it is discarded.
     do {
       CO_RETURN_IF_ERROR(co_await WaitForLockRelease(sequence));
-      CO_ASSIGN_OR_RETURN(position, co_await run_interruptibly_(RunOperation(sequence, operation)));
+      CO_ASSIGN_OR_RETURN(position, co_await run_interruptibly_(
+                                        RunOperation(MakeSender(service_, sequence), operation)));
     } while (!CanAccessSequence(sequence));
     const auto values = operation.parameters.GetNextValues(position, operation.draw_count);
     if (!values) co_return MakeExhaustionError(sequence);
@@ -189,8 +206,11 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   blocks_.erase(sequence.counter_id);
   SequenceOperation operation = sequence.MakeOperation();
   operation.new_position = {value, is_called};
+  operation.always_reserves = GetActiveClusterVersion() >= 5;
   operation.reservation_retry_count = kMinReservationRetryCount;
-  CO_RETURN_IF_ERROR((co_await run_interruptibly_(RunOperation(sequence, operation))).GetStatus());
+  CO_RETURN_IF_ERROR(
+      (co_await run_interruptibly_(RunOperation(MakeSender(service_, sequence), operation)))
+          .GetStatus());
   // A lock that was granted meanwhile may belong to a RESTART, which discards the assignment.
   CO_RETURN_IF_ERROR(co_await WaitForLockRelease(sequence));
   if (is_called) GetMutableCurrentValues().values[sequence.id] = value;

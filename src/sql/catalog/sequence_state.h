@@ -80,8 +80,6 @@ class SequenceState {
 
   CurrentValues& GetMutableCurrentValues();
   bool CanAccessSequence(const SequenceDefinition& sequence);
-  // Repeats `operation` until it has drawn or assigned, and returns the position before that.
-  Update RunOperation(const SequenceDefinition& sequence, SequenceOperation operation);
 
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;

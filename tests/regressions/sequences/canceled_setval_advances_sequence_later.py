@@ -1,6 +1,5 @@
 """A setval() that has failed with 57014 advances the sequence afterwards.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: ordinary fault
 Promise: C8, Q1

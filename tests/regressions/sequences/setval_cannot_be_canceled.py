@@ -62,6 +62,23 @@ def check_canceled_setval(cluster, proxy, allowed_count):
     return [f"after {allowed_count} messages: {response.sqlstate}, and then the offsets {values}"]
 
 
+def check_read_after_canceled_setval(cluster, proxy):
+    """Delays the assignment that follows the reservation, and only reads the sequence meanwhile."""
+    healthy = support.connect(cluster.urls[1])
+    healthy.execute("SELECT setval('ids', 5)")
+    isolated = open_transaction(cluster.urls[0], "SELECT 1")
+    isolated.execute("SET statement_timeout = 200")
+    proxy.allowed_count = 1
+    sqlstate = run_query_string(isolated, SETVAL).sqlstate
+    last_value = support.fetch_value(healthy, "SELECT last_value FROM ids")
+    proxy.release_flows(sender="coordinator-0")
+    isolated.execute("ROLLBACK")
+    next_value = support.fetch_value(isolated, "SELECT nextval('ids')")
+    if (sqlstate, last_value, next_value) == ("57014", 5, 6):
+        return []
+    return [f"after {sqlstate}, last_value was {last_value}, and then nextval() returned {next_value}"]
+
+
 def check_contended_setval(cluster):
     is_finished = threading.Event()
 
@@ -89,6 +106,8 @@ def reproduce(is_control):
         violations = []
         for allowed_count in () if is_control else (0, 1):
             violations = violations or check_canceled_setval(cluster, proxy, allowed_count)
+        if not is_control:
+            violations = violations or check_read_after_canceled_setval(cluster, proxy)
         if not violations:
             check_contended_setval(cluster)
         return violations
