@@ -13,6 +13,7 @@ using session_protocol::AcquireLock;
 using session_protocol::ReleaseLock;
 
 constexpr size_t kReleaseGenerationSize = 8192;
+constexpr uint32_t kMaxBypassCount = 16;
 
 template <typename Map>
 const typename Map::mapped_type& FindOrDefault(const Map& map, const typename Map::key_type& key) {
@@ -28,6 +29,14 @@ auto SelectConflictingModes(const LockIndex& index, const GlobalLockKey& key, Gl
                                index.upper_bound({key, GlobalLockMode::kAccessExclusive})) |
          std::views::filter([mode](const auto& element) {
            return AreModesConflicting(element.first.second, mode);
+         });
+}
+
+// Requires: the keys of `right` are sorted.
+bool AreRequestsConflicting(const GlobalLockRequest& left, const GlobalLockRequest& right) {
+  return AreModesConflicting(left.mode, right.mode) &&
+         std::ranges::any_of(left.keys, [&](const GlobalLockKey& key) {
+           return std::ranges::binary_search(right.keys, key);
          });
 }
 
@@ -123,15 +132,48 @@ void GlobalLockTable::Acquire(Entry entry, const Context& context) {
   std::ranges::sort(entry.lock.request.keys);
   LockState& state = entry.status.state;
   if (state == LockState::kQueued && entry.lock.is_implicit) state = LockState::kGranted;
-  if (state == LockState::kQueued && MustWait(serial, entry) && IsAwaited(entry.GetClient()))
+  if (state == LockState::kQueued && HasConflict(serial, entry) && IsAwaited(entry.GetClient())) {
     entry.lock.obeys_queue_order = false;
-  const bool can_advance = state == LockState::kQueued && !MustWait(serial, entry);
+    if (!RecordBypass(entry)) state = LockState::kDeadlocked;
+  }
+  const bool can_advance = state == LockState::kQueued && !HasConflict(serial, entry);
   if (state == LockState::kQueued && !can_advance && entry.lock.request.is_nowait)
     state = LockState::kRefused;
   const bool must_wait = state == LockState::kQueued && !can_advance;
   UpdateIndexes(serial, entries_[serial] = std::move(entry), true);
   if (can_advance) Advance(serial, context);
-  if (must_wait) ResolveDeadlocks(serial, context);
+  if (!must_wait) return;
+  ResolveDeadlocks(serial, context);
+  const Entry& waiter = entries_.at(serial);
+  if (waiter.lock.passes_implicit_locks && waiter.status.state == LockState::kQueued &&
+      !MustWait(serial, waiter))
+    Advance(serial, context);
+}
+
+bool GlobalLockTable::RecordBypass(const Entry& entry) {
+  const Client client = entry.GetClient();
+  for (const GlobalLockKey& key : entry.lock.request.keys) {
+    const auto serial = FindConflict(queues_, key, entry.lock.request.mode, client);
+    if (!serial) continue;
+    Entry& bypassed = entries_.at(*serial);
+    const GlobalLockRequest& request = bypassed.lock.request;
+    const auto is_awaited_implicit_lock = [&](LockSerial held_serial) {
+      const AcquireLock& held = entries_.at(held_serial).lock;
+      return held.is_implicit && AreRequestsConflicting(held.request, request);
+    };
+    // While an older holder blocks it, a bypass does not delay it.
+    const auto has_older_holder = [&](const GlobalLockKey& bypassed_key) {
+      return FindConflict(holders_, bypassed_key, request.mode, bypassed.GetClient(),
+                          /*ignores_implicit_locks=*/true)
+                 .value_or(*serial) < *serial;
+    };
+    if (bypassed.lock.passes_implicit_locks &&
+        std::ranges::any_of(FindOrDefault(held_by_client_, client), is_awaited_implicit_lock) &&
+        std::ranges::none_of(request.keys, has_older_holder)) {
+      return ++bypassed.bypass_count <= kMaxBypassCount;
+    }
+  }
+  return true;
 }
 
 void GlobalLockTable::Acknowledge(LockSerial serial, SessionId session_id, const Context& context) {
@@ -174,7 +216,8 @@ void GlobalLockTable::CollectCandidates(const GlobalLockKey& key, GlobalLockMode
   const auto add_all = [&](const std::set<LockSerial>& serials) {
     candidates.insert(serials.begin(), serials.end());
   };
-  std::optional<LockSerial> blocker = FindConflict(holders_, key, mode);
+  std::optional<LockSerial> blocker =
+      FindConflict(holders_, key, mode, std::nullopt, /*ignores_implicit_locks=*/true);
   if (!blocker) {
     blocker = FindConflict(queues_, key, mode);
     const std::set<LockSerial>& queue = queues_.at({key, mode});
@@ -186,26 +229,44 @@ void GlobalLockTable::CollectCandidates(const GlobalLockKey& key, GlobalLockMode
 
 std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindConflict(
     const LockIndex& index, const GlobalLockKey& key, GlobalLockMode mode,
-    std::optional<Client> ignored_client) const {
+    std::optional<Client> ignored_client, bool ignores_implicit_locks) const {
   std::optional<LockSerial> first_serial;
   for (const auto& [name, serials] : SelectConflictingModes(index, key, mode)) {
     const auto serial = std::ranges::find_if(serials, [&](LockSerial other) {
-      return entries_.at(other).GetClient() != ignored_client;
+      const Entry& entry = entries_.at(other);
+      return entry.GetClient() != ignored_client &&
+             !(ignores_implicit_locks && entry.lock.is_implicit);
     });
     if (serial != serials.end()) first_serial = std::min(first_serial.value_or(*serial), *serial);
   }
   return first_serial;
 }
 
-bool GlobalLockTable::MustWait(LockSerial serial, const Entry& entry) const {
+bool GlobalLockTable::HasConflict(LockSerial serial, const Entry& entry,
+                                  bool ignores_implicit_locks) const {
   const Client client = entry.GetClient();
   const GlobalLockMode mode = entry.lock.request.mode;
   const bool obeys_queue_order = entry.lock.obeys_queue_order || !held_by_client_.contains(client);
   return std::ranges::any_of(entry.lock.request.keys, [&](const GlobalLockKey& key) {
-    return FindConflict(holders_, key, mode, client) ||
+    return FindConflict(holders_, key, mode, client, ignores_implicit_locks) ||
            (obeys_queue_order &&
             FindConflict(queues_, key, mode, client).value_or(serial) < serial);
   });
+}
+
+bool GlobalLockTable::MustWait(LockSerial serial, const Entry& entry) const {
+  return HasConflict(serial, entry) &&
+         (!entry.lock.passes_implicit_locks ||
+          HasConflict(serial, entry, /*ignores_implicit_locks=*/true) ||
+          AwaitsConflictingRequest(serial));
+}
+
+bool GlobalLockTable::AwaitsConflictingRequest(LockSerial serial) const {
+  const GlobalLockRequest& request = entries_.at(serial).lock.request;
+  const auto is_conflicting = [&](LockSerial other) {
+    return AreRequestsConflicting(entries_.at(other).lock.request, request);
+  };
+  return FindWaiterOf(serial, is_conflicting).has_value();
 }
 
 bool GlobalLockTable::IsAwaited(const Client& client) const {
@@ -236,13 +297,14 @@ std::set<GlobalLockTable::LockSerial> GlobalLockTable::ListRequestsOfBlockers(
   return requests;
 }
 
-std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindCycleEnd(LockSerial serial) const {
+std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindWaiterOf(
+    LockSerial serial, absl::FunctionRef<bool(LockSerial)> is_target) const {
   std::set<LockSerial> visited_serials;
   for (std::vector<LockSerial> waiters = {serial}; !waiters.empty();) {
     const LockSerial waiter = waiters.back();
     waiters.pop_back();
     for (const LockSerial next : ListRequestsOfBlockers(entries_.at(waiter))) {
-      if (next == serial) return waiter;
+      if (is_target(next)) return waiter;
       if (visited_serials.insert(next).second) waiters.push_back(next);
     }
   }
@@ -252,7 +314,8 @@ std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindCycleEnd(LockSer
 void GlobalLockTable::ResolveDeadlocks(LockSerial serial, const Context& context) {
   const Entry& entry = entries_.at(serial);
   while (entry.status.state == LockState::kQueued && held_by_client_.contains(entry.GetClient())) {
-    const std::optional<LockSerial> cycle_end = FindCycleEnd(serial);
+    const std::optional<LockSerial> cycle_end =
+        FindWaiterOf(serial, [&](LockSerial other) { return other == serial; });
     if (!cycle_end) break;
     const bool has_priority = entry.lock.request.has_deadlock_priority &&
                               !entries_.at(*cycle_end).lock.request.has_deadlock_priority;

@@ -18,6 +18,9 @@ namespace snapshard::manager {
 // A request waits for the conflicting holders. Until a request waits for a lock of its client, it
 // also waits for the conflicting requests before it. So every deadlock consists of waits for
 // holders, and one request of the cycle is refused.
+//
+// The reports of implicit locks serve to find those deadlocks. New writers can add them without
+// end, so they do not delay the announcement that stops such writers.
 class GlobalLockTable {
  public:
   // The rest of the manager's state, during one call.
@@ -62,6 +65,7 @@ class GlobalLockTable {
     session_protocol::LockStatus status;
     std::set<SessionId> unacknowledged_session_ids;
     bool is_unused = false;
+    uint32_t bypass_count = 0;  // See RecordBypass().
 
     Client GetClient() const { return {session_id, lock.request.client_id}; }
     bool ConflictsWithImplicitLocks() const;
@@ -71,7 +75,7 @@ class GlobalLockTable {
     }
 
     SNAPSHARD_FIELDS(session_id, id, lock, status, unacknowledged_session_ids)
-    SNAPSHARD_ADDED_FIELDS(is_unused)
+    SNAPSHARD_ADDED_FIELDS(is_unused, AddedIn<5>(bypass_count))
   };
 
   // The recent releases of locks with `protects_all_reads`, in two generations of bounded size.
@@ -104,17 +108,30 @@ class GlobalLockTable {
   void CollectCandidates(const GlobalLockKey& key, GlobalLockMode mode,
                          std::set<LockSerial>& candidates) const;
   // Returns the first request of `index` that conflicts with `mode` on `key`, except those of
-  // `ignored_client`.
+  // `ignored_client`, and with `ignores_implicit_locks` the reports of such locks.
   std::optional<LockSerial> FindConflict(const LockIndex& index, const GlobalLockKey& key,
                                          GlobalLockMode mode,
-                                         std::optional<Client> ignored_client = {}) const;
+                                         std::optional<Client> ignored_client = {},
+                                         bool ignores_implicit_locks = false) const;
+  // Whether a holder, or an earlier request that it must not bypass, conflicts with `entry`.
+  bool HasConflict(LockSerial serial, const Entry& entry,
+                   bool ignores_implicit_locks = false) const;
+  // For a queued request whose deadlocks are resolved.
   bool MustWait(LockSerial serial, const Entry& entry) const;
+  // Whether the request waits, directly or not, for a client with a conflicting queued request. Its
+  // announcement would then cause a deadlock.
+  bool AwaitsConflictingRequest(LockSerial serial) const;
+  // Counts the new request `entry` against the first queued one that it bypasses as a writer.
+  // Returns false once that has been bypassed too often: a queued request stops no new writer.
+  bool RecordBypass(const Entry& entry);
   // Whether a request of another client waits for a lock of `client`.
   bool IsAwaited(const Client& client) const;
   // Returns the waiting requests of the clients that hold a lock which conflicts with `entry`.
   std::set<LockSerial> ListRequestsOfBlockers(const Entry& entry) const;
-  // Returns the request that waits for the client of `serial` in a cycle through `serial`.
-  std::optional<LockSerial> FindCycleEnd(LockSerial serial) const;
+  // Follows the waits from `serial` to the first request that satisfies `is_target`, and returns
+  // the request that waits for its client.
+  std::optional<LockSerial> FindWaiterOf(LockSerial serial,
+                                         absl::FunctionRef<bool(LockSerial)> is_target) const;
   // For a new queued request: breaks its cycles, and exempts its blockers from the queue order.
   void ResolveDeadlocks(LockSerial serial, const Context& context);
   // Moves a request that need not wait, or has all its acknowledgements, to its next state.

@@ -38,9 +38,12 @@ struct AcquireLock {
   // It waits for earlier conflicting requests although its client holds locks. The manager clears
   // this once a request waits for that client.
   bool obeys_queue_order = false;
+  // It is announced although conflicting implicit locks are reported, since the proxies await those
+  // anyway. False before cluster version 5.
+  bool passes_implicit_locks = false;
 
   SNAPSHARD_FIELDS(request, transaction_id, snapshot_version, is_implicit)
-  SNAPSHARD_ADDED_FIELDS(obeys_queue_order)
+  SNAPSHARD_ADDED_FIELDS(obeys_queue_order, AddedIn<5>(passes_implicit_locks))
 };
 
 // Removes a request in any state.

@@ -1,6 +1,5 @@
 """CREATE PUBLICATION, ALTER TABLE and every other table lock wait forever while the table's writers queue for a busy advisory lock or for another table.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: locks.md: "A request first waits for the transactions that are writing, and only then stops new ones"; such DDL makes writers wait "briefly".
@@ -23,7 +22,10 @@ import support
 WRITER_COUNT = 6
 TIMEOUT_S = 15
 CASES = [("SELECT pg_advisory_xact_lock(1)", "CREATE PUBLICATION feed FOR TABLE accounts"),
-         ("LOCK TABLE receipts", "ALTER TABLE accounts ADD note text")]
+         ("LOCK TABLE receipts", "ALTER TABLE accounts ADD note text"),
+         # These writers bypass the request at its second table.
+         ("LOCK TABLE receipts", "CREATE PUBLICATION everything FOR ALL TABLES"),
+         ("LOCK TABLE receipts IN ROW SHARE MODE", "TRUNCATE receipts, accounts")]
 
 
 def run_writer(url, statements, stop_event):
@@ -37,7 +39,7 @@ def run_writer(url, statements, stop_event):
                         connection.execute(statement)
                     time.sleep(0.02)
                 commit_count += 1
-            except psycopg.errors.SerializationFailure:
+            except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
                 pass
     return commit_count
 

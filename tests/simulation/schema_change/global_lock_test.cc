@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <random>
 
 #include "pgwire/frontend_messages.h"
@@ -384,6 +385,55 @@ TEST(GlobalLockTest, AStatementThatLocksAndReadsKeepsItsQueuePosition) {
   holder->RunQuery("COMMIT");
   for (int row_count = 0; const auto& waiter : waiters)
     EXPECT_EQ(waiter->AwaitReplies(), fmt::format("{};INSERT 0 1;Z;", ++row_count));
+}
+
+TEST(GlobalLockTest, ATableLockDrainsWritersThatWaitForAnAdvisoryLock) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto requester = cluster.LogIn();
+  const auto late_writer = cluster.LogIn();
+  const std::array writers = {cluster.LogIn(), cluster.LogIn(), cluster.LogIn()};
+  const auto start_writer = [&](size_t index) {
+    writers[index]->SendQuery("BEGIN; INSERT INTO t VALUES (1); SELECT pg_advisory_xact_lock(1)");
+    cluster.simulation.RunFor(100ms);
+  };
+  requester->RunQuery("CREATE TABLE t (id int)");
+  start_writer(0);
+  start_writer(1);
+  requester->SendQuery("BEGIN; LOCK t");
+  cluster.simulation.RunFor(100ms);
+  // At any time, one of the writers waits for the advisory lock.
+  for (size_t index = 0; index < 2; ++index) {
+    start_writer((index + 2) % writers.size());
+    writers[index]->AwaitReplies();
+    ASSERT_EQ(writers[index]->RunQuery("COMMIT"), "COMMIT;Z;");
+    cluster.simulation.RunFor(100ms);
+  }
+  late_writer->SendQuery("INSERT INTO t VALUES (2)");
+  cluster.simulation.RunFor(100ms);
+  EXPECT_EQ(late_writer->TakeReplies(), "");
+  for (const size_t index : {2, 0}) {
+    writers[index]->AwaitReplies();
+    ASSERT_EQ(writers[index]->RunQuery("COMMIT"), "COMMIT;Z;");
+  }
+  EXPECT_EQ(requester->AwaitReplies(), "BEGIN;LOCK TABLE;Z;");
+}
+
+TEST(GlobalLockTest, AWriterLocksItsTableBeforeAQueuedRequest) {
+  SqlCluster cluster(/*seed=*/1);
+  const auto holder = cluster.LogIn();
+  const auto requester = cluster.LogIn();
+  const auto writer = cluster.LogIn();
+  holder->RunQuery("CREATE TABLE t (id int)");
+  holder->RunQuery("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
+  requester->SendQuery("BEGIN; LOCK t");
+  cluster.simulation.RunFor(100ms);
+  writer->RunQuery("BEGIN; INSERT INTO t VALUES (1)");
+  writer->SendQuery("LOCK t");
+  cluster.simulation.RunFor(100ms);
+  holder->RunQuery("COMMIT");
+  EXPECT_EQ(writer->AwaitReplies(), "LOCK TABLE;Z;");
+  EXPECT_EQ(writer->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(requester->AwaitReplies(), "BEGIN;LOCK TABLE;Z;");
 }
 
 TEST(GlobalLockTest, ALockIsFreeOnceItsRollbackIsAcknowledged) {
