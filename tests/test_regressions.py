@@ -14,6 +14,7 @@ import pytest
 
 from support.cluster import BINARY
 from support.ports import reserve_ports
+from support.releases import get_released_binary
 
 ROOT_DIRECTORY = Path(__file__).parent.parent
 SCRIPT_DIRECTORY = ROOT_DIRECTORY / "tests/regressions"
@@ -50,12 +51,15 @@ def get_resident_bytes_by_pid(environment_entry):
 
 def run_script(path):
     """Returns the exit status and the output, and ends every process that the script started."""
+    options = []
+    if re.search("start_released_cluster|released_binary", path.read_text()):
+        options = ["--released-binary", get_released_binary("f82de28")]
     with (reserve_ports(PORT_COUNT) as port, tempfile.TemporaryFile() as output,
           tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as directory):
         environment_entry = f"SNAPSHARD_TEST_DIRECTORY={directory}".encode()
         process = subprocess.Popen(
             [sys.executable, "-B", path, "--binary", BINARY, "--port", str(port),
-             "--parent-directory", directory],
+             "--parent-directory", directory, *options],
             env={**os.environ, "SNAPSHARD_TEST_DIRECTORY": directory,
                  "PYTHONPATH": SCRIPT_DIRECTORY},
             stdin=subprocess.DEVNULL, stdout=output, stderr=output)

@@ -42,13 +42,13 @@ class Archive:
             cluster.run("verify")
 
 
-def enable_archive(cluster, location, **settings):
+def enable_archive(cluster, location, binary=None, **settings):
     settings = {"archive_location": str(location), "archive_interval_ms": 50} | settings
     lines = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
     text = re.sub(r"(?m)^archive_.*\n", "", cluster.config_file.read_text())
     cluster.config_file.write_text(lines + text)
     cluster.run("down")
-    cluster.run("up")
+    cluster.run("up", binary=binary)
 
 
 def read_transfer_ids(cluster):
