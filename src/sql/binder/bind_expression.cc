@@ -126,6 +126,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
   const std::span<const std::string> names = node.names;
   if (node.is_star) {
     if (names.empty()) return MakeError(sql_state::kSyntaxError, "\"*\" is not allowed here");
+    if (ExpressionPtr row = FindRowVariable(scope, node.names)) return row;
     ASSIGN_OR_RETURN(const Range* range, FindRange(scope, catalog_, names));
     return BindWholeRow(*range);
   }

@@ -39,9 +39,23 @@ Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope,
       .detail = "It could refer to either a PL/pgSQL variable or a table column."};
 }
 
+bool StatementBinder::IsVariableHidden(const Scope& scope, const ast::NameList& names) const {
+  return variables_ == nullptr || (variables_->conflict_rule != NameConflictRule::kUseVariable &&
+                                   FindRange(scope, catalog_, names).IsOk());
+}
+
+ExpressionPtr StatementBinder::FindRowVariable(const Scope& scope,
+                                               const ast::NameList& names) const {
+  if (IsVariableHidden(scope, names)) return nullptr;
+  const size_t index = std::ranges::find(variables_->names, names) - variables_->names.begin();
+  if (index == variables_->names.size() || !statement_.parameter_types[index].Is(TypeId::kRecord))
+    return nullptr;
+  return MakeParameter(index, statement_.parameter_types[index]);
+}
+
 bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& names,
                                      NamedExpressions& output) const {
-  if (variables_ == nullptr || FindRange(scope, catalog_, names).IsOk()) return false;
+  if (IsVariableHidden(scope, names)) return false;
   const size_t previous_count = output.size();
   for (size_t index = variables_->first_expanded_index; index < variables_->names.size(); ++index) {
     const std::span<const std::string> field = variables_->names[index];

@@ -216,8 +216,13 @@ class StatementBinder {
 
   // bind_variable.cc. These return null or false unless `names` denotes a variable.
   ExpressionResult FindVariable(const Scope& scope, const ast::NameList& names) const;
+  // These two are for `names.*`: within an expression, and in a list.
+  ExpressionPtr FindRowVariable(const Scope& scope, const ast::NameList& names) const;
   bool ExpandVariable(const Scope& scope, const ast::NameList& names,
                       NamedExpressions& output) const;
+
+  // Whether `names.*` can only denote a range.
+  bool IsVariableHidden(const Scope& scope, const ast::NameList& names) const;
 
   // row_security.cc. With `reads_columns`, the policies for SELECT apply too.
   bool IsSubjectToRowSecurity(const TableDefinition& table) const;

@@ -1,6 +1,5 @@
 """Each write fails with 42P01 if its trigger has to_jsonb(NEW.*), row_to_json(OLD.*) or NEW.* IS DISTINCT FROM OLD.*, as audit triggers do.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: F1, F6; docs/sql.md: a supported statement gives PostgreSQL's result, and "anything else fails with 0A000"
@@ -46,5 +45,13 @@ CASES = [
     [("DELETE FROM accounts WHERE id = 3", "DELETE 1"), ("SELECT content FROM audit_log WHERE id = 3", ['{"id":3,"balance":0}'])],
     [("INSERT INTO cards VALUES (4)", "INSERT 0 1"), ("SELECT content FROM audit_log WHERE id = 4", ['{"id": 4}'])],
 ]
+CONFLICT_CASE = [("""CREATE FUNCTION get_account() RETURNS text LANGUAGE plpgsql AS $$
+    #variable_conflict use_variable
+    DECLARE account accounts := (8, 9); copied accounts;
+    BEGIN
+        SELECT account.* INTO copied FROM accounts account;
+        RETURN copied || (SELECT row_to_json(account.*)::text FROM accounts account LIMIT 1);
+    END $$""", "CREATE FUNCTION"), ("SELECT get_account()", ['(8,9){"id":8,"balance":9}'])]
 
-support.run_reproduction(lambda is_control: sql_support.check_cases(SCHEMA.replace(".*", "") if is_control else SCHEMA, CASES))
+support.run_reproduction(lambda is_control: sql_support.check_cases(SCHEMA.replace(".*", ""), CASES) if is_control
+                         else sql_support.check_cases(SCHEMA, [*CASES, CONFLICT_CASE]))
