@@ -2,6 +2,6 @@
 
 Found by a model-run tester of privileges, in a comparison with PostgreSQL 15. 3f5e11b6 has it too. The test's docstring has the promise, the symptom and what is known of the cause.
 
-Fix: none yet.
+Fix: the statement's `VariableNames` reach that binder. Without them, `$n` also denoted the n-th variable of the statement instead of the routine's n-th parameter. No cost.
 
 Test: `tests/regressions/routines/create_table_as_rejects_variable.py`.

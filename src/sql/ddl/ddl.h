@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/task.h"
+#include "sql/binder/variable_names.h"
 #include "sql/catalog/access.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast.h"
@@ -38,7 +39,8 @@ struct DdlContext {
   std::function<Task<Status>()> refresh_snapshot;
   std::string_view session_user;
   std::string_view administrator_name;
-  std::span<const Type> parameter_types;  // Of evaluation.parameters, for CREATE TABLE AS.
+  std::span<const Type> parameter_types;     // Of evaluation.parameters, for CREATE TABLE AS.
+  const VariableNames* variables = nullptr;  // Their names, if a routine runs the statement.
   // Returns the result of `task`. After `timeout`, it destroys the task and returns `error`.
   std::function<Task<Status>(Task<Status> task, std::chrono::milliseconds timeout, Error error)>
       run_with_timeout =

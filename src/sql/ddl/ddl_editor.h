@@ -31,6 +31,7 @@ class DdlEditor {
     std::string_view administrator_name;
     std::optional<SequencePosition> sequence_position;  // For ALTER SEQUENCE: the current one.
     std::span<const Type> parameter_types;
+    const VariableNames* variables = nullptr;
     const Transaction* transaction = nullptr;  // That of the statement, if there is one.
   };
 

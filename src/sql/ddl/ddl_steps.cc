@@ -101,6 +101,7 @@ Task<Result<DdlEditor>> EditCatalog(const ast::Ddl& statement, const DdlContext&
   DdlEditor::Options options{context.access, context.evaluation,   kFirstProvisionalId,
                              builder_id,     context.session_user, context.administrator_name};
   options.parameter_types = context.parameter_types;
+  options.variables = context.variables;
   options.transaction = &context.transaction;
   if (const SequenceDefinition* sequence =
           FindAlteredSequence(statement, *catalog, context.access)) {

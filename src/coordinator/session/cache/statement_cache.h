@@ -117,6 +117,9 @@ class ParsedStatement {
     variable_names_ = std::make_unique<sql::VariableNames>(std::move(names));
   }
 
+  // Null outside a routine.
+  const sql::VariableNames* GetVariableNames() const { return variable_names_.get(); }
+
   // The estimated size of the tree and of one plan.
   int64_t GetMemorySize();
   // Charges GetMemorySize() once for all prepared statements that hold the result.

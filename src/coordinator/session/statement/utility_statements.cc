@@ -355,6 +355,7 @@ class UtilityRunner {
              session_.GetLockClientId(), session_.variables.GetValues().lock_timeout,
              [this] { return block_.RefreshUnusedSnapshot(); }, session_.identity.user,
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
+             portal_.prepared->statement->GetVariableNames(),
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
         std::holds_alternative<ast::CreateMaterializedView>(statement.node) ||
