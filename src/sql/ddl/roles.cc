@@ -6,6 +6,7 @@
 
 #include "pgwire/scram.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
 namespace {
@@ -83,6 +84,7 @@ Result<std::string> DdlEditor::ResolveRole(const std::string& name) const {
   if (name.empty() || name == options_.access.role) return options_.access.role;
   if (name == ast::kSessionUser) return std::string(options_.session_user);
   if (name == options_.administrator_name || catalog_->FindRole(name) != nullptr) return name;
+  RETURN_IF_ERROR(CheckNotPredefinedRole(name));
   return MakeMissingRoleError(name);
 }
 

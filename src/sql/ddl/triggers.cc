@@ -5,6 +5,7 @@
 #include "sql/catalog/format.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/restorable_definition.h"
+#include "sql/functions/missing_names.h"
 #include "sql/routine/validation.h"
 
 namespace snapshard::sql {
@@ -68,6 +69,18 @@ Error MakeMissingTriggerError(const TableDefinition& table, std::string_view nam
                    name, table.name);
 }
 
+Result<const RoutineDefinition*> ResolveTriggerFunction(const Catalog& catalog,
+                                                        const AccessContext& access,
+                                                        const ast::QualifiedName& name) {
+  auto routine =
+      ResolveRoutine(catalog, access, {"function", name, std::vector<ast::RoutineParameter>()});
+  if (routine.IsOk() || !IsMissingTriggerFunction(name.name) ||
+      (!name.schema.empty() && name.schema != "pg_catalog"))
+    return routine;
+  return MakeError(sql_state::kFeatureNotSupported, "the trigger function {}() is not supported",
+                   name.name);
+}
+
 }  // namespace
 
 Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
@@ -80,10 +93,8 @@ Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
   RETURN_IF_ERROR(
       CheckPrivilege(*catalog_, options_.access, *relation.table, kTriggerPrivilege, "table"));
   TableDefinition table = *relation.table;
-  ASSIGN_OR_RETURN(
-      const RoutineDefinition* routine,
-      ResolveRoutine(*catalog_, options_.access,
-                     {"function", statement.function, std::vector<ast::RoutineParameter>()}));
+  ASSIGN_OR_RETURN(const RoutineDefinition* routine,
+                   ResolveTriggerFunction(*catalog_, options_.access, statement.function));
   RETURN_IF_ERROR(
       CheckPrivilege(*catalog_, options_.access, *routine, kExecutePrivilege, "function"));
   if (!routine->IsTrigger())

@@ -176,6 +176,22 @@ bool IsMissingVariable(std::string_view name) {
   return ContainsWord(kVariableNames, name) || RE2::FullMatch(std::string(name), *families);
 }
 
+Status CheckNotPredefinedRole(std::string_view name) {
+  constexpr std::string_view kRoleNames =
+      "pg_checkpoint pg_database_owner pg_execute_server_program pg_monitor pg_read_all_data "
+      "pg_read_all_settings pg_read_all_stats pg_read_server_files pg_signal_backend "
+      "pg_stat_scan_tables pg_write_all_data pg_write_server_files ";
+  if (!ContainsWord(kRoleNames, name)) return {};
+  return MakeError(sql_state::kFeatureNotSupported, R"(the predefined role "{}" is not supported)",
+                   name);
+}
+
+bool IsMissingTriggerFunction(std::string_view name) {
+  return ContainsWord(
+      "suppress_redundant_updates_trigger tsvector_update_trigger tsvector_update_trigger_column ",
+      name);
+}
+
 bool IsSystemColumn(std::string_view name) {
   return ContainsWord("cmax cmin ctid tableoid xmax xmin ", name);
 }

@@ -17,6 +17,9 @@ bool IsMissingSystemRelation(std::string_view schema, std::string_view name);
 bool IsSystemColumn(std::string_view name);
 // Fails with 42701 if a column of a table cannot have that name.
 Status CheckNotSystemColumn(std::string_view name);
+// Fails with 0A000 for a predefined role.
+Status CheckNotPredefinedRole(std::string_view name);
+bool IsMissingTriggerFunction(std::string_view name);
 // A configuration parameter, in lower case.
 bool IsMissingVariable(std::string_view name);
 

@@ -169,8 +169,10 @@ Result<std::string> ResolveRoleName(const Value& role, const FunctionCall& call)
   if (role.GetKind() != ValueKind::kString) return GetRoleName(role.AsInteger(), call);
   const std::string_view name = role.AsString();
   if (name != GetHost(call).GetAdministratorName() &&
-      GetHost(call).GetCatalog().FindRole(name) == nullptr)
+      GetHost(call).GetCatalog().FindRole(name) == nullptr) {
+    RETURN_IF_ERROR(CheckNotPredefinedRole(name));
     return MakeError(sql_state::kUndefinedObject, "role \"{}\" does not exist", name);
+  }
   return std::string(name);
 }
 

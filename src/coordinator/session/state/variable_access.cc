@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/session/state/latest_privileges.h"
+#include "sql/functions/missing_names.h"
 #include "sql/parser/parser.h"
 #include "txn/standby_marker.h"
 
@@ -24,6 +25,7 @@ sql::AccessContext MakeAccessContext(SessionState& session, std::string_view rol
 Status AuthorizeSetRole(SessionState& session, const sql::Catalog& catalog, std::string_view role) {
   if (role == "none") return {};
   if (role != session.GetAdministratorName() && catalog.FindRole(role) == nullptr) {
+    RETURN_IF_ERROR(sql::CheckNotPredefinedRole(role));
     return MakeError(sql_state::kInvalidParameterValue, R"(role "{}" does not exist)", role);
   }
   if (sql::HasRole(catalog, MakeAccessContext(session, session.identity.user), role)) return {};
