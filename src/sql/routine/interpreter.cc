@@ -63,20 +63,17 @@ TypedValue GetField(const TypedValue& row, size_t index) {
   return {row.value.AsRecord().fields[index], row.value.AsRecord().types[index]};
 }
 
-Result<Value> ReplaceElement(const Value& source, int64_t subscript, Value element) {
-  Array array = source.IsNull() ? Array() : source.AsArray();
-  Row& elements = array.elements;
-  const int64_t old_first = elements.empty() ? subscript : array.lower_bound;
-  const int64_t first = std::min(old_first, subscript);
-  const int64_t end = std::max(old_first + std::ssize(elements), subscript + 1);
-  if (std::cmp_greater(end - first, kMaxArraySize))
-    return MakeError(sql_state::kProgramLimitExceeded,
-                     "array size exceeds the maximum allowed ({})", kMaxArraySize);
-  AddWork((end - first) * sizeof(Value));
-  elements.insert(elements.begin(), old_first - first, Value());
-  elements.resize(end - first);
-  elements[subscript - first] = std::move(element);
-  return MakeArray(std::move(elements), first);
+// Whether `expression`, which belongs to `query`, appends its second argument to `target`.
+bool IsAppendTo(const Target& target, const Expression& expression, const Query& query) {
+  if (expression.kind != ExpressionKind::kCall || !expression.type.is_array) return false;
+  const std::string& name = expression.function.definition->name;
+  if ((name != "array_append" && name != "||") || expression.arguments[1]->type.is_array)
+    return false;
+  const Expression& array = *expression.arguments[0];
+  if (array.kind != ExpressionKind::kParameter || array.index >= query.references.size())
+    return false;
+  const Target& source = query.references[array.index].target;
+  return source.variable == target.variable && source.field == target.field;
 }
 
 class Interpreter {
@@ -251,6 +248,10 @@ class Interpreter {
 
   Task<Status> Run(const Assignment& assignment, Position /*position*/) {
     const Target& target = assignment.target;
+    if (!target.subscript && variables_.Read(target).type.is_array) {
+      CO_ASSIGN_OR_RETURN(const bool is_appended, co_await TryAppend(assignment));
+      if (is_appended) co_return Status();
+    }
     CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(assignment.value));
     if (!target.subscript) co_return Assign(target, value);
     if (!variables_.Read(target).type.is_array)
@@ -259,11 +260,25 @@ class Interpreter {
     CO_ASSIGN_OR_RETURN(
         const int64_t subscript,
         co_await EvaluateInteger(*target.subscript, "array subscript in assignment"));
-    TypedValue array = variables_.Read(target);
     UpdateEnums(*catalog_, value.type, value.value);
-    CO_ASSIGN_OR_RETURN(Value element, Convert(value, {array.type.GetElementType()}));
-    CO_ASSIGN_OR_RETURN(array.value, ReplaceElement(array.value, subscript, std::move(element)));
-    co_return Assign(target, array);
+    co_return variables_.AssignElement(target, subscript, value, *catalog_,
+                                       host_.GetEvaluationContext());
+  }
+
+  // Runs `array := array || element` without a copy of the array. Returns false for any other
+  // value.
+  Task<Result<bool>> TryAppend(const Assignment& assignment) {
+    QueryInputs inputs = GetInputs(assignment.value);
+    const ExpressionPtr expression = host_.FindExpression(assignment.value, inputs);
+    if (expression == nullptr ||
+        !IsAppendTo(assignment.target, *expression, program_.queries[assignment.value]))
+      co_return false;
+    CO_ASSIGN_OR_RETURN(const TypedValue element,
+                        co_await Evaluate(*expression->arguments[1], inputs));
+    inputs = {};  // They share the array.
+    CO_RETURN_IF_ERROR(variables_.AssignElement(assignment.target, std::nullopt, element, *catalog_,
+                                                host_.GetEvaluationContext()));
+    co_return true;
   }
 
   Task<Status> Run(const Conditional& conditional, Position position) {

@@ -163,6 +163,26 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
   return {};
 }
 
+Status Variables::AssignElement(const Target& target, std::optional<int64_t> subscript,
+                                const TypedValue& element, const Catalog& catalog,
+                                const EvaluationContext& context) {
+  Slot& slot = slots_[target.variable];
+  const auto replace_element = [&](Value& array, const DataType& element_type) -> Status {
+    ASSIGN_OR_RETURN(Value value, ConvertValue(element, element_type, catalog, context));
+    const int64_t end =
+        array.IsNull() ? 1 : array.AsArray().lower_bound + std::ssize(array.AsArray().elements);
+    return ReplaceElement(array, subscript.value_or(end), std::move(value));
+  };
+  if (target.field.empty() && slot.type.domain_id == 0)
+    return replace_element(slot.value,
+                           {.type = slot.type.type.GetElementType(), .fields = slot.type.fields});
+  // A domain checks the whole array, and can reject it.
+  TypedValue array = Read(target);
+  AddWork(array.value.GetMemorySize());
+  RETURN_IF_ERROR(replace_element(array.value, {array.type.GetElementType()}));
+  return Assign(target, array, catalog, context);
+}
+
 void Variables::UpdateTypes(const std::shared_ptr<const Catalog>& old_catalog,
                             const Catalog& new_catalog) {
   for (VariableIndex index = 0; index < slots_.size(); ++index)

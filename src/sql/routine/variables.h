@@ -43,6 +43,11 @@ class Variables {
   Status Assign(const Target& target, const TypedValue& value, const Catalog& catalog,
                 const EvaluationContext& context);
 
+  // Without `subscript`, it appends `element`. Requires: `target` is an array.
+  Status AssignElement(const Target& target, std::optional<int64_t> subscript,
+                       const TypedValue& element, const Catalog& catalog,
+                       const EvaluationContext& context);
+
   // These carry variables from `old_catalog` to `new_catalog`. A row gets the columns of its type
   // there, and its former fields stay accessible by name until it is assigned as a whole.
   void UpdateTypes(const std::shared_ptr<const Catalog>& old_catalog, const Catalog& new_catalog);

@@ -2,7 +2,9 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "common/preemptible_copy.h"
 #include "sql/types/text.h"
@@ -14,10 +16,23 @@ namespace {
 constexpr int kMaxContainerDepth = 10;
 constexpr size_t kMaxContainerMemorySize = size_t{1} << 30;
 
-Result<Value> CheckMemorySize(Value container) {
-  if (container.GetMemorySize() <= kMaxContainerMemorySize) return container;
+Status CheckMemorySize(size_t size) {
+  if (size <= kMaxContainerMemorySize) return {};
   return MakeError(sql_state::kProgramLimitExceeded, "value size exceeds the limit of {} bytes",
                    kMaxContainerMemorySize);
+}
+
+Result<Value> CheckMemorySize(Value container) {
+  RETURN_IF_ERROR(CheckMemorySize(container.GetMemorySize()));
+  return container;
+}
+
+Status CheckArrayBounds(int64_t lower_bound, int64_t element_count) {
+  if (std::cmp_less_equal(element_count, kMaxArraySize) && lower_bound >= INT32_MIN &&
+      lower_bound + element_count <= INT32_MAX)
+    return {};
+  return MakeError(sql_state::kProgramLimitExceeded, "array size exceeds the maximum allowed ({})",
+                   kMaxArraySize);
 }
 
 bool IsNullKeyword(const std::string& text) { return absl::EqualsIgnoreCase(text, "null"); }
@@ -149,12 +164,34 @@ int GetContainerDepth(const Value& value) {
 }
 
 Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound) {
-  if (elements.size() > kMaxArraySize || lower_bound < INT32_MIN ||
-      lower_bound + std::ssize(elements) > INT32_MAX) {
-    return MakeError(sql_state::kProgramLimitExceeded,
-                     "array size exceeds the maximum allowed ({})", kMaxArraySize);
-  }
+  RETURN_IF_ERROR(CheckArrayBounds(lower_bound, std::ssize(elements)));
   return CheckMemorySize(Value::FromArray(std::move(elements), lower_bound));
+}
+
+Status ReplaceElement(Value& array, int64_t subscript, Value element) {
+  const RowView old_elements = array.IsNull() ? RowView() : array.AsArray().elements;
+  const int64_t old_count = std::ssize(old_elements);
+  const int64_t old_first = old_count == 0 ? subscript : array.AsArray().lower_bound;
+  const int64_t first = std::min(old_first, subscript);
+  const int64_t count = std::max(old_first + old_count, subscript + 1) - first;
+  RETURN_IF_ERROR(CheckArrayBounds(first, count));
+  if (old_count == 0 || first < old_first) {
+    AddWork(count * sizeof(Value));
+    Row elements(count);
+    std::ranges::copy(old_elements, elements.begin() + (old_first - first));
+    elements[0] = std::move(element);
+    ASSIGN_OR_RETURN(array, MakeArray(std::move(elements), first));
+    return {};
+  }
+  const size_t index = subscript - first;
+  const size_t added_size = (count - old_count) * sizeof(Value);
+  const size_t replaced_size =
+      count > old_count ? sizeof(Value) : old_elements[index].GetMemorySize();
+  RETURN_IF_ERROR(CheckMemorySize(array.GetMemorySize() + added_size + element.GetMemorySize() -
+                                  replaced_size));
+  AddWork(added_size);
+  array.SetElement(index, std::move(element));
+  return {};
 }
 
 Result<Value> MakeRecord(Record record) {

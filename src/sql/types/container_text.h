@@ -14,6 +14,10 @@ int GetContainerDepth(const Value& value);
 
 // Fails with 54000 past kMaxArraySize or 1 GiB, or if the upper bound is not an int4.
 Result<Value> MakeArray(std::vector<Value> elements, int64_t lower_bound = 1);
+// `array[subscript] := element`, where `array` may be NULL. After an error, as for MakeArray(), it
+// is unchanged. The amortized time is constant if no other value shares the array, and `subscript`
+// is not below its lower bound.
+Status ReplaceElement(Value& array, int64_t subscript, Value element);
 // Fails with 54001 if records and arrays are nested more than 10 deep: each level can double the
 // size of the text format.
 Result<Value> MakeRecord(Record record);

@@ -102,6 +102,23 @@ const Record& Value::AsRecord() const {
   return GetShared<Record>();
 }
 
+void Value::SetElement(size_t index, Value element) {
+  if (const Array& array = AsArray();
+      GetHeader()->reference_count.load(std::memory_order_acquire) > 1) {
+    AddWork(array.elements.size() * sizeof(Value));
+    *this = FromArray(array.elements, array.lower_bound);
+  }
+  Row& elements = reinterpret_cast<Array*>(GetHeader() + 1)->elements;
+  if (index >= elements.size()) {
+    const auto added_size = static_cast<int64_t>(index + 1 - elements.size()) * kValueSize;
+    elements.resize(index + 1);
+    ChargeQueryMemory(added_size);
+    data_[0] += added_size;
+  }
+  data_[0] = data_[0] - elements[index].GetMemorySize() + element.GetMemorySize();
+  elements[index] = std::move(element);
+}
+
 char* Value::AllocateShared(size_t size) {
   CHECK_LE(size, UINT32_MAX);
   auto* header = new (operator new(sizeof(SharedHeader) + size)) SharedHeader;

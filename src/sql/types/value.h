@@ -110,6 +110,10 @@ class Value {
   const Array& AsArray() const;
   const Record& AsRecord() const;
 
+  // Replaces an element of an array, which first grows by NULLs to include `index`. It copies the
+  // array only if another value shares it, so no other value changes.
+  void SetElement(size_t index, Value element);
+
   // The bytes that this value keeps allocated, including sizeof(Value).
   size_t GetMemorySize() const { return sizeof(Value) + (IsShared() ? GetSharedSize() : 0); }
 
