@@ -35,6 +35,7 @@ class RecordingAccess final : public ShardAccess {
     return access_.Read(key);
   }
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
+  bool RecordsReads() const override { return true; }
   Task<Result<std::vector<std::string>>> SampleKeys(KeyRange range, size_t range_count) override {
     return access_.SampleKeys(std::move(range), range_count);
   }

@@ -66,6 +66,9 @@ class ShardAccess {
   virtual Task<Result<std::optional<std::string_view>>> Read(std::string_view key) = 0;
   // The cursor must not outlive this object.
   virtual std::unique_ptr<RowCursor> OpenCursor(KeyRange range) = 0;
+  // Whether a write to any row that a cursor has returned can fail the transaction's commit. A
+  // cursor must then cover only the keys that its plan searches.
+  virtual bool RecordsReads() const { return false; }
   // Returns fewer than `range_count` keys that divide `range` into parts of similar sizes. They
   // belong to no snapshot, and need not have rows.
   virtual Task<Result<std::vector<std::string>>> SampleKeys(KeyRange /*range*/,

@@ -20,7 +20,7 @@ void RangeReader::StartRange(KeyRange range) {
   ascending_range_count_ = is_ascending ? ascending_range_count_ + 1 : 0;
   // A single range is the common case, and needs no copy of its end.
   if (cursor_) previous_end_ = range.end;
-  if (ascending_range_count_ < required_range_count_) {
+  if (ascending_range_count_ < required_range_count_ || shard_.RecordsReads()) {
     cursor_ = shard_.OpenCursor(std::move(range));
     return;
   }

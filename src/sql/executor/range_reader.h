@@ -9,7 +9,8 @@
 namespace snapshard::sql {
 
 // Reads one range after another from one table or index. While the ranges ascend and lie close
-// together, as for a look-up per row of a table in the same order, one cursor serves all of them.
+// together, as for a look-up per row of a table in the same order, one cursor serves all of them,
+// unless ShardAccess::RecordsReads().
 class RangeReader {
  public:
   explicit RangeReader(ShardAccess& shard) : shard_(shard) {}
