@@ -21,6 +21,7 @@ KeyAccess MergeGroup(std::span<const KeyAccess> group) {
 
 void KeyAccessSet::Add(KeyAccess::Kind kind, std::string_view begin, std::string_view end,
                        CommandId command_id) {
+  has_locked_or_written_ |= kind != KeyAccess::Kind::kRead;
   if (!accesses_.empty() && accesses_.back().command_id == command_id) {
     KeyAccess& last = accesses_.back();
     if (end.empty() && !last.IsRange() && last.kind == KeyAccess::Kind::kLocked &&

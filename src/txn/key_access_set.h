@@ -42,6 +42,8 @@ class KeyAccessSet {
   void RecordRollback(CommandId command_id);
 
   bool HasKind(KeyAccess::Kind kind) const;
+  // Whether any access was not a read, even if it has been rolled back or taken since.
+  bool HasLockedOrWritten() const { return has_locked_or_written_; }
   std::vector<KeyAccess> TakeAccesses();
 
  private:
@@ -49,6 +51,7 @@ class KeyAccessSet {
 
   std::vector<KeyAccess> accesses_;
   size_t merge_threshold_ = kMaxAccessCount;
+  bool has_locked_or_written_ = false;
 };
 
 }  // namespace snapshard

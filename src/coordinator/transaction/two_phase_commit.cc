@@ -99,14 +99,16 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
     commit_counter.Increment();
     co_return Status();
   }
-  // A read-only transaction is serialized at its snapshot.
-  if (attempt_.participants.empty() && catalog_change == nullptr) attempt_.key_accesses = {};
   const TimePoint start_time = cluster_.loop.GetTime();
   if (Status status = co_await PrepareParticipants(); !status.IsOk()) {
     Abort();
     co_return status;
   }
 
+  // A read-only transaction is serialized at its snapshot. It has participants if a statement that
+  // locks has matched no row.
+  if (!attempt_.key_accesses.HasLockedOrWritten() && catalog_change == nullptr)
+    attempt_.key_accesses = {};
   const TimePoint decision_start_time = cluster_.loop.GetTime();
   Status status = co_await cluster_.proxy.Commit(
       StartDecision(catalog_change.get()), context_.lock_timeout, attempt_.is_urgent,
@@ -146,8 +148,10 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
   const auto is_scanned = [](const TableAccess& access) {
     return (access.kinds & TableAccess::kPlainRead) != 0;
   };
-  request.is_provisional |= context_.is_serializable && !attempt_.participants.empty() &&
-                            std::ranges::any_of(accesses.GetAccesses(), is_scanned);
+  request.is_provisional |=
+      context_.is_serializable && !attempt_.participants.empty() &&
+      (attempt_.key_accesses.HasLockedOrWritten() || catalog_change != nullptr) &&
+      std::ranges::any_of(accesses.GetAccesses(), is_scanned);
   for (Participant& participant : attempt_.participants) {
     participant.vote_index = participant.client->GetCopyTracker().GetVoteIndex();
     if (participant.write_position.index != 0)

@@ -1,6 +1,5 @@
 """A SERIALIZABLE transaction that has neither written nor locked a row gets 40001 at COMMIT, if one of its statements could have.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: I8: "A transaction that neither writes nor locks rows is never checked"
@@ -29,6 +28,14 @@ def reproduce(is_control):
             producer.execute("INSERT INTO jobs VALUES (1)")
             if error := isolation_support.get_sql_state(lambda: worker.execute("COMMIT")):
                 violations.append(f"after {poll} returned no row, COMMIT gave {error}")
+        # This one has seen both the absence of a row and the row, so it must be checked.
+        worker.execute("BEGIN; SELECT * FROM jobs; SAVEPOINT insertion")
+        producer.execute("INSERT INTO jobs VALUES (2)")
+        error = isolation_support.get_sql_state(lambda: worker.execute("INSERT INTO jobs VALUES (2)"))
+        if error.startswith("23505"):
+            error = isolation_support.get_sql_state(lambda: worker.execute("ROLLBACK TO insertion; COMMIT"))
+        if not str(error).startswith("40001"):
+            violations.append(f"after an insertion that met a newer row, expected 40001, got {error}")
     return violations
 
 
