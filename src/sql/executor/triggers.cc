@@ -69,11 +69,13 @@ Task<Status> TriggerRunner::FireTrigger(const TriggerCall& call, Value old_row, 
 
 Task<Status> FirePendingTriggers(PendingChecks& checks, bool is_commit,
                                  const std::shared_ptr<const Catalog>& catalog,
+                                 Function<Task<Status>()> update_catalog,
                                  EvaluationContext context) {
   for (size_t index = 0; index < checks.GetEventCount(); ++index) {
     AddWork(sizeof(TriggerEvent));
     const std::optional<TriggerEvent> event = checks.TakeEventIfDue(index, is_commit);
     if (!event) continue;
+    CO_RETURN_IF_ERROR(co_await update_catalog());
     const DeferrableCheck& check = *event->trigger.check;
     const auto* table = catalog->Find<TableDefinition>(check.table_id);
     if (table == nullptr ||

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/functional.h"
 #include "sql/executor/pending_checks.h"
 
 namespace snapshard::sql {
@@ -53,9 +54,11 @@ class TriggerRunner {
 };
 
 // Fires the events that are no longer deferred, or with `is_commit` all, including those that they
-// add.
+// add. `update_catalog` precedes each event, and may replace `catalog`: a routine can have added
+// the event under a later catalog than that of its calling statement.
 Task<Status> FirePendingTriggers(PendingChecks& checks, bool is_commit,
                                  const std::shared_ptr<const Catalog>& catalog,
+                                 Function<Task<Status>()> update_catalog,
                                  EvaluationContext context);
 
 }  // namespace snapshard::sql

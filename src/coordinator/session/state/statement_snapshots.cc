@@ -49,6 +49,18 @@ void TransactionBlock::ExpireStatementSnapshot() {
   snapshot_use_ = SnapshotUse::kNone;
 }
 
+bool TransactionBlock::HasOutdatedCatalog() const {
+  return IsReadCommitted() &&
+         host_.GetTransactionService().GetCachedCatalog()->version != catalog_->GetVersion() &&
+         !catalog_->HasUncommittedChange();
+}
+
+Task<Status> TransactionBlock::UpdateCatalog() {
+  if (!HasOutdatedCatalog()) co_return Status();
+  ExpireStatementSnapshot();
+  co_return co_await EnsureStatementSnapshot();
+}
+
 bool TransactionBlock::CanUseCachedSnapshot(const TableAccessSet& accesses) const {
   return is_snapshot_expired_ && UsesStatementSnapshots() &&
          host_.GetTransactionService().GetCachedCatalog()->version == catalog_->GetVersion() &&

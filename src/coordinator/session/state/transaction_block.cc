@@ -345,14 +345,9 @@ Status TransactionBlock::UndoToLastSavepoint() {
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
   if (pending_checks_->GetEventCount() > 0) {
-    // A routine can have added an event under a later catalog than that of its calling statement.
-    if (is_commit && IsReadCommitted() &&
-        host_.GetTransactionService().GetCachedCatalog()->version != catalog_->GetVersion()) {
-      ExpireStatementSnapshot();
-      CO_RETURN_IF_ERROR(co_await EnsureStatementSnapshot());
-    }
-    CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(
-        sql::FirePendingTriggers(*pending_checks_, is_commit, catalog_, get_context_())));
+    CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(sql::FirePendingTriggers(
+        *pending_checks_, is_commit, catalog_, [this] { return UpdateCatalog(); },
+        get_context_())));
   }
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
   transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);

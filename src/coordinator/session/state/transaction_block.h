@@ -217,6 +217,9 @@ class TransactionBlock {
   // Follows each statement. If UsesStatementSnapshots(), NeedsSnapshot() is then true.
   void ExpireStatementSnapshot();
   bool IsSnapshotExpired() const { return is_snapshot_expired_; }
+  // Whether this is a READ COMMITTED transaction without DDL of its own, and the loop has received
+  // a newer catalog than that of its snapshot. Requires: HasSnapshot().
+  bool HasOutdatedCatalog() const;
   // Whether a query that locks all that it reads can start although the snapshot has expired.
   bool CanUseCachedSnapshot(const TableAccessSet& accesses) const;
   // Precedes the first execution of a statement that acquires locks.
@@ -302,6 +305,8 @@ class TransactionBlock {
   void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
+  // Takes a new statement snapshot if HasOutdatedCatalog().
+  Task<Status> UpdateCatalog();
   UndoState SaveUndoState() const;
   void RestoreUndoState(const UndoState& state);
   // Removes the later savepoints.
