@@ -5,6 +5,7 @@
 #include "common/query_memory.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/expression/clock_use.h"
@@ -152,6 +153,11 @@ sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
       routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext());
   for (const ObjectId id : bound.domain_ids) RecordDomainUse(id);
   sql::ExpressionPtr expression = bound.expression;
+  // As a query, it takes a new snapshot, whose catalog has the current definitions.
+  if (expression != nullptr && read_view_ == nullptr && !is_within_ddl_ &&
+      (outermost_->needs_new_snapshot_ || block_.HasOutdatedCatalog()) &&
+      (!bound.domain_ids.empty() || !sql::ListCalledRoutines(expression).empty()))
+    return nullptr;
   // As a query, it awaits those writes.
   if (expression != nullptr && sql::ReadsClock(*expression) && HasDeferredWrites()) return nullptr;
   return expression;
@@ -181,6 +187,12 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
   expression_catalog_ = nullptr;
   QueryRequest& request = requests[0];
   if (portals_.empty()) CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
+  const bool may_wait =
+      block_.IsReadCommitted() && read_view_ == nullptr &&
+      (request.dynamic_text || routine_.FindExpression(request.index, request.inputs, GetCatalog(),
+                                                       session_.GetAccessContext())
+                                       .expression == nullptr);
+  if (read_view_ == nullptr) outermost_->needs_new_snapshot_ = false;
   Result<QueryResult> result = QueryResult();
   if (request.dynamic_text) {
     CO_ASSIGN_OR_RETURN(const auto parsed,
@@ -191,6 +203,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
   } else {
     result = co_await RunStatement(nullptr, requests, update_inputs);
   }
+  outermost_->needs_new_snapshot_ |= may_wait && block_.UsesStatementSnapshots();
   // The functions of a READ COMMITTED statement could not send theirs.
   if (result.IsOk() && block_.UsesStatementSnapshots() && session_.connection.IsOutputFull())
     CO_RETURN_IF_ERROR(co_await DrainNotices());

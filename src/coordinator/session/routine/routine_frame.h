@@ -91,6 +91,8 @@ class RoutineFrame final : private sql::program::ProgramHost {
   size_t depth_ = 1;
   std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
   TableAccessSet failed_accesses_;  // Likewise: those of the statements that the error has ended.
+  // Likewise: a query with its own snapshot has ended, and may have waited while DDL committed.
+  bool needs_new_snapshot_ = false;
 
   // These describe the statements that wait for this call, directly or through other calls.
   TableAccessSet enclosing_accesses_;
