@@ -1,7 +1,10 @@
 #include "sql/ddl/deferred_constraints.h"
 
 #include <algorithm>
+#include <set>
+#include <vector>
 
+#include "common/codec.h"
 #include "sql/catalog/partitions.h"
 #include "sql/planner/deferrable_keys.h"
 #include "sql/planner/planner.h"
@@ -84,6 +87,47 @@ Error MakePendingEventsError(std::string_view action, const std::string& table_n
           .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."};
 }
 
+// Removes from `table` its partitions, and what no pending trigger event depends on. That includes
+// the triggers that `other`, another version of it, lacks.
+void RemoveUnrelatedProperties(TableDefinition& table, const TableDefinition& other) {
+  table.grants.clear();
+  table.comment.clear();
+  table.incoming_foreign_keys.clear();
+  table.policies.clear();
+  table.published_actions = 0;
+  table.partition_condition = nullptr;
+  for (ColumnDefinition& column : table.columns) column.comment.clear();
+  VisitMembers(table, [](auto& member) {
+    member.name.clear();
+    member.comment.clear();
+    GetConstraintComment(member).clear();
+  });
+  std::erase_if(table.triggers, [&](const TriggerDefinition& trigger) {
+    return std::ranges::count(other.triggers, trigger.id, &TriggerDefinition::id) == 0;
+  });
+  for (TriggerDefinition& trigger : table.triggers) {
+    trigger.comment.clear();
+    trigger.assigned_columns.reset();
+  }
+  table.partitions.clear();
+}
+
+// An event has the names, the columns and a row of its table as they were when it was added.
+bool KeepsTriggerEvents(ObjectId table_id, const Catalog& before, const Catalog& after) {
+  const auto old_table = before.GetTable(table_id);
+  const auto new_table = after.GetTable(table_id);
+  if (old_table == nullptr || old_table == new_table) return true;
+  if (new_table == nullptr) return false;
+  TableDefinition old_properties = *old_table;
+  TableDefinition new_properties = *new_table;
+  RemoveUnrelatedProperties(old_properties, *new_table);
+  RemoveUnrelatedProperties(new_properties, *old_table);
+  return Encode(old_properties) == Encode(new_properties) &&
+         std::ranges::all_of(old_table->partitions, [&](const TableDefinition& partition) {
+           return KeepsTriggerEvents(partition.id, before, after);
+         });
+}
+
 }  // namespace
 
 Status SetConstraintModes(const ast::SetConstraints& statement, const Catalog& catalog,
@@ -118,12 +162,13 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
 
 Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
                                 const Catalog& after) {
+  std::set<ObjectId> event_table_ids;
   for (const TriggerEvent& event : checks.GetEvents()) {
-    const ObjectId id = event.trigger.check->table_id;
-    if (event.firing_number != 0 || before.GetTable(id) == nullptr ||
-        before.GetTable(id) == after.GetTable(id))
-      continue;
-    return MakePendingEventsError("change", before.GetTable(id)->name);
+    if (event.firing_number == 0) event_table_ids.insert(event.trigger.check->table_id);
+  }
+  for (const ObjectId id : event_table_ids) {
+    if (!KeepsTriggerEvents(id, before, after))
+      return MakePendingEventsError("change", before.GetTable(id)->name);
   }
   for (const auto& [check, buffers] : checks.ListUncheckedRows()) {
     const auto old_table = before.GetTable(check.table_id);

@@ -19,7 +19,7 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
                               const Catalog& catalog, const SessionSettings& settings);
 
 // Fails with 55006 if DDL has truncated or rewritten a table of a key with pending checks, whose
-// values would then be outdated.
+// values would then be outdated, or has changed what a pending trigger event depends on.
 // A table that `before` lacks was created by the DDL or by one of its triggers, and is skipped.
 Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after);
 
