@@ -55,4 +55,4 @@ The quotations are from the manual of PostgreSQL 15.20. The classification is mo
 With 8 seeds instead of CI's 2, `test_random_foreign_keys` runs 2,880 statements on one topology. Four succeed with valid rows where PostgreSQL fails between two actions.
 In two, `SET DEFAULT` names a deleted row, which gives 23503 before a later cascade deletes the referencing row.
 Of the 8,640 statements of 24 seeds, two of seed 17 get 23503 where PostgreSQL succeeds in every row order: one column has both a cascading and a
-`NO ACTION` key to the same row, and another row's cascade deletes the referencing row first. The rule errs toward the error, so the test accepts it for such a pair of keys.
+`NO ACTION` key to the same row, and another row's cascade deletes the referencing row first. That pair of keys was [exempted later](bugs/constraints/delete_fails_although_cascade_precedes_check.md).

@@ -106,7 +106,7 @@ def execute_and_roll_back(connection, statement):
 def is_allowed_removal_error(reference, outcome):
     """Returns whether outcome is a 23503 for a reference that a pending action would remove.
 
-    Its key sets the removed value as the default, or has an older duplicate with a cascade.
+    Its key sets the removed value as the default.
     """
     names = re.fullmatch(r'update or delete .* constraint "(.*)" on table "(.*)"', outcome.message)
     if not names:
@@ -116,10 +116,7 @@ def is_allowed_removal_error(reference, outcome):
         WHERE conname = '{names[1]}' AND conrelid = '{names[2]}'::regclass AND (
             'd' IN (confdeltype, confupdtype) AND '{outcome.detail}' LIKE '%=(' || (
                 SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' ORDER BY adnum)
-                FROM pg_attrdef WHERE adrelid = conrelid AND adnum = ANY (conkey)) || ')%'
-            OR (conrelid, conkey, confrelid) IN (
-                SELECT conrelid, conkey, confrelid FROM pg_constraint
-                WHERE oid < key.oid AND 'c' IN (confdeltype, confupdtype)))"""))
+                FROM pg_attrdef WHERE adrelid = conrelid AND adnum = ANY (conkey)) || ')%')"""))
     return bool(result.rows)
 
 

@@ -11,6 +11,21 @@
 #include "sql/planner/foreign_keys.h"
 
 namespace snapshard::sql {
+namespace {
+
+// Whether `key` fires before `checked_key` for each row, and then leaves no reference of it.
+bool RemovesReferencesFirst(const ForeignKeyDefinition& key,
+                            const ForeignKeyDefinition& checked_key, bool is_update,
+                            const Catalog& catalog) {
+  return key.id < checked_key.id && key.builder_id == kInvalidTransactionId &&
+         key.table_id == checked_key.table_id && key.columns == checked_key.columns &&
+         key.referenced_table_id == checked_key.referenced_table_id &&
+         key.referenced_columns == checked_key.referenced_columns &&
+         RemovesAllReferences(is_update ? key.on_update : key.on_delete) &&
+         !CanKeepReferences(ReferentialAction::kCascade, *catalog.GetTable(key.table_id));
+}
+
+}  // namespace
 
 void ForeignKeyPlanner::CollectRemovableChecks() {
   std::deque<Step> triggers;
@@ -49,7 +64,14 @@ void ForeignKeyPlanner::CollectRemovableChecks() {
     const auto removes_references = [&](const Step& action) {
       return action.CanRemoveReferences(check);
     };
-    if (ChangesReferences(check.GetAction()) || std::ranges::none_of(triggers, removes_references))
+    // Such a check passes in every order of the rows.
+    const auto precedes_check = [&](const Step& action) {
+      return action.is_update == check.is_update &&
+             RemovesReferencesFirst(action.key, check.key, check.is_update, catalog_);
+    };
+    if (ChangesReferences(check.GetAction()) ||
+        std::ranges::none_of(triggers, removes_references) ||
+        std::ranges::any_of(triggers, precedes_check))
       continue;
     removable_checks_.push_back(check);
     removable_checks_.back().result.input_buffer =

@@ -58,19 +58,18 @@ bool HasAction(const ForeignKeyDefinition& key) {
   return ChangesReferences(key.on_delete) || ChangesReferences(key.on_update);
 }
 
+}  // namespace
+
 bool RemovesAllReferences(ReferentialAction action) {
   return action == ReferentialAction::kCascade || action == ReferentialAction::kSetNull;
 }
 
-// Whether `action` can leave a reference in `child` that it has found.
 bool CanKeepReferences(ReferentialAction action, const TableDefinition& child) {
   const auto has_triggers = [](const TableDefinition& table) { return !table.triggers.empty(); };
   return action == ReferentialAction::kSetDefault ||
          (RemovesAllReferences(action) &&
           (has_triggers(child) || std::ranges::any_of(child.partitions, has_triggers)));
 }
-
-}  // namespace
 
 Error MakeUnfinishedBuildError(const std::string& name) {
   return MakeError(sql_state::kSerializationFailure,

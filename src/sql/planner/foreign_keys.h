@@ -12,6 +12,10 @@ inline bool ChangesReferences(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
 
+bool RemovesAllReferences(ReferentialAction action);
+// Whether `action` can leave a reference in `child` that it has found.
+bool CanKeepReferences(ReferentialAction action, const TableDefinition& child);
+
 // Plans the DeferredSteps that enforce foreign keys and DEFERRABLE unique constraints.
 //
 // A new reference locks the referenced key in kKeyShare mode, which excludes a concurrent removal
