@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/routine_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -299,7 +300,19 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
   }
   if (!locks.targets.empty()) {
     MoveLocksBelowLimits(output.plan, locks);
-    AddParent(output.plan, std::move(locks));
+    AddParent(output.plan, locks);
+    // As in PostgreSQL, the result omits a row that a routine of the select list has changed. The
+    // routine runs only for locked rows, so a second lock finds that.
+    if (std::ranges::any_of(output.columns, CallsVolatileRoutine, &NamedExpression::expression)) {
+      Project project;
+      for (NamedExpression& column : output.columns) {
+        if (column.expression->Has(Expression::kVolatile))
+          column.expression = AddProjection(scope, column.name, column.expression, project);
+      }
+      AddParent(output.plan, std::move(project));
+      for (LockRows::Target& target : locks.targets) target.policy = LockWaitPolicy::kWait;
+      AddParent(output.plan, std::move(locks));
+    }
   }
   for (const Range& range : scope.ranges) {
     std::ranges::copy(range.lock_info.tables, std::back_inserter(info.tables));

@@ -347,7 +347,7 @@ class StatementBinder {
   // Also sets the columns of `output`. Returns the keys of the sort.
   std::vector<SortKey> AddSortAndDistinct(const Scope& scope, const SelectClauses& clauses,
                                           bool is_distinct_on, BoundQuery& output);
-  static Status AddLocking(const Scope& scope, const ast::Query& query, BoundQuery& output);
+  Status AddLocking(const Scope& scope, const ast::Query& query, BoundQuery& output);
   Result<Limit> BindLimit(Scope& scope, const ast::Query& query);
   Status AddLimit(const Scope& scope, Limit limit, BoundQuery& output);
   Status ComputeVolatileOutputs(const Scope& scope, const Limit& limit, BoundQuery& output);

@@ -90,6 +90,16 @@ std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression) {
   return ids;
 }
 
+bool CallsVolatileRoutine(const ExpressionPtr& expression) {
+  if (expression == nullptr || !expression->Has(Expression::kAsync)) return false;
+  bool has_call = false;
+  VisitExpression(*expression, [&](const Expression& node) {
+    has_call |=
+        IsRoutineCall(node) && node.function.definition->name == kVolatileRoutineFunctionName;
+  });
+  return has_call;
+}
+
 bool UsesSessionOnlyForRoutines(const Expression& expression) {
   bool has_other_use = false;
   VisitExpression(expression, [&](const Expression& node) {

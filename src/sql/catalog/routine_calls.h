@@ -39,6 +39,7 @@ BoundFunction MakeSetScan(Type element_type);
 
 // `expression` may be null.
 std::vector<ObjectId> ListCalledRoutines(const ExpressionPtr& expression);
+bool CallsVolatileRoutine(const ExpressionPtr& expression);
 
 // Whether nothing but a routine can read or change the session in `expression`.
 bool UsesSessionOnlyForRoutines(const Expression& expression);

@@ -72,6 +72,9 @@ struct ExecutablePlan {
   bool locks_on_demand = false;
   // Even so, an operator such as a sort or a join can keep locked rows for a later read.
   bool buffers_locked_rows = false;
+  // It writes no table itself, and the input of a locking clause calls a volatile routine. Each
+  // lock then has a command of its own, and so omits a row that a routine has changed.
+  bool locks_after_calls = false;
   // If it is set, it runs instead if another command precedes the first lock, or under a row limit
   // below `max_row_count`.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;

@@ -92,8 +92,9 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
     statistics.groups.insert(group);
   }
   WaitForLinkCapacity(coordinator.transaction, group, arguments.size());
-  // A fetch can follow other statements and savepoints.
-  if (call.acquires_locks && coordinator.plan->locks_on_demand && !coordinator.lock_command_id)
+  // A fetch can follow other statements and savepoints, and so can a call.
+  if (call.acquires_locks && (coordinator.plan->locks_after_calls ||
+                              (coordinator.plan->locks_on_demand && !coordinator.lock_command_id)))
     coordinator.lock_command_id = coordinator.transaction.StartCommand();
   const CommandId command_id = call.acquires_locks
                                    ? coordinator.lock_command_id.value_or(coordinator.command_id)

@@ -528,7 +528,8 @@ Subplan BuildNode(const Delete& operation, const BuildArguments& arguments) {
 Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   Request child_request = request;
-  const bool locks_on_demand = builder.GetPlan().locks_on_demand;
+  const bool omits_changed_rows =
+      builder.GetPlan().locks_on_demand || builder.GetPlan().locks_after_calls;
   std::vector<RowImage> rows;
   rows.reserve(operation.targets.size());
   for (const LockRows::Target& target : operation.targets) {
@@ -536,11 +537,11 @@ Subplan BuildNode(const LockRows& operation, const BuildArguments& arguments) {
   }
   // Further rows replace those that are skipped, or that the transaction changes before their
   // fetch.
-  if (operation.SkipsLockedRows() || locks_on_demand) child_request.limit.reset();
+  if (operation.SkipsLockedRows() || omits_changed_rows) child_request.limit.reset();
   builder.GetPlan().has_limited_lock_input |= child_request.limit.has_value();
   Subplan plan = builder.Build(node.children[0], child_request);
   const bool has_several_rows =
-      locks_on_demand ? !YieldsAtMostOneRow(plan.node) : plan.row_count > 1;
+      omits_changed_rows ? !YieldsAtMostOneRow(plan.node) : plan.row_count > 1;
   // If the consumer can stop early, only the coordinator knows which rows are needed.
   if ((request.preference.has_limit && !plan.IsOnOneNode()) ||
       ((operation.SkipsLockedRows() || operation.is_partly_read) && has_several_rows)) {

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "sql/catalog/routine_calls.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
@@ -40,6 +41,21 @@ bool LocksWithoutWriting(BoundStatement& statement) {
     });
   });
   return has_locks && !has_writes;
+}
+
+// As ExecutablePlan::locks_after_calls.
+bool LocksAfterCalls(BoundStatement& statement) {
+  bool has_call = false;
+  const auto find_call = [&](const PlanNode& node) {
+    VisitExpressions(node,
+                     [&](const ExpressionPtr& part) { has_call |= CallsVolatileRoutine(part); });
+  };
+  VisitTrees(statement, [&](const PlanNode& root) {
+    VisitNodes(root, [&](const PlanNode& node) {
+      if (std::holds_alternative<LockRows>(node.operation)) VisitNodes(node, find_call);
+    });
+  });
+  return has_call && LocksWithoutWriting(statement);
 }
 
 // Returns the LIMIT of the result if the statement's parameters determine it, or else null.
@@ -143,6 +159,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   const bool runs_row_by_row = HasDependentCalls(statement);
   PlanBuilder builder(analysis, catalog);
   builder.GetPlan().locks_on_demand = locks_on_demand;
+  builder.GetPlan().locks_after_calls = runs_row_by_row && LocksAfterCalls(statement);
   ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
   plan.runs_row_by_row = runs_row_by_row;
   return plan;
@@ -186,7 +203,8 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
       row_counts[table.storage_id] = SumPartitionRowCounts(table, stored_counts);
   });
   RETURN_IF_ERROR(NormalizeStatement(statement));
-  MarkPartlyReadLocks(statement, /*has_row_limit=*/false);
+  // No LIMIT ends the input of such locks, so the coordinator must request each of them.
+  MarkPartlyReadLocks(statement, /*has_row_limit=*/LocksAfterCalls(statement));
   std::optional<BoundStatement> locking_query;
   if (LocksWithoutWriting(statement)) locking_query = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog, row_counts));
