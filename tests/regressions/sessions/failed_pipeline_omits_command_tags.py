@@ -1,12 +1,11 @@
 """A failed pipeline omits the command tags of statements that preceded the error.
 
-Open: see the known issues in README.md.
 Severity: an error is attributed to an earlier statement, minor; the transaction rolls back as it should
 Trigger: plain use
 Promise: Q1
 Expected: as in PostgreSQL, the command tag of each statement that succeeded, and then the error.
 Got: a deferred constraint that fails at Sync replaces the last tag. If a statement is canceled during a lock wait and a later one violates a check, all tags are missing.
-Cause: not determined.
+Cause: the last Execute before a Sync committed before it wrote its tag.
 Repeats: the first case in every run, also with 67159d07. A longer comparison showed the second in 12 of 12 variants (67159d07: 5); the script does not trigger it yet.
 """
 

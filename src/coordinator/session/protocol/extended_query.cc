@@ -261,7 +261,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
   BeginStatement();
   CO_RETURN_IF_ERROR(state_.CheckCanceled());
   CO_ASSIGN_OR_RETURN(const auto portal, GetPortal(state_, message.portal_name));
-  const PreparedStatement& prepared = *portal->prepared;
+  const auto retained_statement = portal->prepared;  // StartPortal() can replace it.
+  const PreparedStatement& prepared = *retained_statement;
   if (prepared.statement == nullptr) {
     pgwire::WriteEmptyMessage(GetOutput(), backend::kEmptyQueryResponse);
     co_return Status();
@@ -314,9 +315,10 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
     state_.EndStatement();
     co_return Status();
   }
-  // If Sync is next, a failed commit replaces the completion instead of following it.
+  // If Sync is next, a failed commit replaces the completion instead of following it. As in
+  // PostgreSQL, the error of a deferred check belongs to the Sync.
   if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
-      IsSyncNext(state_.connection)) {
+      state_.block.GetPendingChecks() == nullptr && IsSyncNext(state_.connection)) {
     CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
   SendCompletion(*completion);

@@ -236,31 +236,6 @@ bool WritesRows(const sql::ExecutablePlan& plan) {
   });
 }
 
-// Precedes a write, which the locking queries that are already bound must not see.
-void RecordBindVisibility(SessionState& session) {
-  session.portals.VisitUnstartedPortals([&](Portal& portal) {
-    const PlannedStatement* plan = portal.prepared->plan.get();
-    if (portal.bind_visibility || plan == nullptr || !plan->acquires_locks ||
-        WritesRows(*plan->plan))
-      return;
-    portal.bind_visibility = {session.block.GetTransaction().StartCommand(),
-                              session.block.GetCatalog()};
-  });
-}
-
-// Returns nothing after DDL on one of the tables: the earlier command would not see the rows and
-// index entries that the DDL has written.
-std::optional<CommandId> FindReadCommandId(const Portal& portal, const sql::ExecutablePlan& plan,
-                                           const sql::Catalog& catalog) {
-  if (!portal.bind_visibility) return std::nullopt;
-  for (const TableAccess& access : plan.table_accesses.GetAccesses()) {
-    if (catalog.Find<sql::TableDefinition>(access.table_id) !=
-        portal.bind_visibility->catalog->Find<sql::TableDefinition>(access.table_id))
-      return std::nullopt;
-  }
-  return portal.bind_visibility->command_id;
-}
-
 // A first statement under a provisional snapshot is instead started again by its caller.
 bool IsRepeatable(const TransactionBlock& block, const PlannedStatement& plan) {
   return plan.acquires_locks && block.UsesStatementSnapshots() && !block.HasUnconfirmedSnapshot();
@@ -310,6 +285,7 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanNextRun(
   PreparedStatement next{.statement = prepared.statement,
                          .parameter_types = prepared.parameter_types,
                          .plan = prepared.plan,
+                         .pinned_catalog = prepared.pinned_catalog,
                          .accepts_other_result = true};
   CO_RETURN_IF_ERROR(co_await WaitBeforeFirstQuery(session, next));
   RecordEffectiveRoles(session);
@@ -318,6 +294,36 @@ Task<Result<std::shared_ptr<const PlannedStatement>>> PlanNextRun(
 }
 
 }  // namespace
+
+void RecordBindVisibility(SessionState& session) {
+  session.portals.VisitUnstartedPortals([&](Portal& portal) {
+    const PlannedStatement* plan = portal.prepared->plan.get();
+    if (portal.bind_visibility || plan == nullptr || !plan->acquires_locks ||
+        WritesRows(*plan->plan))
+      return;
+    portal.bind_visibility = {session.block.GetTransaction().StartCommand(),
+                              session.block.GetCatalog()};
+  });
+}
+
+Task<Status> PinBindCatalog(SessionState& session, Portal& portal) {
+  TransactionBlock& block = session.block;
+  std::shared_ptr<const sql::Catalog> catalog = portal.bind_visibility->catalog;
+  if (catalog == block.GetCatalog() || !block.GetCatalog()->HasUncommittedChange())
+    co_return Status();
+  // The snapshot has moved before the transaction's first DDL.
+  if (catalog->GetVersion() != block.GetCatalog()->GetVersion()) {
+    CO_ASSIGN_OR_RETURN(
+        catalog, co_await session.interrupter.RunInterruptibly(
+                     block.GetCatalogCache().LoadCatalog(block.GetTransaction().GetCatalog())));
+  }
+  portal.prepared = std::make_shared<PreparedStatement>(
+      PreparedStatement{.statement = portal.prepared->statement,
+                        .parameter_types = portal.prepared->parameter_types,
+                        .plan = portal.prepared->plan,
+                        .pinned_catalog = std::move(catalog)});
+  co_return Status();
+}
 
 void ConfigureLockWaits(SessionState& session) {
   Transaction& transaction = session.block.GetTransaction();
@@ -535,10 +541,8 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
                             ? session.PinSystemCatalogs()
                             : nullptr;
   options.virtual_tables = virtual_tables.get();
-  options.read_command_id =
-      options.read_view != nullptr
-          ? options.read_view->command_id
-          : FindReadCommandId(portal, *prepared.plan->plan, session.GetCatalog());
+  if (options.read_view != nullptr) options.read_command_id = options.read_view->command_id;
+  if (portal.bind_visibility) options.read_command_id = portal.bind_visibility->command_id;
   // A routine can send requests after the statement's own last one.
   options.is_last_statement &=
       !options.read_command_id && prepared.plan->routine_use != sql::RoutineUse::kOther;

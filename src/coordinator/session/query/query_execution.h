@@ -58,6 +58,12 @@ struct ExecutionOptions {
   const sql::CallingStatement::ReadView* read_view = nullptr;  // For a query of a stable routine.
 };
 
+// Precedes a write or DDL, which the locking queries that are already bound must not see.
+void RecordBindVisibility(SessionState& session);
+// Makes such a query use the definitions from before the transaction's later DDL, as an open cursor
+// does. It may replace `portal.prepared`. Requires: `portal.bind_visibility` is set.
+Task<Status> PinBindCatalog(SessionState& session, Portal& portal);
+
 // Passes the session's lock timeout and session-level locks to its transaction.
 void ConfigureLockWaits(SessionState& session);
 

@@ -30,7 +30,7 @@ struct Portal {
     pgwire::Format format = pgwire::Format::kText;
   };
 
-  // The state of the transaction before its first write since the Bind of a locking query.
+  // The state of the transaction before its first write or DDL since the Bind of a locking query.
   struct BindVisibility {
     CommandId command_id = 0;
     std::shared_ptr<const sql::Catalog> catalog;
@@ -45,7 +45,7 @@ struct Portal {
   std::vector<sql::Value> parameters;
   std::vector<EnumInput> enum_inputs;
   std::shared_ptr<const sql::Catalog> catalog_before_wait;  // Null unless it has waited for DDL.
-  std::optional<BindVisibility> bind_visibility;  // Set if a write has preceded its start.
+  std::optional<BindVisibility> bind_visibility;  // Set if a write or DDL has preceded its start.
   size_t bind_message_size = 0;
   std::vector<pgwire::Format> result_formats;
   std::shared_ptr<const ResultDescription> result;  // Null if it returns no rows.

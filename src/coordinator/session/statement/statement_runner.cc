@@ -149,6 +149,7 @@ Task<Status> StartPortal(SessionState& session, Portal& portal, StatementPositio
     }
     co_return co_await RunUtilityStatement(session, portal, position);
   }
+  if (portal.bind_visibility) CO_RETURN_IF_ERROR(co_await PinBindCatalog(session, portal));
   const bool may_run_provisionally =
       position.is_awaited && portal.prepared->plan->request_pattern.is_single_round;
   if (may_run_provisionally && !session.block.TryAcquireAdmission())

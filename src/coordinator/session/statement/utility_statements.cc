@@ -336,6 +336,7 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
     CO_RETURN_IF_ERROR(co_await CheckDdlPrivileges(session_, statement));
     block_.RecordDdl();
+    RecordBindVisibility(session_);
     CO_RETURN_IF_ERROR(co_await PrepareDatabaseChange(session_, statement, position_));
     block_.GetTransaction().SetLockTimeout(session_.variables.GetValues().lock_timeout);
     const sql::AccessContext access = session_.GetAccessContext();
