@@ -6,6 +6,8 @@ Symptom: with set_config() in LATERAL or WHERE, each call of the stable function
 
 Cause: HasDependentCalls() in src/sql/planner/volatility.cc pairs set_config() only with built-in readers of settings. A stable routine can read them too, so `runs_row_by_row` stays false.
 
-Fix: none yet.
+Fix: a stable routine counts as a reader of settings. Cost: a statement with both it and `set_config()` runs one row at a time.
+
+It does not count as a reader of sequences: `currval()` is volatile, and every bulk insertion with a serial column and a stable routine would run that way.
 
 Test: `tests/regressions/routines/stable_function_reads_setting_of_last_row.py`.

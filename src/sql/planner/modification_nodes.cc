@@ -92,6 +92,13 @@ void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change)
     builder.AddNode(plan, physical::Distinct{{*change.old_row->key}});
 }
 
+// Whether a routine can run between the writes of two rows, and must see only the first of them.
+// Only the coordinator writes one row at a time.
+bool HasCallsBetweenWrites(const BuildArguments& arguments, const RowChange& change) {
+  return arguments.builder.GetPlan().runs_row_by_row &&
+         (!arguments.request.discards_rows || HasTriggerEvents(change));
+}
+
 // Applies `change` to the rows of the node's child. `new_values` computes the assigned columns.
 Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference& target,
                           RowChange& change, const std::vector<ComputedColumn>& new_values,
@@ -105,9 +112,12 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   RequestTargetRow(builder, target, write_columns);
   ColumnSet input_columns = builder.AddReferences(node, write_columns);
   if (!triggers.empty()) AddColumns(target.columns, input_columns);
+  const bool calls_before_write = !triggers.empty() || ChecksPolicyBeforeWrite(change);
+  const bool calls_between_writes = HasCallsBetweenWrites(arguments, change);
   const auto add_write = [&](Subplan& plan) {
     plan.ForgetOrder();
-    if (!triggers.empty()) AddOldRowLock(builder, plan, change);
+    if (calls_before_write) AddOldRowLock(builder, plan, change);
+    if (calls_between_writes && !YieldsAtMostOneRow(plan.node)) builder.Gather(plan);
     AddTriggerChain(builder, plan, triggers);
     builder.AddProjection(plan, new_values, &write_columns);
     // Every replica finds the same rows, so each can change its own.
@@ -125,10 +135,10 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
 
   // Where it can, one request both finds and changes a row.
   const PlanNode& child = node.children[0];
-  const bool is_self_contained =
-      triggers.empty() && std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
-        return builder.IsSelfContained(value.expression);
-      });
+  const bool is_self_contained = !calls_before_write && !calls_between_writes &&
+                                 std::ranges::all_of(new_values, [&](const ComputedColumn& value) {
+                                   return builder.IsSelfContained(value.expression);
+                                 });
   const ApplyKind kind = needs_rows ? ApplyKind::kInner : ApplyKind::kEffect;
   std::optional<Subplan> plan;
   if (const auto lookup =
@@ -393,7 +403,7 @@ RowImage AddUpsert(const Insert& insert, const BuildArguments& arguments, Subpla
   ConflictHandler handler(builder, insert, insertion);
   const RowChange& change = handler.GetChange();
   builder.Gather(plan);
-  if (handler.HasGlobalArbiter()) {
+  if (handler.HasGlobalArbiter() || ChecksPolicyBeforeWrite(change)) {
     handler.AddBatchSplit(plan);
     handler.AddWrites(plan);
     AddFollowUps(builder, plan, change);
@@ -478,6 +488,7 @@ Subplan BuildNode(const Insert& operation, const BuildArguments& arguments) {
   const RowChange change{.table = operation.target.table,
                          .new_row = row,
                          .insertion_time = ChooseInsertionTime(builder, node, table)};
+  if (HasCallsBetweenWrites(arguments, change)) builder.Gather(plan);
   if (operation.on_conflict) {
     if (operation.on_conflict->assignments.empty()) InsertQueuedKeys(builder, table);
     row = AddUpsert(operation, arguments, plan, change);

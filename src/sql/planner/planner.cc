@@ -158,11 +158,10 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   optimize(statement.root);
   const bool runs_row_by_row = HasDependentCalls(statement);
   PlanBuilder builder(analysis, catalog);
+  builder.GetPlan().runs_row_by_row = runs_row_by_row;
   builder.GetPlan().locks_on_demand = locks_on_demand;
   builder.GetPlan().locks_after_calls = runs_row_by_row && LocksAfterCalls(statement);
-  ASSIGN_OR_RETURN(ExecutablePlan plan, builder.BuildStatement());
-  plan.runs_row_by_row = runs_row_by_row;
-  return plan;
+  return builder.BuildStatement();
 }
 
 Result<std::shared_ptr<const ExecutablePlan>> BuildOnDemandPlan(BoundStatement& statement,

@@ -4,6 +4,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/triggers.h"
@@ -19,6 +20,15 @@ bool IsPlainInsertion(const RowChange& change) {
 
 bool HasUpdateCheck(const RowChange& change) {
   return change.old_row && change.new_row && change.table->update_check;
+}
+
+void AddUpdateCheck(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  // A referential action obeys no policy.
+  if (!HasUpdateCheck(change) || builder.GetForeignKeyPlanner().IsBuildingSteps()) return;
+  const ExpressionPtr check = BindToColumns(change.table->update_check, change.new_row->columns);
+  builder.AddFilter(
+      plan, {change.is_update ? MakeConditional(change.is_update, check, MakeBoolConstant(true))
+                              : check});
 }
 
 // These tell whether an InsertionStep inserts the new rows, or their entries in `index`.
@@ -311,7 +321,12 @@ void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, 
   AddRowInsertion(builder, plan, change, row, guard, is_counted, /*moves_rows=*/false);
 }
 
+bool ChecksPolicyBeforeWrite(const RowChange& change) {
+  return HasUpdateCheck(change) && !ListCalledRoutines(change.table->update_check).empty();
+}
+
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change, ApplyKind kind) {
+  if (ChecksPolicyBeforeWrite(change)) AddUpdateCheck(builder, plan, change);
   physical::WriteRow write = MakeRowWrite(
       builder, change, change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
       builder.IsCountingRows());
@@ -398,12 +413,7 @@ void AddFollowUps(PlanBuilder& builder, Subplan& plan, RowChange change) {
   const TableDefinition& table = *change.table;
   if (table.FindClusteredIndex() == nullptr && !ListMovingPositions(change).empty())
     AddMovedRowId(builder, plan, change);
-  if (HasUpdateCheck(change) && !builder.GetForeignKeyPlanner().IsBuildingSteps()) {
-    const ExpressionPtr check = BindToColumns(table.update_check, change.new_row->columns);
-    builder.AddFilter(
-        plan, {change.is_update ? MakeConditional(change.is_update, check, MakeBoolConstant(true))
-                                : check});
-  }
+  if (!ChecksPolicyBeforeWrite(change)) AddUpdateCheck(builder, plan, change);
   for (const IndexDefinition& index : table.indexes) {
     if (change.old_row && NeedsEntryWrites(change, index))
       AddEntryWrite(builder, plan, change, index, EntryAction::kDelete);

@@ -64,6 +64,9 @@ std::vector<Position> ComputeIndexKey(PlanBuilder& builder, Subplan& plan,
 // Inserts `row`, without the index entries that AddFollowUps() writes for `change`.
 void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, const RowImage& row,
                   const ExpressionPtr& guard, bool is_counted);
+// Whether the policies of an update call a routine, which must not see the row that it checks. The
+// input of AddOldRowWrite() must then have no row that the write would skip.
+bool ChecksPolicyBeforeWrite(const RowChange& change);
 // Updates or deletes the old row of `change`. `kind` is kSemi, or kEffect if no row is needed.
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change,
                     physical::ApplyKind kind);

@@ -125,7 +125,19 @@ bool HasDependentCalls(const BoundStatement& statement) {
       if (part.function.definition != nullptr) names.insert(part.function.definition->name);
     });
   };
-  const auto add_node = [&](const PlanNode& node) { VisitExpressions(node, add_names); };
+  const auto add_target = [&](const TableDefinition& table) {
+    add_names(table.insertion_check);
+    add_names(table.update_check);
+    for (const TriggerDefinition& trigger : table.triggers) add_names(trigger.condition);
+  };
+  const auto add_node = [&](const PlanNode& node) {
+    VisitExpressions(node, add_names);
+    std::visit(
+        [&](const auto& operation) {
+          if constexpr (requires { operation.target.table; }) add_target(*operation.target.table);
+        },
+        node.operation);
+  };
   VisitNodes(statement.root, add_node);
   for (const CommonTable& table : statement.common_tables) VisitNodes(table.plan, add_node);
   for (const Subquery& subquery : statement.subqueries) {
@@ -135,6 +147,7 @@ bool HasDependentCalls(const BoundStatement& statement) {
   if (names.contains(kNextIdentityFunctionName)) names.insert("nextval");
   const bool reads_sequence = names.contains("currval") || names.contains("lastval");
   const bool reads_setting = names.contains("current_setting") ||
+                             names.contains(kStableRoutineFunctionName) ||
                              names.contains("current_schema") || names.contains("current_schemas");
   return names.contains(kVolatileRoutineFunctionName) ||
          (names.contains("nextval") && reads_sequence) ||

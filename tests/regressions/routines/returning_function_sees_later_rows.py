@@ -1,12 +1,11 @@
 """A volatile function in RETURNING, or in the WHEN of an AFTER trigger, sees the changes of later rows, so a running total is the final total in each row.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1, F1, F6: supported statements give PostgreSQL's rows.
 Expected: each call sees the rows that the statement has changed so far, as in PostgreSQL, and as it does for an INSERT.
 Got: for an UPDATE or a DELETE of several rows, all calls see the state after the last row, and the trigger does not fire.
-Cause: probably, `runs_row_by_row` limits only the coordinator's operators to one row (CreateOperator() in src/sql/executor/operator.cc:88). A write
+Cause: `runs_row_by_row` limits only the coordinator's operators to one row (CreateOperator() in src/sql/executor/operator.cc:88). A write
   that runs beside its scan on the data nodes has changed all rows before the first call.
 Repeats: 3 of 3 runs; control 0 of 2.
 """
@@ -25,6 +24,7 @@ TRIGGER = "CREATE TRIGGER add_alert AFTER UPDATE ON accounts FOR EACH ROW WHEN (
 CASES = [
     ("UPDATE accounts SET balance = balance + 1 RETURNING get_total()", ["31", "32", "33"]),
     ("DELETE FROM accounts RETURNING get_total()", ["0", "10", "20"]),
+    ("INSERT INTO accounts SELECT id + 3, 1 FROM accounts RETURNING get_total()", ["31", "32", "33"]),
     (f"{TRIGGER}; UPDATE accounts SET balance = balance + 1; SELECT count(*) FROM alerts", ["1"]),
 ]
 CONTROL_CASES = [("INSERT INTO accounts SELECT id, 1 FROM generate_series(4, 6) id RETURNING get_total()", ["31", "32", "33"])]

@@ -1,6 +1,5 @@
 """A report that calls set_config() for each tenant gives every tenant the last tenant's total, if a stable function reads that setting.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1, F1: supported statements give PostgreSQL's rows.

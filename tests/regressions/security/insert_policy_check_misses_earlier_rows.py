@@ -1,6 +1,5 @@
 """One INSERT of several rows exceeds the quota of a policy's WITH CHECK, because the policy's function does not see the statement's earlier rows.
 
-Open: see the known issues in README.md.
 Severity: security
 Trigger: plain use
 Promise: F11, Q1: row-level security enforces its policies.

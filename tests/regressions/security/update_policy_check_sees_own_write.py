@@ -1,6 +1,5 @@
 """A role makes itself an administrator despite a policy's WITH CHECK, because the policy's function sees the update that it checks.
 
-Open: see the known issues in README.md.
 Severity: security
 Trigger: plain use
 Promise: F11, Q1: row-level security enforces its policies.
