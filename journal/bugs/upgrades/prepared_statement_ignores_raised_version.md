@@ -8,6 +8,8 @@ The upgrade restarts the coordinators before the raise, so pooled connections ha
 
 Cause: `row_changes.cc` and `modification_nodes.cc` in `src/sql/planner` read `GetActiveClusterVersion()` while they plan. A raise invalidates no cached plan.
 
-Fix: none yet.
+Cause: the planner selects some options by the active cluster version, but a cached plan stayed valid after a raise.
+
+Fix: a plan is valid only at the cluster version at which its planning began.
 
 Test: `tests/regressions/upgrades/prepared_statement_ignores_raised_version.py`.

@@ -1,6 +1,5 @@
 """A statement that was prepared before `raise-version` keeps its version 4 plan, so the feed still loses a moved row, and a trigger still fires twice.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: O36, R1, F6; CHANGELOG.md: `raise-version` "activates cluster version 5, which some fixes need". No step closes the sessions.

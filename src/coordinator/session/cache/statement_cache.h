@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "common/hash_map.h"
 #include "common/query_memory.h"
 #include "pgwire/backend_messages.h"
@@ -62,12 +63,13 @@ struct PlannedStatement {
   bool IsValidFor(const std::shared_ptr<const sql::Catalog>& current_catalog,
                   const sql::AccessContext& current_access) const {
     return !catalog.owner_before(current_catalog) && !current_catalog.owner_before(catalog) &&
-           access == current_access;
+           access == current_access && cluster_version == GetActiveClusterVersion();
   }
 
   // Compared by identity. It is weak so that cached plans do not keep old catalogs allocated.
   std::weak_ptr<const sql::Catalog> catalog;
   sql::AccessContext access;
+  ClusterVersion cluster_version = GetActiveClusterVersion();  // It selects plan options.
   std::vector<sql::Type> declared_types;
   std::optional<sql::TimeZone>
       time_zone;  // If it is set, a Parse in another zone needs another plan.
