@@ -12,6 +12,7 @@
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/inlined_index_expression.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
@@ -191,12 +192,14 @@ Result<ExpressionPtr> DdlEditor::BindRowExpression(const TableDefinition& table,
   if (kind == kConversion) return value;
   if (kind == kIndexKey || kind == kIndexPredicate) value = RemoveDomainChecks(value);
   if (kind != kCheck && kind != kDefault) value = UseDefaultIntervalStyle(value);
-  // As in PostgreSQL, a generated column trusts a function's IMMUTABLE. An index could lose
-  // entries.
+  // As in PostgreSQL, a generated column trusts a function's IMMUTABLE.
   const bool is_immutable =
       !value->Has(Expression::kVolatile | Expression::kCoordinatorOnly) &&
-      !(kind == kGeneration ? RemoveInlinedBodies(value) : value)->Has(Expression::kUsesSettings) &&
+      !RemoveInlinedBodies(value)->Has(Expression::kUsesSettings) &&
       (was_stable || options_.access.is_restoring || !IsStableInPostgresql(value));
+  if (is_immutable && (kind == kIndexKey || kind == kIndexPredicate)) {
+    ASSIGN_OR_RETURN(value, MakeSessionIndependent(value));
+  }
   if (kind == kCheck || kind == kDefault || is_immutable) {
     RETURN_IF_ERROR(CheckExpressionIsRestorable(value, kind, table, GetBindContext()));
     return value;

@@ -1,13 +1,12 @@
-"""CREATE INDEX gives 42P17 "must be marked IMMUTABLE" for a function that is so marked, if it wraps to_char, array_to_string or a cast to date.
+"""CREATE INDEX gives 0A000 for an IMMUTABLE function whose body can depend on the session, such as a cast from text to date.
 
 Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1, Q2; docs/applications.md supports in indexes "An IMMUTABLE function that returns one expression over built-in functions"
-Expected: the index is created, as in PostgreSQL, where such a wrapper is the usual way to index these expressions. At least 0A000 with the real reason.
-Got: 42P17 "functions in index expression must be marked IMMUTABLE", which the user has already done. The unique index is missing.
-Cause: src/sql/ddl/constraints.cc:196-199 tests kUsesSettings and IsStableInPostgresql() on the inlined body, also where no setting can change
-its value, as for to_char(date, 'YYYY-MM'), a text array or an enum's label. A generated column accepts the same functions.
+Expected: the index is created, as in PostgreSQL, where such a wrapper is the usual way to index these expressions.
+Got: 0A000 for the cast to date. The other three cases work.
+Cause: the cast depends on DateStyle, and on the time for 'today', so the index could lose entries. See src/sql/ddl/inlined_index_expression.cc.
 Repeats: 3 of 3 runs; control 0 of 2.
 """
 

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/expression/expression.h"
+
+namespace snapshard::sql {
+
+// Returns `expression`, a key or a predicate of an index with inlined bodies of IMMUTABLE
+// functions, in a form that has the same value in every session. Otherwise the index could lose
+// entries, so it fails with 0A000.
+Result<ExpressionPtr> MakeSessionIndependent(const ExpressionPtr& expression);
+
+}  // namespace snapshard::sql
