@@ -63,17 +63,22 @@ TypedValue GetField(const TypedValue& row, size_t index) {
   return {row.value.AsRecord().fields[index], row.value.AsRecord().types[index]};
 }
 
-// Whether `expression`, which belongs to `query`, appends its second argument to `target`.
-bool IsAppendTo(const Target& target, const Expression& expression, const Query& query) {
-  if (expression.kind != ExpressionKind::kCall || !expression.type.is_array) return false;
+// Returns null unless `expression`, which belongs to `query`, is `target` with one more element.
+ExpressionPtr FindAppendedElement(const Target& target, const Expression& expression,
+                                  const Query& query) {
+  if (expression.kind != ExpressionKind::kCall || !expression.type.is_array) return nullptr;
   const std::string& name = expression.function.definition->name;
-  if ((name != "array_append" && name != "||") || expression.arguments[1]->type.is_array)
-    return false;
+  if (name != "array_append" && name != "array_cat" && name != "||") return nullptr;
   const Expression& array = *expression.arguments[0];
   if (array.kind != ExpressionKind::kParameter || array.index >= query.references.size())
-    return false;
+    return nullptr;
   const Target& source = query.references[array.index].target;
-  return source.variable == target.variable && source.field == target.field;
+  if (source.variable != target.variable || source.field != target.field) return nullptr;
+  const ExpressionPtr& suffix = expression.arguments[1];
+  if (!suffix->type.is_array) return suffix;
+  return suffix->kind == ExpressionKind::kArray && suffix->arguments.size() == 1
+             ? suffix->arguments[0]
+             : nullptr;
 }
 
 class Interpreter {
@@ -270,11 +275,11 @@ class Interpreter {
   Task<Result<bool>> TryAppend(const Assignment& assignment) {
     QueryInputs inputs = GetInputs(assignment.value);
     const ExpressionPtr expression = host_.FindExpression(assignment.value, inputs);
-    if (expression == nullptr ||
-        !IsAppendTo(assignment.target, *expression, program_.queries[assignment.value]))
-      co_return false;
-    CO_ASSIGN_OR_RETURN(const TypedValue element,
-                        co_await Evaluate(*expression->arguments[1], inputs));
+    if (expression == nullptr) co_return false;
+    const ExpressionPtr appended =
+        FindAppendedElement(assignment.target, *expression, program_.queries[assignment.value]);
+    if (appended == nullptr) co_return false;
+    CO_ASSIGN_OR_RETURN(const TypedValue element, co_await Evaluate(*appended, inputs));
     inputs = {};  // They share the array.
     CO_RETURN_IF_ERROR(variables_.AssignElement(assignment.target, std::nullopt, element, *catalog_,
                                                 host_.GetEvaluationContext()));
@@ -512,8 +517,9 @@ class Interpreter {
         CO_ASSIGN_OR_RETURN(result, co_await RunQuery(requests));
       }
     }
-    row_count_ = result.row_count;
     const bool is_query = result.command && result.command < CommandKind::kCall;
+    // As in PostgreSQL, a static CALL or DO leaves ROW_COUNT unchanged.
+    if (is_query || !result.command || command.is_dynamic) row_count_ = result.row_count;
     if (is_query && !command.is_dynamic) SetFound(row_count_ > 0);
     if (!execution.targets.empty()) co_return AssignInto(execution, result);
     if (!result.returns_rows || execution.is_perform || command.is_dynamic) co_return Status();

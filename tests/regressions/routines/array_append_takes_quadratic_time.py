@@ -17,6 +17,7 @@ SCHEMA = "CREATE TYPE leg AS (account bigint, amount numeric); SET statement_tim
 BLOCKS = [
     ("DO $$ DECLARE legs leg[]; BEGIN FOR i IN 1..{} LOOP legs := legs || (i, 1)::leg; END LOOP; END $$", 20_000),
     ("DO $$ DECLARE ids bigint[]; BEGIN FOR i IN 1..{} LOOP ids := array_append(ids, i::bigint); END LOOP; END $$", 200_000),
+    ("DO $$ DECLARE legs leg[]; BEGIN FOR i IN 1..{} LOOP legs := legs || ARRAY[(i, 1)::leg]; END LOOP; END $$", 20_000),
     ("DO $$ DECLARE ids bigint[]; BEGIN FOR i IN 1..{} LOOP ids[i] := i; END LOOP; END $$", 200_000),
 ]
 # An assignment changes no other value that shares the array, and a failed one changes nothing.

@@ -19,12 +19,23 @@ SETUP = """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
       WITH updated AS (UPDATE accounts SET balance = 1 WHERE id <= max_id RETURNING id) SELECT id INTO first_id FROM updated;
       GET DIAGNOSTICS selected_count = ROW_COUNT;
       RETURN selected_count;
+    END $$;
+    CREATE PROCEDURE get_fee(OUT fee int) LANGUAGE plpgsql AS 'BEGIN fee := 1; END';
+    CREATE FUNCTION count_before_call() RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE fee int; selected_count int;
+    BEGIN
+      PERFORM FROM accounts;
+      CALL get_fee(fee);
+      DO 'BEGIN END';
+      GET DIAGNOSTICS selected_count = ROW_COUNT;
+      RETURN selected_count;
     END $$"""
 
 
 def reproduce(is_control):
     return check_cases(SETUP, [[(f"SELECT count_rows({1 if is_control else 3})", ["1"]),
-                                ("SELECT sum(balance) FROM accounts", ["1" if is_control else "3"])]])
+                                ("SELECT sum(balance) FROM accounts", ["1" if is_control else "3"])],
+                               [] if is_control else [("SELECT count_before_call()", ["3"])]])
 
 
 support.run_reproduction(reproduce)
