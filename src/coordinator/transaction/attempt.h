@@ -84,6 +84,8 @@ struct Attempt {
   // The error that aborted the attempt as a whole.
   Status fatal_status;
   bool keeps_locks = false;  // As in RetryPolicy::ShouldKeepLocks().
+  // Its reservations are the locks of the previous attempt, and not the rows of conflicts.
+  bool has_inherited_rows = false;
   // It only finds out how the transaction fails under one snapshot, and cannot commit.
   bool is_dry_run = false;
 

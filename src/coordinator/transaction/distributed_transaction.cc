@@ -25,7 +25,7 @@ Counter client_retry_counter("coordinator_client_retries_total",
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionId age)
     : cluster_(cluster),
       attempt_{.age = age, .snapshot = SnapshotValidity(cluster.proxy.GetTableUses())},
-      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_) {}
+      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_, reservations_) {}
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
     : DistributedTransaction(cluster, start.id) {
@@ -375,7 +375,8 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
                              std::ranges::any_of(attempt_.participants, &Participant::IsOrdered);
   attempt_ = {.age = attempt_.age,
               .snapshot = std::move(attempt_.snapshot),
-              .keeps_locks = context_.retry_policy.ShouldKeepLocks() && !stays_ordered};
+              .keeps_locks = context_.retry_policy.ShouldKeepLocks() && !stays_ordered,
+              .has_inherited_rows = has_inherited_rows_};
   StartAttempt(*std::move(start));
   last_command_id_ = 0;
   locks_.ReleaseAll();

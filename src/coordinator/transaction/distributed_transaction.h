@@ -139,8 +139,8 @@ class DistributedTransaction final : public Transaction {
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_{cluster_.loop, [this] { AdvanceRequests(); }};
-  ProbeForwarder probe_forwarder_;
   RowReservations reservations_{cluster_, context_};
+  ProbeForwarder probe_forwarder_;
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};

@@ -15,8 +15,12 @@ constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 }  // namespace
 
 ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                               WaitContext& context)
-    : forwarders_(forwarders), age_(age), attempt_(attempt), context_(context) {
+                               WaitContext& context, RowReservations& reservations)
+    : forwarders_(forwarders),
+      age_(age),
+      attempt_(attempt),
+      context_(context),
+      reservations_(reservations) {
   forwarders_[age_] = this;
 }
 
@@ -38,10 +42,16 @@ bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
   return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
 }
 
+bool ProbeForwarder::CanYieldReservation(const data_protocol::Probe& probe) const {
+  return probe.target_id == kInvalidTransactionId && !attempt_.has_inherited_rows &&
+         attempt_.HasOutstandingLockingRequest() && attempt_.fatal_status.IsOk() &&
+         context_.reserving_client == nullptr;
+}
+
 void ProbeForwarder::RecordMember(data_protocol::Probe& probe, bool has_reordered_locks) const {
   probe.has_reordered_locks |= has_reordered_locks;
   if (age_ > probe.victim.age) probe.is_victim_protected = is_protected_;
-  if (has_reordered_locks && CanBeSubstitute(probe))
+  if (CanYieldReservation(probe) || (has_reordered_locks && CanBeSubstitute(probe)))
     probe.substitute_age = std::max(probe.substitute_age, age_);
   if (probe.initiator.age != age_ || !probe.is_victim_protected) return;
   if (probe.substitute_age == kInvalidTransactionId) {
@@ -70,6 +80,8 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
            .second) {
     return;
   }
+  // A whole attempt waits for the row instead of failing, so it needs no proof of a cycle.
+  if (CanYieldReservation(probe) && attempt_.snapshot.IsWhole()) return reservations_.Release();
   // A statement that waits between two runs has only the locks of earlier statements.
   const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
   const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||
@@ -77,6 +89,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   if (!probe.has_found_cycle) RecordMember(probe, has_reordered_locks);
   if (probe.victim == data_protocol::Probe::Wait{.age = age_}) {
     if (!has_reordered_locks) return;  // It has released them since the first lap.
+    if (CanYieldReservation(probe)) return reservations_.Release();
     if (probe.initiator.age == age_) ++initiator_substitution_count_;
   }
   SendToAwaitedGroups(probe);

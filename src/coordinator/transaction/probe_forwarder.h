@@ -4,6 +4,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/row_reservations.h"
 
 namespace snapshard::coordinator {
 
@@ -13,7 +14,7 @@ class ProbeForwarder {
  public:
   // Adds itself to `forwarders`. The arguments outlive it.
   ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                 WaitContext& context);
+                 WaitContext& context, RowReservations& reservations);
   ProbeForwarder(const ProbeForwarder&) = delete;
   ~ProbeForwarder();
 
@@ -25,6 +26,9 @@ class ProbeForwarder {
  private:
   // Whether it can release the reordered locks that `probe` has met without a new kind of error.
   bool CanBeSubstitute(const data_protocol::Probe& probe) const;
+  // Whether `probe` has met a row that was reserved after a conflict, ahead of the running
+  // attempt's earlier rows. The release of that row ends a cycle without a victim.
+  bool CanYieldReservation(const data_protocol::Probe& probe) const;
   // For the first lap of `probe`. Chooses the victim if the probe has returned to its initiator.
   void RecordMember(data_protocol::Probe& probe, bool has_reordered_locks) const;
   void SendToAwaitedGroups(const data_protocol::Probe& probe) const;
@@ -33,6 +37,7 @@ class ProbeForwarder {
   const TransactionId age_;
   Attempt& attempt_;
   WaitContext& context_;
+  RowReservations& reservations_;
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.
