@@ -165,3 +165,13 @@ A model-labelled review, by reading. The reviewer did not write the change.
 
 The old test was wrong: it ran at cluster version 4, where `Encode()` panics by contract on a valid value of version 5. The new one has the same 14 checks at the highest version.
 Neither checks that bytes of version 4 encode again at version 4.
+
+## Changes for the hot rows
+
+These await a review.
+
+| Change | Why | What it checks now |
+|---|---|---|
+| `hot_rows/read_before_fee_transfer_stops_commits` and `serial_entry_after_fee_transfer_deadlocks` | They compared rates, which depend on the machine's load | The same clients and transfers, in phases of a fixed number of commits: no error, at most one deadlock per 1,000 commits, and at most 3 and 2 retries per commit. Afterwards, under 5% of plain transfers are retried. The second adds `NOTIFY` and a deferred trigger |
+| `hot_rows/disconnects_stop_commits_on_hot_rows` | The same | At most one retry of another transaction per disconnect, and no error |
+| `ReadCommittedTest.OldestWholeTransactionYieldsOnlyEightTimes` | It expected `40P01` between transactions that lock in one order | The same limit of 8, with the whole transaction's statements in the opposite order, so that the cycles are the application's |

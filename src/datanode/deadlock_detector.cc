@@ -130,6 +130,13 @@ void DeadlockDetector::HandleProbe(const Probe& probe) {
   for (auto entry = begin; entry != end; ++entry) entry->second->HandleProbe(probe);
 }
 
+void DeadlockDetector::SendReport(const LockOwner& owner, Probe report) {
+  report.initiator.group = group_;
+  report.target_age = owner.age;
+  report.target_id = owner.transaction_id;
+  send_probe_(owner.link_id, report);
+}
+
 void DeadlockDetector::CollectWaits(GroupActivity& activity) {
   // The requests of a queue have the same blockers, apart from each one's own lock. So two of them
   // cover all.

@@ -62,6 +62,8 @@ class DeadlockDetector {
       : loop_(loop), group_(group), send_probe_(std::move(send_probe)) {}
 
   void HandleProbe(const data_protocol::Probe& probe);
+  // Sends `report` to the coordinator of `owner`, with this group as the initiator's.
+  void SendReport(const LockOwner& owner, data_protocol::Probe report);
   // Fills `lock_waits` and `blocker_ids`.
   void CollectWaits(GroupActivity& activity);
 

@@ -117,6 +117,8 @@ struct LocalTransaction {
   // cannot know in time that a link has closed, so only the outcome releases them.
   bool is_provisional = false;
   bool is_awaited = false;  // A request waits for its decision.
+  bool is_whole = false;    // As of its latest lock request.
+  bool has_reported_waiter = false;
 
   std::optional<Trial> trial;  // Until its first request starts again.
   bool is_predicted_to_succeed = false;

@@ -1,5 +1,7 @@
 #include "datanode/lock_requester.h"
 
+#include "common/cluster_version.h"
+
 namespace snapshard::datanode {
 namespace {
 
@@ -12,6 +14,15 @@ Status StopTrial(LocalTransaction& transaction) {
   transaction.lock_request.unlink();
   transaction.trial->Stop();
   return MakeError(sql_state::kInternalError, "a trial cannot take this lock");
+}
+
+// Whether its coordinator may run it again with its requests in order, and learns from no Proceed
+// that its locks are contended. A large one is left to the deadlock detector, to keep its work.
+bool NeedsWaitReports(const LocalTransaction& transaction) {
+  return transaction.is_whole && transaction.policy == ContentionPolicy::kUndecided &&
+         !transaction.owner.IsChained() &&
+         transaction.owner.acquisitions.GetSize() <= CommitChains::kMaxLockCount &&
+         GetActiveClusterVersion() >= 5;
 }
 
 }  // namespace
@@ -122,13 +133,40 @@ Status LockRequester::ReportOrderConflict(std::string_view key) {
 
 LockResult LockRequester::Acquire(std::string_view key, LockMode mode, LockOwner& owner,
                                   LockBypass bypass, bool may_wait) {
+  const data_protocol::Execute& execute = request_.GetMessage();
+  GetTransaction().is_whole = execute.locks_first && !execute.is_read_committed;
   LockRequest& lock_request = GetTransaction().lock_request;
   lock_request.owner = &owner;
   lock_request.mode = mode;
   lock_request.bypass = bypass;
   lock_request.may_wait = may_wait;
   acquisition_count_ = owner.acquisitions.GetSize();
-  return transactions_.AcquireLock(key, lock_request);
+  const LockResult result = transactions_.AcquireLock(key, lock_request);
+  if (result == LockResult::kGranted) ReportEarlierWaiters();
+  return result;
+}
+
+void LockRequester::ReportWait() {
+  LocalTransaction& transaction = GetTransaction();
+  if (request_.IsInTrial()) {
+    request_.ReportWaitInTrial();
+  } else if (NeedsWaitReports(transaction)) {
+    request_.GetContext().deadlock_detector.SendReport(transaction.owner, {.reports_wait = true});
+  }
+  for (const LockOwner* blocker : LockTable::ListNewlyAwaitedOwners(transaction.lock_request)) {
+    LocalTransaction* holder = transactions_.Find(blocker->transaction_id);
+    if (holder != nullptr) ReportWaiter(*holder);
+  }
+}
+
+void LockRequester::ReportWaiter(LocalTransaction& holder) {
+  if (NeedsWaitReports(holder) && !std::exchange(holder.has_reported_waiter, true))
+    request_.GetContext().deadlock_detector.SendReport(holder.owner, {.reports_waiter = true});
+}
+
+void LockRequester::ReportEarlierWaiters() {
+  if (HasNewLock() && LockTable::IsLastLockAwaited(*GetTransaction().lock_request.owner))
+    ReportWaiter(GetTransaction());
 }
 
 Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
@@ -138,8 +176,8 @@ Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
     // The wait must not delay an earlier request that may fail, or that has been told to proceed.
     if (transaction.trial->has_failed || transaction.policy != ContentionPolicy::kUndecided)
       co_return StopTrial(transaction);
-    request_.ReportWaitInTrial();
   }
+  ReportWait();
   const TransactionId blocker_id = LockTable::FindBlocker(lock_request)->transaction_id;
   const SnapshotVersion version = request_.GetMessage().snapshot.version;
   const WriterStatus blocker_status = transactions_.GetBlockerStatus(lock_request, version);
@@ -153,7 +191,10 @@ Task<Status> LockRequester::WaitForLock(std::string_view row_key) {
     co_await transaction.changed.Wait();
   lock_request.unlink();
   request_.RecordLockWait(request_.GetLoop().GetTime() - start_time);
-  if (lock_request.result == LockResult::kGranted) co_return Status();
+  if (lock_request.result == LockResult::kGranted) {
+    ReportEarlierWaiters();
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(transaction.failure);  // An earlier request of the trial was cancelled.
   Status status = lock_request.result == LockResult::kWaiting ? timeout.CheckExpiry()
                                                               : request_.ReportConflict(row_key);

@@ -52,6 +52,11 @@ class LockRequester {
   bool IsEligibleForChains() const;
   bool IsHeldBy(const LockOwner& owner, std::string_view key, LockMode mode) const;
   void RequestClaim(std::string_view key, LockMode mode);
+  // These let the coordinators of whole transactions find lock inversions. The first follows the
+  // start of a wait, and the second a grant.
+  void ReportWait();
+  void ReportEarlierWaiters();
+  void ReportWaiter(LocalTransaction& holder);
   // An ordered transaction fails instead of waiting, which could close a cycle.
   Status LockInOrder(std::string_view key, LockMode mode);
   Status ReportOrderConflict(std::string_view key);

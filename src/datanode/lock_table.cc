@@ -390,6 +390,28 @@ std::vector<const LockOwner*> LockTable::ListBlockers(const LockRequest& request
   return blockers;
 }
 
+std::vector<const LockOwner*> LockTable::ListNewlyAwaitedOwners(const LockRequest& request) {
+  const auto& waiters = request.lock->waiters;
+  const auto position = waiters.iterator_to(request);
+  const auto next = std::next(position);
+  std::vector<const LockOwner*> owners;
+  if ((position != waiters.begin() && std::prev(position)->queue_index == request.queue_index) ||
+      (next != waiters.end() && next->queue_index == request.queue_index))
+    return owners;
+  VisitConflictingOwners(request, std::max(request.bypass, LockBypass::kChain),
+                         [&](const LockOwner* owner) {
+                           owners.push_back(owner);
+                           return true;
+                         });
+  return owners;
+}
+
+bool LockTable::IsLastLockAwaited(const LockOwner& owner) {
+  const auto& waiters = owner.acquisitions.GetLast().lock->waiters;
+  return !waiters.empty() &&
+         (!owner.IsClaim() || waiters.begin()->bypass < LockBypass::kChainAndClaims);
+}
+
 void LockTable::GrantIfUnblocked(LockRequest& request) {
   if (!IsGrantable(request)) return;
   GrantLock(*request.lock, *request.owner, request.mode);

@@ -193,6 +193,11 @@ class LockTable {
   static const LockOwner* FindBlocker(const LockRequest& request);
   // Returns all such holders outside the chain, or else FindBlocker(). Requires: that is not null.
   static std::vector<const LockOwner*> ListBlockers(const LockRequest& request);
+  // Returns the blockers of a request that has just started to wait, unless its queue has another
+  // request, which has the same ones. A claim never waits for another claim.
+  static std::vector<const LockOwner*> ListNewlyAwaitedOwners(const LockRequest& request);
+  // Whether a request that may conflict with the last acquisition of `owner` waits for that row.
+  static bool IsLastLockAwaited(const LockOwner& owner);
   // Grants a waiting request that has no blocker. A request can be left so if the row is reserved
   // for its age while it waits, or if an older waiter withdraws.
   static void GrantIfUnblocked(LockRequest& request);

@@ -149,9 +149,15 @@ struct Probe {
   // The target blocks a request with the priority of PrioritizeLocks, which its own waits inherit.
   // It has no initiator, and goes no further than those waits.
   bool passes_priority = false;
+  // These tell a whole transaction of contention on `initiator.group`: outside a trial its
+  // request waits for a lock, or another request waits for one of its locks. They are not
+  // forwarded.
+  bool reports_wait = false;
+  bool reports_waiter = false;
   SNAPSHARD_FIELDS(initiator, probe_id, victim, has_found_cycle, target_age, target_id,
                    has_reordered_locks, revokes_claim, is_victim_protected, substitute_age,
                    has_aborted_predecessor, passes_priority)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(reports_wait), AddedIn<5>(reports_waiter))
 };
 
 // The bit width of the number of requests per second that compete for a row.

@@ -39,6 +39,12 @@ struct Participant {
   uint64_t link_epoch = 0;  // Of the link that holds its unprepared state.
   uint32_t locking_request_count = 0;
   uint32_t outstanding_request_count = 0;  // Of the locking requests.
+  // The attempt numbers its locking requests from 1, in the order in which it sends them.
+  uint32_t last_request_number = 0;
+  uint32_t first_waiting_request_number = 0;  // No earlier one can wait, while any is outstanding.
+  // As in data_protocol::Probe. The first lasts while a request is outstanding.
+  bool has_reported_wait = false;
+  bool has_reported_waiter = false;
   bool is_prepare_requested = false;
   bool is_prepared = false;
   session_protocol::WritePosition write_position;  // Of its vote.
@@ -73,7 +79,14 @@ struct Attempt {
   std::optional<SnapshotVersion> map_version;  // Of its first locking request.
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
-  uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link.
+  LockOrder lock_order = LockOrder::kParallel;
+  uint32_t sent_request_count = 0;    // Of the locking requests.
+  uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link or are held.
+  uint32_t held_request_count = 0;    // Those of them that the RequestSequencer holds back.
+  uint32_t incomplete_request_count =
+      0;                               // Of the locking requests, also of those that have failed.
+  bool has_broadcast_request = false;  // With locks.
+  bool has_submitted_final_request = false;  // It may still be unsent.
   bool has_sent_final_request = false;
   // It holds a row with many waiters, which it cannot pass on before its outcome.
   bool is_urgent = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <ranges>
 #include <string_view>
 #include <tuple>
@@ -52,18 +53,76 @@ bool MayChainElsewhere(const Attempt& attempt, const Participant& participant) {
   });
 }
 
-bool MayPassLocksOn(const Attempt& attempt) {
-  return attempt.has_sent_final_request && !attempt.snapshot.HasUnlockedRead() &&
-         !attempt.keeps_locks && attempt.request_failure.IsOk();
+bool AllowsChains(const Attempt& attempt) {
+  return !attempt.snapshot.HasUnlockedRead() && !attempt.keeps_locks &&
+         attempt.request_failure.IsOk();
 }
 
+bool MayPassLocksOn(const Attempt& attempt) {
+  return attempt.has_sent_final_request && AllowsChains(attempt);
+}
+
+// Whether the paused groups can keep their claims, because a timestamp will order them.
 bool CanBeOrdered(const Attempt& attempt) {
-  return MayPassLocksOn(attempt) &&
+  const bool knows_all_rows =
+      attempt.has_submitted_final_request &&
+      (attempt.held_request_count == 0 || attempt.lock_order == LockOrder::kSequentialClaims);
+  return knows_all_rows && AllowsChains(attempt) &&
          std::ranges::none_of(attempt.participants, [](const Participant& participant) {
            return IsPaused(participant) &&
                   (participant.policy == ContentionPolicy::kSuspended ||
                    participant.contention->result == TrialResult::kUnknownLocks);
          });
+}
+
+// Whether the paused groups must give up their claims now, and wait for the locks.
+bool MustLockPausedRows(const Attempt& attempt) {
+  if (std::ranges::none_of(attempt.participants, IsPaused)) return false;
+  return attempt.snapshot.HasUnlockedRead() ||
+         (attempt.unsent_request_count == attempt.held_request_count &&
+          std::ranges::none_of(attempt.participants, IsRunning) && !CanBeOrdered(attempt));
+}
+
+// Whether it locks contended rows without claims. It then gets no reports of waits or waiters.
+bool LocksWithoutClaims(const Participant& participant) {
+  return participant.policy == ContentionPolicy::kExclusive ||
+         participant.policy == ContentionPolicy::kChaining;
+}
+
+bool MayWait(const Participant& participant) {
+  return IsWaitingInTrial(participant) || LocksWithoutClaims(participant) ||
+         (participant.has_reported_wait && !participant.contention);
+}
+
+bool MayBeAwaited(const Participant& participant) {
+  return participant.has_reported_waiter || LocksWithoutClaims(participant);
+}
+
+// Whether others have waited for rows that the attempt has selected by their keys.
+bool HasKeyedContention(const Attempt& attempt) {
+  return !attempt.has_broadcast_request && std::ranges::any_of(attempt.participants, MayBeAwaited);
+}
+
+// Returns the order that avoids the lock inversion of the attempt, if it has one.
+std::optional<LockOrder> FindLockInversion(const Attempt& attempt, bool locks_paused_rows) {
+  if (!attempt.snapshot.IsWhole() || attempt.has_inherited_rows ||
+      attempt.lock_order == LockOrder::kSequentialLocks)
+    return std::nullopt;
+  for (const Participant& waiter : attempt.participants) {
+    const bool gives_up_claims = locks_paused_rows && IsPaused(waiter);
+    const bool may_wait =
+        attempt.lock_order == LockOrder::kParallel && IsUnfinished(waiter) && MayWait(waiter);
+    if (!gives_up_claims && !may_wait) continue;
+    for (const Participant& holder : attempt.participants) {
+      if (&holder == &waiter || holder.last_request_number < waiter.first_waiting_request_number)
+        continue;
+      if (gives_up_claims && (holder.contention || MayBeAwaited(holder)))
+        return LockOrder::kSequentialLocks;
+      if (MayBeAwaited(holder) || (locks_paused_rows && IsPaused(holder)))
+        return LockOrder::kSequentialClaims;
+    }
+  }
+  return std::nullopt;
 }
 
 // A failure after a lock was passed on would abort all later holders. So a group waits for the
@@ -194,16 +253,76 @@ void RequestEarlyProposals(Attempt& attempt) {
   }
 }
 
+bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client) {
+  const bool keeps_claims =
+      attempt.lock_order == LockOrder::kSequentialClaims && CanBeOrdered(attempt);
+  return attempt.unsent_request_count > attempt.held_request_count ||
+         std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+           return other.client != &client && IsUnfinished(other) &&
+                  !(keeps_claims && IsPaused(other));
+         });
+}
+
+void HandleWaitReport(Attempt& attempt, WaitContext& context, const data_protocol::Probe& report) {
+  // A scan of all groups would take much longer on one at a time.
+  if (attempt.has_broadcast_request) return;
+  for (Participant& participant : attempt.participants) {
+    if (participant.client->GetRoute().group != report.initiator.group) continue;
+    participant.has_reported_waiter |= report.reports_waiter;
+    participant.has_reported_wait |= report.reports_wait;
+    context.advance_call.Schedule();
+  }
+}
+
+bool MayHavePassedLocksOn(const Attempt& attempt) {
+  const auto may_wait = [](const Participant& participant) {
+    return IsUnfinished(participant) && !participant.IsOrdered();
+  };
+  return std::ranges::any_of(attempt.participants, &Participant::ForbidsFurtherLocks) &&
+         std::ranges::none_of(attempt.participants, may_wait);
+}
+
+bool MayHaveSkippedRows(const Attempt& failed_attempt) {
+  if (failed_attempt.participants.size() < 2) return false;
+  // The rows of an ordered group do not become reservations.
+  if (std::ranges::any_of(failed_attempt.participants, &Participant::IsOrdered)) return true;
+  return failed_attempt.lock_order == LockOrder::kParallel &&
+         failed_attempt.incomplete_request_count > 0 && !failed_attempt.has_broadcast_request;
+}
+
+bool WouldReserveInvertedRows(const Attempt& failed_attempt) {
+  return MayHaveSkippedRows(failed_attempt) &&
+         (HasKeyedContention(failed_attempt) ||
+          std::ranges::any_of(failed_attempt.participants, &Participant::IsOrdered));
+}
+
+LockOrder ChooseOrderWithInheritedRows(const Attempt& failed_attempt) {
+  const bool needs_further_rows =
+      !failed_attempt.has_sent_final_request || failed_attempt.incomplete_request_count > 0;
+  return needs_further_rows && HasKeyedContention(failed_attempt) ? LockOrder::kSequentialLocks
+                                                                  : LockOrder::kParallel;
+}
+
 void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
   EndFailedAttempt(attempt, context);
   if (!attempt.fatal_status.IsOk()) return;
+  const bool locks_paused_rows = MustLockPausedRows(attempt);
+  if (const auto next_order = FindLockInversion(attempt, locks_paused_rows)) {
+    context.retry_policy.RecordLockInversion(*next_order);
+    attempt.fatal_status =
+        MakeError(sql_state::kSerializationFailure,
+                  "could not serialize access due to row locks that were requested in parallel");
+    return context.progress.NotifyAll();
+  }
   if (attempt.snapshot.HasUnlockedRead()) {
     // No snapshot sees an undecided version, so it would make that read outdated.
     for (Participant& participant : attempt.participants) {
       if (IsPaused(participant)) ResumeRequests(attempt, participant, ContentionPolicy::kExclusive);
     }
+  } else if (locks_paused_rows) {
+    ResumeOneAtATime(attempt);
   } else if (std::ranges::any_of(attempt.participants, IsPaused) && !HasRunningRequest(attempt)) {
-    CanBeOrdered(attempt) ? ResumeInOrder(attempt) : ResumeOneAtATime(attempt);
+    ResumeInOrder(attempt);
   }
   UpdateLockReleases(attempt);
   LimitOpenProposals(attempt, context);

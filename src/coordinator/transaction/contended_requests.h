@@ -7,8 +7,11 @@
 // paused ones agree on a timestamp. Each then runs the requests in that order and passes the locks
 // on at once, so no contended row is held for a round trip.
 //
-// A transaction that may need further locks cannot be ordered. Its paused groups lock their rows
-// one at a time, the most contended last.
+// A transaction that may need further locks cannot be ordered, and waits for the locks themselves.
+//
+// An attempt that may wait in one request while a later one has a contended row on another group
+// has a lock inversion: it could deadlock with transactions that lock in the same order as its
+// statements. It fails at once, and the next attempt has a sequential LockOrder.
 
 #include "coordinator/transaction/attempt.h"
 
@@ -20,6 +23,21 @@ bool IsTrialLikelyElsewhere(const Attempt& attempt, const Participant& participa
 
 // Follows the final request. Saves a round trip if the groups have to agree on a timestamp.
 void RequestEarlyProposals(Attempt& attempt);
+
+// Whether a request on another group than that of `client` may still wait for a lock or a claim.
+bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client);
+// Whether a group may have passed its locks on. The attempt then waits only for other commits.
+bool MayHavePassedLocksOn(const Attempt& attempt);
+// For a probe with `reports_wait` or `reports_waiter`.
+void HandleWaitReport(Attempt& attempt, WaitContext& context, const data_protocol::Probe& report);
+// Whether `failed_attempt` may leave the rows of a request reserved, but not those of an earlier
+// one.
+bool MayHaveSkippedRows(const Attempt& failed_attempt);
+// The same, if its rows are contended. That would be a lock inversion of the next attempt.
+bool WouldReserveInvertedRows(const Attempt& failed_attempt);
+// Returns the order of the attempt that inherits the rows of `failed_attempt`. A lock inversion
+// does not end that attempt, which would lose them.
+LockOrder ChooseOrderWithInheritedRows(const Attempt& failed_attempt);
 
 // Called whenever a locking request has paused, got a proposal or ended.
 void ResumePausedRequests(Attempt& attempt, WaitContext& context);

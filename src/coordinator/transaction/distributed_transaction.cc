@@ -73,12 +73,9 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
                                       "a lock was requested after the transaction's final request");
   }
   GroupClient& client = *cluster_.groups.at(request.group);
-  commit_.WithdrawEarlyPrepare(client);
   request.is_final &= !attempt_.is_dry_run;
-  const bool may_prepare = request.acquires_locks && !attempt_.is_dry_run;
   const GroupId replica_count =
       request.accepts_any_replica ? GetBucketMap(request.retained_snapshot.get())->group_count : 0;
-  const uint64_t fragment_id = request.code->id;
   auto stream = std::make_unique<FragmentStream>(client, std::move(request), attempt_, context_,
                                                  cluster_.proxy);
   if (replica_count > 0) {
@@ -86,7 +83,7 @@ std::unique_ptr<ResultStream> DistributedTransaction::Execute(FragmentRequest re
       return *cluster_.groups[ChooseReplicaGroup(replica_count)];
     });
   }
-  if (may_prepare) commit_.PrepareEarly(client, fragment_id);
+  sequencer_.SubmitRequest(*stream);
   return stream;
 }
 
@@ -99,6 +96,12 @@ void DistributedTransaction::AdvanceRequests() {
   if (!commit_.IsActive() || !attempt_.fatal_status.IsOk()) return;
   commit_.PrepareAfterFinalRequest();
   ResumePausedRequests(attempt_, context_);
+  sequencer_.SendHeldRequests();
+}
+
+bool DistributedTransaction::MayHaveDependents() const {
+  return commit_.IsActive() && attempt_.snapshot.IsWhole() && attempt_.fatal_status.IsOk() &&
+         attempt_.request_failure.IsOk() && MayHavePassedLocksOn(attempt_);
 }
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {
@@ -306,11 +309,17 @@ Task<Status> DistributedTransaction::Retry() {
   if (attempt_.snapshot.HasOutdatedRead() &&
       std::ranges::any_of(attempt_.participants, &Participant::IsOrdered))
     policy.RecordOutdatedOrderedRun();
+  if (attempt_.snapshot.HasOutdatedRead() && WouldReserveInvertedRows(attempt_))
+    policy.RecordLockInversion(LockOrder::kSequentialClaims);
   const bool reserves_rows = policy.ShouldReserveLockedRows(
       {.has_outdated_read = attempt_.snapshot.HasOutdatedRead(),
        .needs_reserved_rows = locks_.NeedsReservedRows(),
        .was_aborted_by_global_lock =
            locks_.WasAbortedByTableLock() || locks_.WasAbortedByAdvisoryLock()});
+  // The victim of a deadlock must not close the same cycle with parallel requests again.
+  if (policy.GetContendedRow() && attempt_.has_overlapping_requests &&
+      !attempt_.has_broadcast_request)
+    policy.RaiseLockOrder(LockOrder::kSequentialClaims);
   has_inherited_rows_ = reserves_rows;
   SetReadCommitted(is_read_committed_);
   if (!reserves_rows) reservations_.Release();
@@ -373,10 +382,17 @@ Task<Status> DistributedTransaction::BeginNextAttempt() {
   // they would commit one at a time.
   const bool stays_ordered = attempt_.id == attempt_.age &&
                              std::ranges::any_of(attempt_.participants, &Participant::IsOrdered);
+  const RetryPolicy& policy = context_.retry_policy;
+  const bool keeps_locks = (policy.ShouldKeepLocks() && !stays_ordered) ||
+                           (policy.HasLockInversion() && attempt_.keeps_locks);
+  const bool inherits_rows = has_inherited_rows_ && !MayHaveSkippedRows(attempt_);
+  const LockOrder lock_order =
+      inherits_rows ? ChooseOrderWithInheritedRows(attempt_) : policy.GetLockOrder();
   attempt_ = {.age = attempt_.age,
               .snapshot = std::move(attempt_.snapshot),
-              .keeps_locks = context_.retry_policy.ShouldKeepLocks() && !stays_ordered,
-              .has_inherited_rows = has_inherited_rows_};
+              .lock_order = lock_order,
+              .keeps_locks = keeps_locks,
+              .has_inherited_rows = inherits_rows};
   StartAttempt(*std::move(start));
   last_command_id_ = 0;
   locks_.ReleaseAll();

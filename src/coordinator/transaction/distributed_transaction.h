@@ -6,6 +6,7 @@
 #include "coordinator/transaction/group_client.h"
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/probe_forwarder.h"
+#include "coordinator/transaction/request_sequencer.h"
 #include "coordinator/transaction/row_reservations.h"
 #include "coordinator/transaction/transaction_locks.h"
 #include "coordinator/transaction/two_phase_commit.h"
@@ -43,6 +44,8 @@ class DistributedTransaction final : public Transaction {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
   void MarkWhole() override;
+  bool NeedsSequentialAttempt() const override { return context_.retry_policy.HasLockInversion(); }
+  bool MayHaveDependents() const override;
   void SetContentionHandler(Function<void()> handler) override {
     context_.handle_contention = std::move(handler);
   }
@@ -144,6 +147,7 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
+  RequestSequencer sequencer_{attempt_, commit_};
   bool is_read_committed_ = false;
   // The attempt has the rows of its predecessor. Its snapshot shows their holders, and a response
   // that reports a wait has only paused in a trial, as it would in each further attempt.

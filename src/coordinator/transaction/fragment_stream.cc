@@ -26,18 +26,29 @@ FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Att
     status_ = MakeOutdatedMapError();
     return;
   }
+  if (request_.acquires_locks) ++attempt_.incomplete_request_count;
   if (request_.acquires_locks && !attempt_.map_version) attempt_.map_version = request_.map_version;
   const size_t size = request_.code->bytes.size() + request_.arguments.size();
   memory_charge_.SetSize(std::ssize(request_.arguments));
-  if (size <= kMaxRequestSize) {
-    is_unsent_ = request_.acquires_locks;
-    if (is_unsent_) ++attempt_.unsent_request_count;
-    Start();
-    return;
-  }
+  if (size <= kMaxRequestSize) return;
   status_ = MakeError(sql_state::kProgramLimitExceeded,
                       "request of {} bytes to group {} exceeds the limit of {} bytes", size,
                       request_.group, kMaxRequestSize);
+}
+
+void FragmentStream::HoldBack() {
+  if (!request_.acquires_locks || !status_.IsOk()) return;
+  is_held_ = is_unsent_ = true;
+  ++attempt_.held_request_count;
+  ++attempt_.unsent_request_count;
+}
+
+void FragmentStream::Send() {
+  if (!status_.IsOk()) return;
+  if (std::exchange(is_held_, false)) --attempt_.held_request_count;
+  if (request_.acquires_locks && !std::exchange(is_unsent_, true)) ++attempt_.unsent_request_count;
+  Start();
+  ScheduleReplicaCheck();
 }
 
 Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
@@ -120,7 +131,11 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   execute.prepares = participant->is_prepare_requested = request_.is_final;
   execute.reports_finish =
       execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
-  ++participant->outstanding_request_count;
+  participant->last_request_number = request_number_ = ++attempt_.sent_request_count;
+  if (participant->outstanding_request_count++ == 0) {
+    participant->first_waiting_request_number = request_number_;
+    participant->has_reported_wait = false;
+  }
   is_locking_ = true;
   if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
   if (request_.is_final) context_.advance_call.Schedule();
@@ -134,6 +149,7 @@ void FragmentStream::EndLockingRequest() {
   context_.progress.NotifyAll();
   context_.advance_call.Schedule();
   if (std::exchange(is_unsent_, false)) --attempt_.unsent_request_count;
+  if (std::exchange(is_held_, false)) --attempt_.held_request_count;
   if (!std::exchange(is_locking_, false)) return;
   Participant& participant = *attempt_.FindParticipant(GetClient());
   if (--participant.outstanding_request_count == 0 &&
@@ -186,6 +202,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   if (response.chunk.is_last) {
     Finish();
     EndLockingRequest();
+    if (request_.acquires_locks) --attempt_.incomplete_request_count;
     if (request_.acquires_locks && request_.is_final) {
       Participant& participant = *attempt_.FindParticipant(GetClient());
       participant.is_prepared = true;
@@ -233,7 +250,9 @@ void FragmentStream::HandleSnapshotMiss() {
 }
 
 void FragmentStream::HandleContention(const data_protocol::RowContended& report) {
-  attempt_.FindParticipant(GetClient())->contention = report;
+  Participant& participant = *attempt_.FindParticipant(GetClient());
+  participant.contention = report;
+  participant.first_waiting_request_number = request_number_;
   if (context_.handle_contention) context_.handle_contention();
   context_.advance_call.Schedule();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/intrusive/list_hook.hpp>
 
 #include "common/query_memory.h"
 #include "coordinator/transaction/attempt.h"
@@ -17,18 +18,29 @@ namespace snapshard::coordinator {
 // large chunk of a read are fetched only while the consumer waits for it.
 class FragmentStream final : public ResultStream, private GroupCall {
  public:
-  // Sends the request. The referenced objects outlive the stream.
+  using HeldHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  // The referenced objects outlive the stream.
   FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
                  WaitContext& context, const ManagerProxy& proxy);
   ~FragmentStream() override { EndLockingRequest(); }
+
+  using GroupCall::GetClient;
+  const FragmentRequest& GetRequest() const { return request_; }
+  // Records that Send() follows later.
+  void HoldBack();
+  // Sends the request, or queues it for the group's next link. Called once.
+  void Send();
 
   Task<Result<ResultChunk>> ReadChunk() override;
   // After a lost link, or while it is queued, the request goes to the group that `choose_replica`
   // returns.
   void SetReplicaChooser(Function<GroupClient&()> choose_replica) {
     choose_replica_ = std::move(choose_replica);
-    ScheduleReplicaCheck();
   }
+
+  HeldHook held_hook;  // For the RequestSequencer.
 
  private:
   // A read must not pass an unsent write of its transaction.
@@ -75,8 +87,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   std::unique_ptr<Timer> replica_check_timer_;
   Function<GroupClient&()> choose_replica_;
   Status status_;
-  bool is_unsent_ = false;   // It counts in Attempt::unsent_request_count.
-  bool is_locking_ = false;  // It counts among the outstanding requests of its participant.
+  bool is_unsent_ = false;       // It counts in Attempt::unsent_request_count.
+  uint32_t request_number_ = 0;  // As in Participant.
+  bool is_held_ = false;         // It counts in Attempt::held_request_count.
+  bool is_locking_ = false;      // It counts among the outstanding requests of its participant.
   bool is_fetch_due_ = false;
   bool is_resent_ = false;
 };

@@ -66,6 +66,8 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   if (probe.target_id != kInvalidTransactionId && probe.target_id != attempt_.id) return;
   if (probe.revokes_claim) return RevokeClaims(attempt_, context_);
   if (probe.has_aborted_predecessor) return HandlePredecessorAbort(attempt_, context_);
+  if (probe.reports_wait || probe.reports_waiter)
+    return HandleWaitReport(attempt_, context_, probe);
   if (probe.passes_priority) {
     context_.blocks_prioritized_request = true;
     context_.progress.NotifyAll();

@@ -34,7 +34,8 @@ bool RetryPolicy::AcceptRevocation() { return revocation_count_++ < kMaxRevocati
 bool RetryPolicy::ShouldReserveLockedRows(const FailureCauses& causes) const {
   // The victim of a deadlock must release its locks, as must an attempt whose successor waits.
   return (causes.has_outdated_read || has_outdated_catalog_ || causes.needs_reserved_rows) &&
-         !contended_row_ && !causes.was_aborted_by_global_lock && !loss_backoff_ && !needs_dry_run_;
+         !contended_row_ && !causes.was_aborted_by_global_lock && !loss_backoff_ &&
+         !needs_dry_run_ && !has_lock_inversion_;
 }
 
 std::optional<Duration> RetryPolicy::GetLossBackoff() const {
@@ -43,12 +44,13 @@ std::optional<Duration> RetryPolicy::GetLossBackoff() const {
 }
 
 Duration RetryPolicy::GetMaxRandomBackoff(bool has_reservations) const {
-  if (has_reservations || contended_row_ || needs_dry_run_) return Duration::zero();
+  if (has_reservations || contended_row_ || needs_dry_run_ || has_lock_inversion_)
+    return Duration::zero();
   return std::min<Duration>(kRetryBackoffStep * retry_count_, kMaxRetryBackoff);
 }
 
 void RetryPolicy::StartAttempt() {
-  has_outdated_catalog_ = has_outdated_ordered_run_ = needs_dry_run_ = false;
+  has_outdated_catalog_ = has_outdated_ordered_run_ = needs_dry_run_ = has_lock_inversion_ = false;
   contended_row_.reset();
   loss_backoff_.reset();
 }

@@ -9,6 +9,13 @@
 
 namespace snapshard::coordinator {
 
+// How a whole attempt sends locking requests to different groups.
+enum class LockOrder : uint8_t {
+  kParallel,
+  kSequentialClaims,  // A request follows the locks or the claims of the earlier ones.
+  kSequentialLocks,   // A request follows their locks.
+};
+
 // Why the current attempt of a transaction has failed, and what the next one does about it. A state
 // machine without I/O.
 class RetryPolicy {
@@ -42,6 +49,16 @@ class RetryPolicy {
   // Whether the attempt gives up its claims for an older waiter, without a proof of a deadlock.
   bool AcceptRevocation();
 
+  // The attempt has failed because it would wait while it holds the rows of later requests.
+  void RecordLockInversion(LockOrder next_order) {
+    has_lock_inversion_ = true;
+    RaiseLockOrder(next_order);
+  }
+  bool HasLockInversion() const { return has_lock_inversion_; }
+  // Applies to all later attempts.
+  void RaiseLockOrder(LockOrder order) { lock_order_ = std::max(lock_order_, order); }
+  LockOrder GetLockOrder() const { return lock_order_; }
+
   // Whether the abort turns the attempt's row locks into reservations for the next one.
   bool ShouldReserveLockedRows(const FailureCauses& causes) const;
   // The delay that directly follows the abort.
@@ -62,6 +79,8 @@ class RetryPolicy {
   uint32_t retry_count_ = 0;
   uint32_t dry_run_count_ = 0;
   uint32_t revocation_count_ = 0;
+  LockOrder lock_order_ = LockOrder::kParallel;
+  bool has_lock_inversion_ = false;
   bool needs_dry_run_ = false;
   bool has_outdated_ordered_run_ = false;
   bool is_id_exposed_ = false;

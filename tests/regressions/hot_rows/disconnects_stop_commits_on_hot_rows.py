@@ -1,10 +1,9 @@
 """Clients that disconnect during 4% of the transfers with fee accounts stop most commits of all other clients.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
 Promise: P5; G20; the known issues of 3f5e11b6, "An overload of hot rows can stop almost all commits", which has no test
-Expected: each disconnect costs its own transaction, so the commit rate stays above half of its earlier value. It does without the fee accounts,
+Expected: each disconnect costs its own transaction, and makes fewer than one other run again. That holds without the fee accounts,
   and if the same number of idle connections close.
 Got: the rate falls to about a tenth. The replacement connections are opened in advance, so logins are not the cause.
   With 1,000 clients at 7,700 commits/s, 10, 30, 100 and 300 disconnects a second left 5,800, 3,000, 1,500 and 310 commits/s. The longer latency makes further
@@ -22,27 +21,23 @@ import stress_load_support
 import support
 
 CLIENT_COUNT = 600
-PHASE_DURATION_S = 4
 DISCONNECT_FRACTION = 0.04
 MAX_DISCONNECT_COUNT = 1200
 
 
 def reproduce(is_control):
-    with stress_load_support.open_connections(CLIENT_COUNT + MAX_DISCONNECT_COUNT) as idle_connections:
-        load = stress_load_support.TransferLoad([idle_connections.pop() for _ in range(CLIENT_COUNT)])
+    with stress_load_support.open_connections(CLIENT_COUNT + MAX_DISCONNECT_COUNT) as (cluster, idle_connections):
+        load = stress_load_support.TransferLoad(cluster, [idle_connections.pop() for _ in range(CLIENT_COUNT)])
 
         def replace_client():
             load.disconnect_random_client()
             load.add_client(idle_connections.pop())
 
-        earlier_rate = load.measure_commit_rate(PHASE_DURATION_S)
-        disconnects_per_s = min(earlier_rate * DISCONNECT_FRACTION, MAX_DISCONNECT_COUNT / PHASE_DURATION_S)
-        rate = load.measure_commit_rate(PHASE_DURATION_S, disconnects_per_s, (lambda: idle_connections.pop().close()) if is_control else replace_client)
-        load.measure_commit_rate(PHASE_DURATION_S)
-        baseline_rate = min(earlier_rate, load.measure_commit_rate(PHASE_DURATION_S))
-        summary = f"{rate:.0f} commits/s beside {disconnects_per_s:.0f} disconnects/s, against {baseline_rate:.0f} commits/s without them"
-        print(summary)
-        return [summary] if rate < baseline_rate / 2 else []
+        load.run_phase(8 * CLIENT_COUNT)
+        counts = load.run_phase(int(MAX_DISCONNECT_COUNT / DISCONNECT_FRACTION), DISCONNECT_FRACTION,
+                                (lambda: idle_connections.pop().close()) if is_control else replace_client)
+        # Fewer than one other transaction for each disconnect. A dependent abort causes a retry.
+        return stress_load_support.check_phase("beside disconnects", counts, max_retries_per_commit=DISCONNECT_FRACTION)
 
 
 support.run_reproduction(reproduce)

@@ -1,6 +1,5 @@
 """After 2 s in which transfers with fee accounts begin with a SELECT, almost nothing commits for half a minute, without any fault, timeout or disconnect.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: P5; G16; "Otherwise the row stays locked for a few round trips per payment" (docs/clients.md)
@@ -20,23 +19,23 @@ import stress_load_support
 import support
 
 CLIENT_COUNT = 2500
-BURST_DURATION_S = 2
-RECOVERY_TIMEOUT_S = 10
+MAX_RETRIES_PER_COMMIT = 3  # For a lock inversion, an outdated read, and a revoked claim.
 
 
 def reproduce(is_control):
     make_transfer = functools.partial(stress_load_support.make_transfer, credits_shared_account=not is_control)
-    with stress_load_support.open_connections(CLIENT_COUNT) as connections:
-        load = stress_load_support.TransferLoad(connections, make_transfer)
-        baseline_rate = load.measure_commit_rate(4)
+    with stress_load_support.open_connections(CLIENT_COUNT) as (cluster, connections):
+        load = stress_load_support.TransferLoad(cluster, connections, make_transfer)
+        load.run_phase(4 * CLIENT_COUNT)
         load.make_query = lambda: f"SELECT balance FROM accounts WHERE id = {stress_load_support.draw_customer_id()}; {make_transfer()}"
-        load.measure_commit_rate(BURST_DURATION_S)
+        counts = load.run_phase(CLIENT_COUNT)
         load.make_query = make_transfer
-        load.measure_commit_rate(RECOVERY_TIMEOUT_S)
-        rate = load.measure_commit_rate(4)
-        summary = f"{rate:.0f} commits/s from {RECOVERY_TIMEOUT_S} s after the last transfer with a SELECT was sent, against {baseline_rate:.0f} before"
-        print(summary)
-        return [summary] if rate < baseline_rate / 3 else []
+        # The backlog, and the transfers that have queued behind it.
+        backlog_counts = load.run_phase(3 * CLIENT_COUNT)
+        violations = stress_load_support.check_phase("with a SELECT", counts + backlog_counts, MAX_RETRIES_PER_COMMIT)
+        if backlog_counts["commits"] < 3 * CLIENT_COUNT:
+            return violations
+        return violations + stress_load_support.check_phase("afterwards", load.run_phase(4 * CLIENT_COUNT), max_retries_per_commit=0.05)
 
 
 support.run_reproduction(reproduce)

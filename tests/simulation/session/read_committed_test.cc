@@ -366,12 +366,12 @@ TEST_F(ReadCommittedTest, OldestWholeTransactionYieldsOnlyEightTimes) {
   RunSuccessfully(*other_client_, FormatAddition(1, 0));
   const GroupId group = last_responder_.group;
   std::vector<std::string> updates;  // Of rows on one group, which does not have account 2.
-  std::string query = "SELECT pg_sleep(0.1);";
+  std::string query = "SELECT pg_sleep(0.1);" + FormatAddition(2, 1) + ";";
   for (int id = 3; updates.size() <= kMaxYieldCount; ++id) {
     RunSuccessfully(*other_client_, fmt::format("INSERT INTO accounts VALUES ({}, 100)", id));
     if (last_responder_.group == group) query += updates.emplace_back(FormatAddition(id, 0)) + ";";
   }
-  StartQuery(*other_client_, query + FormatAddition(2, 1));
+  StartQuery(*other_client_, query);
   std::vector<std::unique_ptr<SqlClient>> holders;
   for (const std::string& update : updates)
     RunSuccessfully(*holders.emplace_back(cluster_.LogIn()), fmt::format("{}; {}", kBegin, update));
@@ -382,7 +382,8 @@ TEST_F(ReadCommittedTest, OldestWholeTransactionYieldsOnlyEightTimes) {
               holder == holders.back() ? "error 40P01;Z;" : "100;UPDATE 1;Z;");
     RunSuccessfully(*holder, "ROLLBACK");
   }
-  EXPECT_TRUE(other_client_->AwaitReplies().ends_with("101;UPDATE 1;Z;"));
+  const std::string replies = other_client_->AwaitReplies();
+  EXPECT_TRUE(replies.starts_with(";SELECT 1;101;UPDATE 1;") && replies.ends_with("UPDATE 1;Z;"));
 }
 
 TEST_F(ReadCommittedTest, ParallelLocksYieldInACycleWithAnOlderTransaction) {

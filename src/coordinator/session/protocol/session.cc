@@ -288,6 +288,7 @@ bool Session::ShouldRetry(const Status& error) {
   if (!state_.block.IsWhole() && !state_.block.IsCommitRequested() &&
       !IsRestOfTransactionReceived())
     return false;
+  if (transaction->NeedsSequentialAttempt()) return true;
   const TimePoint now = state_.host.GetLoop().GetTime();
   if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
   // The last attempt of a READ COMMITTED transaction is not whole, so no row can fail it.

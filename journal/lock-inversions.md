@@ -1,0 +1,37 @@
+# Lock inversions of whole transactions
+
+## Problem
+
+A whole transaction sends its statements to their groups together. If it cannot be [ordered](ordered-locks.md), because it has read without a lock or has not sent its last request,
+it waited for its hot rows in any order. Transfers that all update a fee account and then a shared account deadlocked 30 to 70 times a second, and each cycle stopped every queue for 10 to 100 ms.
+A victim's retry reserved its second row before it locked its first, which formed the next cycle.
+
+## Decision
+
+**No whole attempt waits in one request while another transaction waits for the row of a later request.** Every lasting wait then follows the order of the statements, as in PostgreSQL.
+
+- The attempt fails at once, and the coordinator's ordinary retry runs it with a sequential `LockOrder`. That needs no new way to undo a request.
+- With `kSequentialClaims` a request follows the claims of the earlier ones, so the transaction can still be ordered and pass its rows on. Otherwise every transfer that met a slow one would become slow itself, and that state would last.
+- With `kSequentialLocks` it follows their locks. That is for a transaction that has to give its claims up.
+- A primary tells a whole transaction when it waits outside a trial, and once when another waits for it. These reports need cluster version 5.
+
+`tests/models/request_order.py` has a counterexample for each part.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Lock the groups in the order of their numbers | Not built. It deadlocks with a function or an interactive transaction that follows the application's order |
+| Give a transaction that cannot be ordered a timestamp too | Not built. It may wait for further locks, and no probe sees the wait for an earlier claim |
+| Fail an attempt whenever it waits and a later group has reported a trial | Built first, without the reports. A claim briefly waits for an ordered run, so healthy traffic had retries, and three simulations that allow none failed |
+| Let every attempt with an outdated read keep its rows | As before. A first attempt of `UPDATE ... WHERE id IN (...)` fails at its first response, so its retry had only some rows, and it still deadlocked 27 times a second in the simulator |
+
+## Cost
+
+A transfer that cannot be ordered runs once more, and holds each of its hot rows for two more round trips.
+
+## Limits
+
+- Transactions that lock hot rows in opposite orders still deadlock, and each cycle waits for a probe.
+- The pipelined statements of an interactive transaction, and the groups of a scan, still lock in parallel.
+- A transaction that fails this way draws its sequence values again, and starts its `lock_timeout` again.

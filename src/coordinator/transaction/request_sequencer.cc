@@ -1,0 +1,40 @@
+#include "coordinator/transaction/request_sequencer.h"
+
+#include "coordinator/transaction/contended_requests.h"
+
+namespace snapshard::coordinator {
+
+void RequestSequencer::SubmitRequest(FragmentStream& stream) {
+  const FragmentRequest& request = stream.GetRequest();
+  attempt_.has_submitted_final_request |= request.acquires_locks && request.is_final;
+  attempt_.has_broadcast_request |= request.acquires_locks && request.is_broadcast;
+  if (held_streams_.empty() && CanSend(stream)) return SendToGroup(stream);
+  // A deadlock treats the attempt as it does a parallel one, whichever of the two meets it.
+  attempt_.has_overlapping_requests = true;
+  stream.HoldBack();
+  held_streams_.push_back(stream);
+}
+
+void RequestSequencer::SendHeldRequests() {
+  while (!held_streams_.empty() && attempt_.fatal_status.IsOk() && CanSend(held_streams_.front())) {
+    FragmentStream& stream = held_streams_.front();
+    held_streams_.pop_front();
+    SendToGroup(stream);
+  }
+}
+
+bool RequestSequencer::CanSend(const FragmentStream& stream) const {
+  return attempt_.lock_order == LockOrder::kParallel || !attempt_.snapshot.IsWhole() ||
+         !stream.GetRequest().acquires_locks || !MayWaitOnOtherGroup(attempt_, stream.GetClient());
+}
+
+void RequestSequencer::SendToGroup(FragmentStream& stream) {
+  const FragmentRequest& request = stream.GetRequest();
+  GroupClient& client = stream.GetClient();
+  commit_.WithdrawEarlyPrepare(client);
+  stream.Send();
+  if (request.acquires_locks && !attempt_.is_dry_run)
+    commit_.PrepareEarly(client, request.code->id);
+}
+
+}  // namespace snapshard::coordinator
