@@ -2,6 +2,10 @@
 
 Found at 3f5e11b6 by the model-run tests of the area `stress` (hang, ordinary fault). The test's docstring has the promise, the symptom and the cause.
 
-Fix: none yet.
+Fix: once a whole transaction may have passed a lock on, it needs no further lock or input, so its session lets it commit. A disconnect takes effect after that commit,
+as it already did during one, and after at most 10 s. A cancel request or `statement_timeout` waits for at most 1 s. An error of the transaction ends both delays.
+`pg_terminate_backend()` and `lock_timeout` still abort it at once. This is also the likely cause of the fee load's stop in [failures at peak](../../failures-at-peak.md).
 
-Test: `tests/regressions/hot_rows/disconnects_stop_commits_on_hot_rows.py`.
+Cost: a transaction whose client has left can commit, as in PostgreSQL, and holds its connection slot until then. A statement can succeed up to 1 s after its timeout.
+
+Test: `tests/regressions/hot_rows/disconnects_stop_commits_on_hot_rows.py`, and the two `AbortNoOtherTransaction` cases of `WholeLockOrderTest`.

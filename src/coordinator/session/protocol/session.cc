@@ -102,7 +102,7 @@ Task<> Session::Run(Function<Status()> admit_session) {
 Task<Status> Session::ServeMessages() {
   ClientConnection& connection = state_.connection;
   bool has_waited_for_message = false;
-  for (size_t message_count = 1; connection.IsOpen(); ++message_count) {
+  for (size_t message_count = 1; state_.ShouldContinue(); ++message_count) {
     if (std::exchange(is_ready_for_query_postponed_, false)) {
       co_await SendPostponedReadyForQuery();
       continue;

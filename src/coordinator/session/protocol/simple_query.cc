@@ -47,7 +47,7 @@ Task<> Session::HandleQuery(std::string_view body) {
       co_return co_await HandleSync();
   }
   // A connection that closes during a commit does not destroy the session, so it must stop itself.
-  for (; index < statements.size() && state_.connection.IsOpen(); ++index) {
+  for (; index < statements.size() && state_.ShouldContinue(); ++index) {
     if (index >= kMaxUnpacedStepCount)
       co_await state_.host.GetLoop().GetComputationScheduler().Yield();
     const ScopedValue remaining_statements(remaining_statements_, statements.subspan(index + 1));

@@ -10,6 +10,10 @@
 namespace snapshard {
 namespace {
 
+// For PostponedAbort. Nobody waits for a session without a client, but a chain's queue can be long.
+constexpr Duration kMaxInterruptDelay = std::chrono::seconds(1);
+constexpr Duration kMaxCloseDelay = std::chrono::seconds(10);
+
 constexpr Duration kStartupTimeout = std::chrono::seconds(60);
 constexpr size_t kMaxShownTextSize = 1024;
 
@@ -40,7 +44,7 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       identity{.process_id = process_id,
                .client_address = stream->GetPeerAddress(),
                .start_timestamp = host.GetTimestamp()},
-      connection(host.GetLoop(), std::move(stream), [this] { Close(); }),
+      connection(host.GetLoop(), std::move(stream), [this] { HandleDisconnect(); }),
       interrupter(host.GetLoop()),
       admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
@@ -153,6 +157,7 @@ void SessionState::BeginStatement() {
 void SessionState::EndStatement() {
   if (!std::exchange(is_in_statement_, false)) return;
   statement_deadline_.Clear();
+  if (!block.IsWhole()) postponed_interrupt_.Clear();
   block.ExpireStatementSnapshot();
   admission.Release();
   if (!interrupter.GetReason().IsOk()) [[unlikely]] {
@@ -183,9 +188,11 @@ void SessionState::Cancel(const Status& reason) {
 }
 
 void SessionState::InterruptStatement(const Status& reason) {
-  if (!is_in_statement_) return;
-  interrupter.Interrupt(reason);
-  if (Transaction* transaction = block.FindTransaction()) transaction->Interrupt(reason);
+  postponed_interrupt_.RequestAbort(kMaxInterruptDelay, [this, reason] {
+    if (!is_in_statement_) return;
+    interrupter.Interrupt(reason);
+    if (Transaction* transaction = block.FindTransaction()) transaction->Interrupt(reason);
+  });
 }
 
 void SessionState::Terminate(const Error& reason) {
@@ -202,7 +209,17 @@ void SessionState::TerminateAfterReport(const Error& reason) {
   deferred_termination_ = reason;
 }
 
+void SessionState::HandleDisconnect() {
+  postponed_close_.RequestAbort(kMaxCloseDelay, [this] { Close(); });
+}
+
+bool SessionState::ShouldContinue() {
+  if (postponed_close_.IsPending() && !postponed_close_.MayHaveDependents()) Close();
+  return connection.IsOpen() || postponed_close_.IsPending();
+}
+
 void SessionState::Close() {
+  postponed_close_.Clear();
   connection.Close();
   on_close_();
 }

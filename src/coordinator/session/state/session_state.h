@@ -8,6 +8,7 @@
 #include "coordinator/session/host/deadline.h"
 #include "coordinator/session/host/session_host.h"
 #include "coordinator/session/state/client_connection.h"
+#include "coordinator/session/state/postponed_abort.h"
 #include "coordinator/session/state/session_locks.h"
 #include "coordinator/session/state/transaction_block.h"
 #include "pgwire/message_reader.h"
@@ -89,9 +90,12 @@ class SessionState final : public sql::FunctionHost,
     if (text != statement_text_) statement_text_ = text;
   }
   // Interrupts the current statement. If that completes nevertheless, or the session is between
-  // two statements of a request, CheckCanceled() fails until EndRequest().
+  // two statements of a request, CheckCanceled() fails until EndRequest(). Both wait up to 1 s for
+  // the commit of a transaction that others depend on.
   void Cancel(const Status& reason);
-  Status CheckCanceled() const { return cancel_reason_; }
+  Status CheckCanceled() const {
+    return postponed_interrupt_.IsPending() ? Status() : cancel_reason_;
+  }
   // The session has handled what the client has asked for, or has failed it.
   void EndRequest();
   // Sends `reason` as a FATAL error and calls Close().
@@ -101,6 +105,9 @@ class SessionState final : public sql::FunctionHost,
   void TerminateAfterReport(const Error& reason);
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();
+  // Whether the session handles its next message or statement. After the client has disconnected,
+  // it does so only to commit a transaction that others depend on. A false result is final.
+  bool ShouldContinue();
 
   // These include the error's row values only if the current role may select from their table.
   Error RevealRowDetail(Error error);
@@ -156,6 +163,7 @@ class SessionState final : public sql::FunctionHost,
                                                std::string_view name);
   Task<Status> WaitForClient(Task<> wait);
   void HandleClientTimeout();
+  void HandleDisconnect();
   void InterruptStatement(const Status& reason);
 
   ViewReader read_view_;
@@ -172,6 +180,8 @@ class SessionState final : public sql::FunctionHost,
   bool is_in_request_ = false;
   Status cancel_reason_;
   Status deferred_termination_;
+  PostponedAbort postponed_close_{host.GetLoop(), block};
+  PostponedAbort postponed_interrupt_{host.GetLoop(), block};
   Deadline statement_deadline_;
   Deadline client_deadline_;
 };
