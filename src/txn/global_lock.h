@@ -31,10 +31,11 @@ constexpr bool AreModesConflicting(GlobalLockMode left, GlobalLockMode right) {
 }
 
 // The lock that a write, a row lock or a check holds on its table, without asking the manager.
-// Requires: access.DependsOnDefinition().
+// Requires: access.HoldsImplicitLock().
 constexpr GlobalLockMode GetImplicitLockMode(const TableAccess& access) {
-  return (access.kinds & TableAccess::kWrite) != 0 ? GlobalLockMode::kRowExclusive
-                                                   : GlobalLockMode::kRowShare;
+  return (access.kinds & (TableAccess::kWrite | TableAccess::kObjectLock)) != 0
+             ? GlobalLockMode::kRowExclusive
+             : GlobalLockMode::kRowShare;
 }
 
 struct GlobalLockKey {

@@ -20,6 +20,8 @@ struct TableAccess {
     kConflictSearch = 1 << 3,  // ON CONFLICT, which reads only rows that it locks.
     kRole = 1 << 4,            // `table_id` is a role whose privileges a lock or a write has used.
     kPlainRead = 1 << 5,       // With kRead: a scan that finds no rows to write or lock.
+    // It holds ROW EXCLUSIVE on an object without rows, such as a sequence. No commit validates it.
+    kObjectLock = 1 << 6,
   };
 
   ObjectId table_id = 0;
@@ -29,6 +31,7 @@ struct TableAccess {
 
   // Whether the access is valid only while the table's definition stays the same.
   bool DependsOnDefinition() const { return (kinds & (kLock | kWrite)) != 0; }
+  bool HoldsImplicitLock() const { return (kinds & (kLock | kWrite | kObjectLock)) != 0; }
 };
 
 // At most one TableAccess per table.

@@ -11,7 +11,7 @@ bool ImplicitLocks::KnownLock::Excludes(const Holder& holder,
                                         const TableAccessSet& accesses) const {
   return holder.transaction_id != transaction_id &&
          std::ranges::any_of(accesses.GetAccesses(), [&](const TableAccess& access) {
-           return access.DependsOnDefinition() &&
+           return access.HoldsImplicitLock() &&
                   AreModesConflicting(request.mode, GetImplicitLockMode(access)) &&
                   std::ranges::binary_search(request.keys,
                                              GlobalLockKey::ForTable(access.table_id));

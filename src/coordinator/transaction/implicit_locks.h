@@ -53,7 +53,7 @@ class ImplicitLocks {
 
   void AddAccess(Holder& holder, const TableAccess& access) {
     holder.accesses.Add(access);
-    if (access.DependsOnDefinition() && !holder.is_linked()) holders_.push_back(holder);
+    if (access.HoldsImplicitLock() && !holder.is_linked()) holders_.push_back(holder);
   }
   // Clears `holder`. Requires: its commit, if there is one, has been passed to the proxy.
   void Release(Holder& holder);

@@ -58,7 +58,7 @@ std::vector<GlobalLockRequest> ListImplicitLocks(const TableAccessSet& accesses,
   for (const auto mode : {GlobalLockMode::kRowShare, GlobalLockMode::kRowExclusive}) {
     GlobalLockRequest request{.mode = mode, .client_id = client_id};
     for (const TableAccess& access : accesses.GetAccesses()) {
-      if (!access.DependsOnDefinition() || GetImplicitLockMode(access) != mode) continue;
+      if (!access.HoldsImplicitLock() || GetImplicitLockMode(access) != mode) continue;
       request.keys.push_back(GlobalLockKey::ForTable(access.table_id));
     }
     if (!request.keys.empty()) requests.push_back(std::move(request));
@@ -266,7 +266,7 @@ bool TransactionLocks::IsHeld(const GlobalLockKey& key, const GlobalLockRequest&
   }
   // Each mode up to kRowExclusive has all conflicts of the lower ones.
   return std::ranges::any_of(holder_.accesses.GetAccesses(), [&](const TableAccess& access) {
-    return key == GlobalLockKey::ForTable(access.table_id) && access.DependsOnDefinition() &&
+    return key == GlobalLockKey::ForTable(access.table_id) && access.HoldsImplicitLock() &&
            request.mode <= GetImplicitLockMode(access);
   });
 }

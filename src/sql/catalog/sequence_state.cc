@@ -1,7 +1,6 @@
 #include "sql/catalog/sequence_state.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "common/cluster_version.h"
 #include "sql/catalog/catalog.h"
@@ -54,10 +53,10 @@ SnapshotVersion FindEquivalentVersion(const SequenceDefinition& sequence,
                                                              : sequence.committed_version;
 }
 
-// Its catalog version is never outdated, because SendOperation() validates the definition.
+// It does not depend on the definition, which SendOperation() validates.
 TableAccessSet MakeWriteAccess(const SequenceDefinition& sequence) {
   TableAccessSet accesses;
-  accesses.Add({sequence.id, TableAccess::kWrite, std::numeric_limits<SnapshotVersion>::max()});
+  accesses.Add({sequence.id, TableAccess::kObjectLock});
   return accesses;
 }
 
@@ -142,6 +141,10 @@ bool SequenceState::CanAccessSequence(const SequenceDefinition& sequence) {
   return get_transaction_().CanAccessTables(MakeWriteAccess(sequence));
 }
 
+void SequenceState::RecordLock(const SequenceDefinition& sequence) {
+  get_transaction_().RecordTableAccess(MakeWriteAccess(sequence).GetAccesses().front());
+}
+
 Task<Status> SequenceState::WaitForLockRelease(const SequenceDefinition& sequence) {
   while (!CanAccessSequence(sequence)) {
     const TableAccessSet accesses = MakeWriteAccess(sequence);
@@ -149,6 +152,7 @@ Task<Status> SequenceState::WaitForLockRelease(const SequenceDefinition& sequenc
     // This fails if the holder has committed another definition.
     CO_RETURN_IF_ERROR((co_await ReadPosition(sequence)).GetStatus());
   }
+  RecordLock(sequence);
   co_return Status();
 }
 
@@ -171,12 +175,13 @@ Task<Result<int64_t>> SequenceState::GetNextValue(const SequenceDefinition& sequ
       block.operation.parameters == operation.parameters &&
       block.cache_size == sequence.cache_size) {
     block.last_used_value += sequence.increment;
+    if (block.statement_value_count == 0 && CanAccessSequence(sequence)) RecordLock(sequence);
   } else {
     blocks_.erase(sequence.counter_id);
     operation.draw_count = std::max<uint64_t>(sequence.cache_size,
                                               std::min(block.statement_value_count, kMaxBlockSize));
     SequencePosition position;
-    // A draw that overlaps the grant of a lock may follow the holder's read, so it is discarded.
+    // The expiry of the manager session ends the lock, so such a draw may follow the read of DDL.
     do {
       CO_RETURN_IF_ERROR(co_await WaitForLockRelease(sequence));
       CO_ASSIGN_OR_RETURN(position, co_await run_interruptibly_(

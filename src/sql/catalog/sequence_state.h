@@ -45,7 +45,8 @@ class SequenceState {
   // Requires: WaitForLockRelease() has succeeded.
   Task<Status> SetValue(const SequenceDefinition& sequence, int64_t value, bool is_called);
   Task<Result<SequencePosition>> ReadPosition(const SequenceDefinition& sequence);
-  // Waits while another transaction's DDL holds the lock of `sequence`. It takes no lock itself.
+  // Waits while another transaction's DDL holds the lock of `sequence`, and then holds an implicit
+  // lock on it until the transaction ends.
   Task<Status> WaitForLockRelease(const SequenceDefinition& sequence);
   // At READ COMMITTED, returns the later definition with which a call that has failed with `status`
   // is repeated. There is none after a rename, since the name may denote another sequence.
@@ -80,6 +81,8 @@ class SequenceState {
 
   CurrentValues& GetMutableCurrentValues();
   bool CanAccessSequence(const SequenceDefinition& sequence);
+  // Directly follows a successful CanAccessSequence().
+  void RecordLock(const SequenceDefinition& sequence);
 
   TransactionService& service_;
   Function<Update(Update)> run_interruptibly_;

@@ -31,7 +31,9 @@ TEST(SequenceChangeTest, AnOutdatedDefinitionHasNoEffectOnTheCounter) {
       changer->RunQuery(
           "DROP TABLE IF EXISTS t; CREATE TABLE t (id serial); ALTER SEQUENCE t_id_seq RESTART "
           "1000");
-      ASSERT_EQ(client->RunQuery("BEGIN; SELECT nextval('t_id_seq')"), "BEGIN;1000;SELECT 1;Z;");
+      // The change would wait for a transaction that has drawn a value.
+      ASSERT_EQ(client->RunQuery("SELECT nextval('t_id_seq')"), "1000;SELECT 1;Z;");
+      ASSERT_EQ(client->RunQuery("BEGIN; SELECT count(*) FROM t"), "BEGIN;0;SELECT 1;Z;");
       ASSERT_THAT(changer->RunQuery(change), Not(StartsWith("error")));
       EXPECT_EQ(client->RunQuery(query), "error 40001;Z;");
       client->RunQuery("ROLLBACK");
