@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kNoticeInterval = 5s;
+// Other DDL or a failover can abort a rewrite. The session cannot retry a statement that commits.
+constexpr int kMaxRewriteAttemptCount = 10;
 
 // Waits until no data member has a file with a value that was deleted before the start.
 class ClusterErasure {
@@ -100,6 +102,22 @@ Task<Status> StartNextTransaction(SessionState& session) {
   co_return Status();
 }
 
+// Commits the removal of the table's dropped columns from its rows, if it has any.
+Task<Status> RewriteTable(SessionState& session, ObjectId id,
+                          Function<Task<Status>(const ast::Ddl&)>& run_ddl) {
+  if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
+  const auto* table = session.GetCatalog().Find<sql::TableDefinition>(id);
+  if (table == nullptr || table->IsPartitioned() ||
+      table->erased_column_count == table->CountDroppedColumns())
+    co_return Status();
+  ast::AlterTable alteration{
+      .name = {.schema = session.GetCatalog().Find<sql::SchemaDefinition>(table->schema_id)->name,
+               .name = table->name}};
+  alteration.actions.push_back({.kind = ast::AlterTableAction::Kind::kEraseDroppedColumns});
+  CO_RETURN_IF_ERROR(co_await run_ddl({std::move(alteration)}));
+  co_return co_await StartNextTransaction(session);
+}
+
 }  // namespace
 
 Task<Status> RunFullVacuum(SessionState& session, const ast::Maintenance& statement,
@@ -115,17 +133,15 @@ Task<Status> RunFullVacuum(SessionState& session, const ast::Maintenance& statem
                                  session.identity.database));
   }
   for (const ObjectId id : table_ids) {
-    if (!session.block.HasSnapshot()) CO_RETURN_IF_ERROR(co_await session.block.TakeSnapshot());
-    const auto* table = session.GetCatalog().Find<sql::TableDefinition>(id);
-    if (table == nullptr || table->IsPartitioned() ||
-        table->erased_column_count == table->CountDroppedColumns())
-      continue;
-    ast::AlterTable alteration{
-        .name = {.schema = session.GetCatalog().Find<sql::SchemaDefinition>(table->schema_id)->name,
-                 .name = table->name}};
-    alteration.actions.push_back({.kind = ast::AlterTableAction::Kind::kEraseDroppedColumns});
-    CO_RETURN_IF_ERROR(co_await run_ddl({std::move(alteration)}));
-    CO_RETURN_IF_ERROR(co_await StartNextTransaction(session));
+    Status status = co_await RewriteTable(session, id, run_ddl);
+    for (int attempt_count = 1; status.HasCode(sql_state::kSerializationFailure) &&
+                                attempt_count < kMaxRewriteAttemptCount;
+         ++attempt_count) {
+      session.block.RollBack();
+      session.block.StartImplicit(session.host.GetTimestamp());
+      status = co_await RewriteTable(session, id, run_ddl);
+    }
+    CO_RETURN_IF_ERROR(status);
   }
   CO_RETURN_IF_ERROR(co_await StartNextTransaction(session));  // Releases the snapshot.
   session.admission.Release();
