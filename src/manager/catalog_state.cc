@@ -18,8 +18,10 @@ struct StoredObjectVersions {
   ObjectId id = 0;
   SnapshotVersion definition = 0;
   SnapshotVersion last_use = 0;
+  SnapshotVersion incompatible_change = 0;
 
   SNAPSHARD_FIELDS(id, definition, last_use)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(incompatible_change))
 };
 
 // The stored form of a CatalogImage and its use versions.
@@ -60,7 +62,7 @@ std::optional<RejectionReason> CatalogState::ApplyCommit(const Commit& commit,
 
 std::optional<RejectionReason> CatalogState::Validate(const Commit& commit) const {
   const auto is_redefined = [&](ObjectId table_id) {
-    return image_.HasChangedSince(table_id, commit.base_version);
+    return image_.HasChangedIncompatiblySince(table_id, commit.base_version);
   };
   if (image_.version > commit.base_version &&
       (commit.catalog_change || commit.is_provisional ||
@@ -155,7 +157,8 @@ void CatalogState::EncodeTo(Encoder& encoder) const {
   StoredCatalog stored{.version = image_.version, .sequence_positions = sequence_positions_};
   image_.definitions.VisitAll([&](ObjectId id, const auto& definition) {
     stored.definitions.emplace_back(id, definition->bytes);
-    stored.object_versions.push_back({id, definition->version, GetLastUseVersion(id)});
+    stored.object_versions.push_back(
+        {id, definition->version, GetLastUseVersion(id), definition->incompatible_version});
   });
   encoder.Write(std::tie(stored, counters_, dropped_storage_));
 }
@@ -165,16 +168,18 @@ void CatalogState::DecodeFrom(Decoder& decoder) {
   sequence_positions_ = stored.sequence_positions;
   decoder.Read(counters_);
   decoder.Read(dropped_storage_);
-  HashMap<ObjectId, SnapshotVersion> definition_versions;
+  HashMap<ObjectId, StoredObjectVersions> object_versions;
   for (const StoredObjectVersions& object : stored.object_versions) {
-    definition_versions[object.id] = object.definition;
+    object_versions[object.id] = object;
     last_use_versions_[object.id] = object.last_use;
     if (object.last_use > 0) uses_by_version_.emplace(object.last_use, object.id);
   }
   image_.version = stored.version;
   for (const auto& [id, bytes] : stored.definitions) {
-    image_.definitions.Set(id, std::make_shared<StoredDefinition>(
-                                   StoredDefinition{definition_versions[id], std::string(bytes)}));
+    const StoredObjectVersions& versions = object_versions[id];
+    image_.definitions.Set(
+        id, std::make_shared<StoredDefinition>(StoredDefinition{
+                versions.definition, std::string(bytes), versions.incompatible_change}));
   }
 }
 

@@ -15,11 +15,21 @@ bool CatalogImage::HasChangedSince(ObjectId id, SnapshotVersion catalog_version)
   return definition_version == 0 || definition_version > catalog_version;
 }
 
+bool CatalogImage::HasChangedIncompatiblySince(ObjectId id, SnapshotVersion catalog_version) const {
+  if (version <= catalog_version) return false;
+  const auto* definition = definitions.Find(id);
+  return definition == nullptr || (*definition)->GetIncompatibleVersion() > catalog_version;
+}
+
 void CatalogImage::ApplyChange(const CatalogChange& change, SnapshotVersion new_version) {
   CatalogDelta delta{.base_version = version, .version = new_version};
   for (const auto& [id, bytes] : change.definitions) {
-    delta.definitions[id] =
-        bytes ? std::make_shared<StoredDefinition>(StoredDefinition{new_version, *bytes}) : nullptr;
+    const auto* replaced = change.IsCompatible(id) ? definitions.Find(id) : nullptr;
+    const SnapshotVersion incompatible_version =
+        replaced != nullptr ? (*replaced)->GetIncompatibleVersion() : 0;
+    delta.definitions[id] = bytes ? std::make_shared<StoredDefinition>(
+                                        StoredDefinition{new_version, *bytes, incompatible_version})
+                                  : nullptr;
   }
   ApplyDelta(delta);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -28,15 +29,30 @@ struct CatalogChange {
   // table returns. It covers the partitioned tables of `definitions` and their partitions. Not
   // encoded.
   std::map<ObjectId, std::vector<ObjectId>> related_table_ids;
+  // Sorted. Those of `definitions` that only mark constraints as valid, so that the writers of the
+  // replaced definition may still commit.
+  std::vector<ObjectId> compatible_table_ids;
+
+  bool IsCompatible(ObjectId id) const {
+    return std::ranges::binary_search(compatible_table_ids, id);
+  }
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(compatible_table_ids))
 };
 
 struct StoredDefinition {
   SnapshotVersion version = 0;  // Of the change that stored it.
   std::string bytes;
+  // If that change was compatible, the version of the last one that was not. Otherwise 0.
+  SnapshotVersion incompatible_version = 0;
+
+  SnapshotVersion GetIncompatibleVersion() const {
+    return incompatible_version != 0 ? incompatible_version : version;
+  }
 
   SNAPSHARD_FIELDS(version, bytes)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(incompatible_version))
 };
 
 // The difference between two images.
@@ -58,6 +74,9 @@ struct CatalogImage {
   SnapshotVersion GetDefinitionVersion(ObjectId id) const;
   // Whether the object is absent, or differs from the one in the catalog of `catalog_version`.
   bool HasChangedSince(ObjectId id, SnapshotVersion catalog_version) const;
+  // The same without compatible changes: whether a write or a row lock under that catalog is
+  // invalid.
+  bool HasChangedIncompatiblySince(ObjectId id, SnapshotVersion catalog_version) const;
 
   void ApplyChange(const CatalogChange& change, SnapshotVersion new_version);
   CatalogDelta ComputeDelta(const CatalogImage& base) const;

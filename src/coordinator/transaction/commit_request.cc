@@ -14,7 +14,7 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
     if (access.kinds == TableAccess::kRole) commit.read_table_ids.push_back(access.table_id);
     if (!access.DependsOnDefinition()) continue;
     commit.used_table_ids.push_back(access.table_id);
-    if (snapshot.catalog->HasChangedSince(access.table_id, access.catalog_version)) {
+    if (snapshot.catalog->HasChangedIncompatiblySince(access.table_id, access.catalog_version)) {
       commit.base_version = std::min(commit.base_version, access.catalog_version);
     }
   }
@@ -28,6 +28,14 @@ session_protocol::Commit BuildCommitRequest(TransactionId id, const SharedSnapsh
   for (const TableAccess& access : accesses.GetAccesses()) {
     if ((access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) == 0) continue;
     const auto related = change->related_table_ids.find(access.table_id);
+    const auto is_redefined = [&](ObjectId id) {
+      return change->definitions.contains(id) && !change->IsCompatible(id);
+    };
+    if (change->IsCompatible(access.table_id) &&
+        (related == change->related_table_ids.end() ||
+         std::ranges::none_of(related->second, is_redefined))) {
+      continue;
+    }
     if (related != change->related_table_ids.end()) {
       std::ranges::copy(related->second, std::back_inserter(completed_change->consumed_table_ids));
     } else if (!change->definitions.contains(access.table_id)) {

@@ -104,7 +104,7 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
   for (const TableAccess& access : accesses.GetAccesses()) {
     // The manager would reject the commit.
     if (access.DependsOnDefinition() &&
-        catalog.HasChangedSince(access.table_id, access.catalog_version)) {
+        catalog.HasChangedIncompatiblySince(access.table_id, access.catalog_version)) {
       return MakeConcurrentSchemaChangeError();
     }
     if ((access.kinds & TableAccess::kRead) == 0) continue;

@@ -168,7 +168,8 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   for (const ObjectId id : ids) catalog->encoded_size_ -= catalog->GetDefinitionSize(id);
   catalog->image_ = image;
   catalog->changed_definitions_ = {};
-  catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ = {};
+  catalog->dropped_storage_ids_ = catalog->consumed_table_ids_ =
+      catalog->compatible_table_ids_ = {};
   catalog->committed_parent_ids_ = {};
   catalog->stored_partition_ids_ = {};
   catalog->logged_write_states_ = {};
@@ -208,6 +209,7 @@ Status Catalog::Apply(const CatalogChange& change) {
     if (changed_definitions_.Find(id) == nullptr) RecordCommittedPartitions(id);
     encoded_size_ -= GetDefinitionSize(id);
     RemoveEntry(id);
+    compatible_table_ids_.Erase(id);
   }
   for (auto [id, bytes] : change.definitions) {
     if (bytes) bytes = AddDatabaseTag(database_id_, *bytes);
@@ -219,6 +221,7 @@ Status Catalog::Apply(const CatalogChange& change) {
   }
   for (const StorageId id : change.dropped_storage_ids) dropped_storage_ids_.Set(id);
   for (const ObjectId id : change.consumed_table_ids) consumed_table_ids_.Set(id);
+  for (const ObjectId id : change.compatible_table_ids) compatible_table_ids_.Set(id);
   return {};
 }
 
@@ -277,7 +280,9 @@ CatalogChange Catalog::ComputePrivilegeChange(const Catalog& newer) const {
 CatalogChange Catalog::GetUncommittedChange() const {
   CatalogChange change{.dropped_storage_ids = dropped_storage_ids_.ListKeys(),
                        .consumed_table_ids = consumed_table_ids_.ListKeys(),
-                       .base_version = GetVersion()};
+                       .base_version = GetVersion(),
+                       .compatible_table_ids = compatible_table_ids_.ListKeys()};
+  std::ranges::sort(change.compatible_table_ids);
   changed_definitions_.VisitAll(
       [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });
   committed_parent_ids_.VisitAll([&](ObjectId partition_id, ObjectId parent_id) {

@@ -206,6 +206,7 @@ class Catalog {
   PersistentMap<ObjectId, std::shared_ptr<const std::optional<std::string>>> changed_definitions_;
   PersistentSet<StorageId> dropped_storage_ids_;
   PersistentSet<ObjectId> consumed_table_ids_;
+  PersistentSet<ObjectId> compatible_table_ids_;
   // The committed parent of each partition of a changed table. It remains after DETACH PARTITION.
   PersistentMap<ObjectId, ObjectId> committed_parent_ids_;
   PersistentSet<std::pair<ObjectId, ObjectId>> stored_partition_ids_;  // Parent, then partition.

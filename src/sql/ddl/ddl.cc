@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl.h"
 
+#include "common/cluster_version.h"
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
 #include "txn/standby_marker.h"
@@ -15,6 +16,20 @@ bool OnlyValidatesConstraints(const ast::Ddl& statement) {
   return alter != nullptr && std::ranges::all_of(alter->actions, [](const auto& action) {
            return action.kind == ast::AlterTableAction::Kind::kValidateConstraint;
          });
+}
+
+// `catalog` results from `old_catalog` by a statement that only validates constraints.
+Status MarkChangesCompatible(const Catalog& old_catalog, CatalogPointer& catalog) {
+  const CatalogChange old_change = old_catalog.GetUncommittedChange();
+  CatalogChange marks;
+  const CatalogChange change = catalog->GetUncommittedChange();
+  for (const auto& [id, definition] : change.definitions) {
+    if (!old_change.definitions.contains(id) || old_change.IsCompatible(id))
+      marks.compatible_table_ids.push_back(id);
+  }
+  const auto marked_catalog = std::make_shared<Catalog>(*catalog);
+  catalog = marked_catalog;
+  return marked_catalog->Apply(marks);
 }
 
 Task<Status> CheckTableIsEmpty(ObjectId table_id, const DdlContext& context) {
@@ -79,8 +94,11 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
                                   /*has_deadlock_priority=*/false, /*protects_all_reads=*/true);
   }
   CO_RETURN_IF_ERROR(co_await FireTriggers(trial.GetTriggerCalls(/*is_before=*/true), context));
+  const CatalogPointer old_catalog = context.catalog;
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));
+  if (OnlyValidatesConstraints(statement) && GetActiveClusterVersion() >= 5)
+    co_return MarkChangesCompatible(*old_catalog, context.catalog);
   // The commit follows at once, and would otherwise abort the running writers.
   co_return context.is_only_statement
       ? co_await LockTables(table_ids, kAccessExclusive, context.transaction, context)

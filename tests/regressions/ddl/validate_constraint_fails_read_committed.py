@@ -1,6 +1,5 @@
 """At READ COMMITTED, a transaction block with VALIDATE CONSTRAINT gives 40001 to open writers, and to itself if it has backfilled the table.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: I4. read-committed.md lists neither case among the "Errors that remain". locks.md mentions the writers' 40001 without a level.
@@ -25,6 +24,21 @@ BACKFILL = "UPDATE entries SET account_id = 1 WHERE account_id = 0"
 VALIDATE = "ALTER TABLE entries VALIDATE CONSTRAINT account_key"
 
 
+def check_other_changes(migration, writer):
+    """A validation must not hide another change of the table, in its own transaction or in an earlier one, from a writer."""
+    violations = []
+    addition = "ALTER TABLE entries ADD CHECK (id < 10)"
+    for statements in ([BEGIN, addition, VALIDATE, "COMMIT"], [BEGIN, VALIDATE, addition, "COMMIT"], [addition, VALIDATE]):
+        execute_each(migration, SCHEMA, BACKFILL)
+        execute_each(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM accounts")
+        execute_each(migration, *statements)
+        state = try_execute(writer, "INSERT INTO entries VALUES (10, 1)", "COMMIT")
+        writer.execute("ROLLBACK")
+        if state != "40001":
+            violations.append(f"after {statements}, an outdated writer got {state}")
+    return violations
+
+
 def reproduce(is_control):
     validation = "SELECT 1" if is_control else VALIDATE
     states = {}
@@ -39,7 +53,18 @@ def reproduce(is_control):
         commit = start_statements(migration, BEGIN, validation, "COMMIT")
         states["the open writer of the referenced table"] = try_execute(writer, "COMMIT")
         states["the migration that only validates"] = commit.result(30)
-    return [f"{name} got {state}" for name, state in states.items() if state is not None]
+
+        execute_each(migration, SCHEMA, BEGIN, BACKFILL, validation)
+        write = start_statements(writer, BEGIN, "UPDATE entries SET id = 3 WHERE id = 1", "COMMIT", delay_s=1.5)
+        states["the migration that blocks a writer"] = try_execute(migration, "COMMIT")
+        states["the writer of a backfilled row"] = write.result(30)
+
+        execute_each(migration, SCHEMA, BACKFILL)
+        execute_each(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO entries VALUES (2, 1)")
+        execute_each(migration, BEGIN, validation, "COMMIT")
+        states["a later write of a snapshot isolation writer"] = try_execute(writer, "INSERT INTO entries VALUES (3, 1)", "COMMIT")
+        violations = [] if is_control else check_other_changes(migration, writer)
+    return violations + [f"{name} got {state}" for name, state in states.items() if state is not None]
 
 
 support.run_reproduction(reproduce)
