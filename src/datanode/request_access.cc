@@ -441,6 +441,20 @@ Task<Status> RequestAccess::CheckLockMarkers(std::string_view key, LockMode mode
 
 Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view value,
                                          BucketId bucket, RowChange change) {
+  return InsertRow(key, value, bucket, change, /*is_skipped=*/nullptr);
+}
+
+Task<Result<std::optional<bool>>> RequestAccess::TryInsert(std::string_view key,
+                                                           std::string_view value,
+                                                           BucketId bucket) {
+  bool is_skipped = false;
+  CO_ASSIGN_OR_RETURN(const bool is_inserted,
+                      co_await InsertRow(key, value, bucket, {}, &is_skipped));
+  co_return is_skipped ? std::nullopt : std::optional(is_inserted);
+}
+
+Task<Result<bool>> RequestAccess::InsertRow(std::string_view key, std::string_view value,
+                                            BucketId bucket, RowChange change, bool* is_skipped) {
   if (!request_.GetBuckets()[bucket]) co_return MakeForeignBucketError(bucket, request_.GetGroup());
   CO_RETURN_IF_ERROR(CheckRowSize(key, value, max_row_size_));
   CO_RETURN_IF_ERROR(ReserveCapacity(key.size() + value.size()));
@@ -461,8 +475,14 @@ Task<Result<bool>> RequestAccess::Insert(std::string_view key, std::string_view 
       request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
     co_return false;
   }
+  const auto policy = is_skipped == nullptr ? LockWaitPolicy::kWait : LockWaitPolicy::kSkip;
   CO_ASSIGN_OR_RETURN(const auto newest,
-                      co_await LockNewest(key, LockMode::kUpdate, LockWaitPolicy::kWait, buffer));
+                      co_await LockNewest(key, LockMode::kUpdate, policy, buffer));
+  if (is_skipped != nullptr && (!newest || newest->value)) {
+    *is_skipped = !newest;
+    if (newest) requester_.ReleaseNewLock();
+    co_return false;
+  }
   if (IsNewerThanSnapshot(*newest, LockMode::kUpdate) &&
       (!newest->value || request_.GetMessage().locks_first)) {
     CO_RETURN_IF_ERROR(AcceptNewerVersion(key));

@@ -36,6 +36,8 @@ class RequestAccess final : public ShardAccess {
   void UndoLock(std::string_view key, LockMode mode) override;
   Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
                             RowChange change) override;
+  Task<Result<std::optional<bool>>> TryInsert(std::string_view key, std::string_view value,
+                                              BucketId bucket) override;
   Status Write(std::string_view key, std::optional<std::string_view> value, BucketId bucket,
                RowChange change) override {
     return BufferWrite({.key = key, .value = value, .bucket = bucket, .change = change});
@@ -95,6 +97,9 @@ class RequestAccess final : public ShardAccess {
   Task<Result<std::optional<RowVersion>>> ReadUnmodifiedLockedRow(std::string_view key,
                                                                   std::string& buffer);
   // Locks `key`, and returns the transaction's own version or else the newest committed one.
+  // Insert() for a null `is_skipped`, and otherwise TryInsert(), which sets it instead of waiting.
+  Task<Result<bool>> InsertRow(std::string_view key, std::string_view value, BucketId bucket,
+                               RowChange change, bool* is_skipped);
   // Returns nothing if `policy` skips the row.
   Task<Result<std::optional<RowVersion>>> LockNewest(std::string_view key, LockMode mode,
                                                      LockWaitPolicy policy, std::string& buffer);

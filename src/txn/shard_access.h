@@ -99,6 +99,13 @@ class ShardAccess {
   // and may not have locked `key`.
   virtual Task<Result<bool>> Insert(std::string_view key, std::string_view value, BucketId bucket,
                                     RowChange change) = 0;
+  // As Insert() of an unpublished row, but it returns nothing instead of waiting for another
+  // transaction's lock, and keeps no new lock unless it inserts. Only an online build uses it.
+  virtual Task<Result<std::optional<bool>>> TryInsert(std::string_view key, std::string_view value,
+                                                      BucketId bucket) {
+    CO_ASSIGN_OR_RETURN(const bool is_inserted, co_await Insert(key, value, bucket, {}));
+    co_return std::optional(is_inserted);
+  }
   // Buffers a row, or a deletion for std::nullopt. Returns 54000 past the transaction size limit.
   // Requires: the transaction excludes other writers of `key`, by a lock on it or, for a
   // non-unique index entry, on its row.

@@ -66,7 +66,9 @@ Task<Status> RebuildIndex(TransactionService& service, CatalogPointer catalog, O
       co_await edit_runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& current) {
         return LeaveState(context, current, index_id, BuildState::kStale);
       }));
-  for (uint64_t skipped_row_count = 1; skipped_row_count > 0;) {
+  int pass_count = 0;
+  for (uint64_t skipped_row_count = 1; skipped_row_count > 0; ++pass_count) {
+    CO_RETURN_IF_ERROR(co_await edit_runner.WaitForNextPass(pass_count, kMaxAttemptCount));
     CO_RETURN_IF_ERROR(co_await pass_runner.Run(
         kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& current) {
           return RunRebuildPass(context, transaction, current, index_id, skipped_row_count);

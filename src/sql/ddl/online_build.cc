@@ -88,7 +88,9 @@ Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
 }
 
 // A pass commits its entries, and later passes skip only rows that still have none.
-Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id) {
+Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id,
+                           StepRunner locking_runner) {
+  int unfinished_pass_count = 0;
   StepRunner runner(context.service, context.catalog);
   for (std::optional<ObjectId> progress = 0; progress;) {
     const ObjectId finished_id = *progress;
@@ -96,6 +98,9 @@ Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id) 
         kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
           return RunBuildPass(context, builder_id, transaction, catalog, finished_id, progress);
         }));
+    unfinished_pass_count = progress == finished_id ? unfinished_pass_count + 1 : 0;
+    CO_RETURN_IF_ERROR(
+        co_await locking_runner.WaitForNextPass(unfinished_pass_count, kMaxAttemptCount));
   }
   co_return Status();
 }
@@ -209,8 +214,13 @@ Task<Status> RunOnline(const ast::Ddl& statement, const DdlContext& context, Ddl
   Status status = co_await runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& catalog) {
     return PublishBuild(statement, context, builder_id, catalog, result);
   });
-  if (status.IsOk())
-    status = co_await context.run_interruptibly(ValidateBuild(context, builder_id));
+  if (status.IsOk()) {
+    // The whole validation is interruptible, so its steps need not be.
+    StepRunner locking_runner(context.service, context.catalog);
+    locking_runner.lock_tables = runner.lock_tables;
+    status = co_await context.run_interruptibly(
+        ValidateBuild(context, builder_id, std::move(locking_runner)));
+  }
   if (status.HasCode(sql_state::kTransactionResolutionUnknown)) {
     // Whatever the outcome of that step, the statement has no effect.
     co_return MakeError(sql_state::kCannotConnectNow,

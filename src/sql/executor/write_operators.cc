@@ -60,30 +60,50 @@ class EntryWriter {
     co_return shard_.Write(entry.key, std::nullopt, entry.bucket, {});
   }
 
-  Task<Status> Backfill(const IndexEntry& entry, RowView row) const {
-    if (index_.is_unique && index_.state != BuildState::kValid) {
+  // An online pass keeps the locks of its entries until it commits, so it waits for no writer. It
+  // counts the rows that it leaves to the next pass.
+  Task<Status> Backfill(const IndexEntry& entry, RowView row, bool is_online) const {
+    if (index_.is_unique && is_online) {
       // An entry in the snapshot is maintained by the writers, whatever they have done since.
       CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
       if (existing && HaveSameRowKey(*existing, entry.value)) co_return {};
     }
-    const Status status = co_await InsertUnlessPresent(entry, row);
+    const Status status = co_await InsertUnlessPresent(entry, row, is_online);
     if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
     // A lock that never waits fails only because the entry changed since the snapshot.
     const Result<LockedRow> locked = co_await LockEntry(entry, LockWaitPolicy::kSkip);
-    if (!locked.GetStatus().HasCode(sql_state::kSerializationFailure)) co_return status;
+    const bool is_skipped = is_online && locked.IsOk() && locked->is_skipped;
+    if (!is_skipped && !locked.GetStatus().HasCode(sql_state::kSerializationFailure))
+      co_return status;
     // If the key includes the row key, a writer of this row has removed the entry. A unique key may
     // have been changed for a duplicate instead, so the row is left to the next pass.
-    if (entry.is_unique) ++state_.affected_row_count;
+    if (entry.is_unique || is_skipped) ++state_.affected_row_count;
     co_return {};
   }
 
  private:
-  Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row) const {
-    CO_ASSIGN_OR_RETURN(const bool is_inserted,
-                        co_await shard_.Insert(entry.key, entry.value, entry.bucket, {}));
-    if (is_inserted || !entry.is_unique) co_return {};
-    CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await LockEntry(entry, LockWaitPolicy::kWait));
-    if (locked.value && HaveSameRowKey(*locked.value, entry.value)) co_return {};
+  Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row, bool is_online) const {
+    std::optional<bool> is_inserted;
+    if (is_online) {
+      CO_ASSIGN_OR_RETURN(is_inserted,
+                          co_await shard_.TryInsert(entry.key, entry.value, entry.bucket));
+    } else {
+      CO_ASSIGN_OR_RETURN(is_inserted,
+                          co_await shard_.Insert(entry.key, entry.value, entry.bucket, {}));
+    }
+    if (!is_inserted.has_value()) {
+      // Otherwise the writers of a busy row could keep it from every pass.
+      CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
+      if (!existing || !HaveSameRowKey(*existing, entry.value)) ++state_.affected_row_count;
+      co_return {};
+    }
+    if (*is_inserted || !entry.is_unique) co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const LockedRow locked,
+        co_await LockEntry(entry, is_online ? LockWaitPolicy::kSkip : LockWaitPolicy::kWait));
+    if (locked.is_skipped) ++state_.affected_row_count;
+    if (locked.is_skipped || (locked.value && HaveSameRowKey(*locked.value, entry.value)))
+      co_return {};
     co_return table_.MakeDuplicateError(index_, row, true, state_.context);
   }
 
@@ -515,10 +535,16 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
         CO_RETURN_IF_ERROR(co_await writer.Delete(*entry));
         break;
       case EntryAction::kBackfill:
-        CO_RETURN_IF_ERROR(co_await writer.Backfill(*entry, row_));
+        CO_RETURN_IF_ERROR(co_await writer.Backfill(*entry, row_, IsOnline()));
         break;
     }
     co_return true;
+  }
+
+  // A partition's adopted index can be valid during the build on its parent.
+  bool IsOnline() const {
+    return operation_.table.GetDefinition().FindIndex(operation_.index_id)->state !=
+           BuildState::kValid;
   }
 
   Row row_;
