@@ -4,7 +4,8 @@ Found at 78f3819f by a model-run tester of the operator's tools (loss, rare use)
 
 Result: after `raise-version`, a session that had prepared its statements earlier still sent an `UPDATE` of the distribution column to the feed as a bare deletion under
 `publish = 'update, delete'`, so the subscriber loses the row. Its `BEFORE` trigger still fired for a skipped change, and released a hold twice.
-The upgrade restarts the coordinators before the raise, so pooled connections have prepared their statements by then.
+The upgrade restarts the coordinators before the raise, so they have cached the application's plans by then. A new connection gets
+the same plans, and the feed's loss also shows with simple queries. Any DDL ends it.
 
 Cause: `row_changes.cc` and `modification_nodes.cc` in `src/sql/planner` read `GetActiveClusterVersion()` while they plan. A raise invalidates no cached plan.
 

@@ -5,7 +5,7 @@ Trigger: rare use
 Promise: O36, R1, F6; CHANGELOG.md: `raise-version` "activates cluster version 5, which some fixes need". No step closes the sessions.
 Expected: after `raise-version` has returned, both halves of an UPDATE of the distribution column count as an update for `publish`, and a
     BEFORE trigger does not fire for a row that another part of its statement has changed.
-Got: a pooled connection that has run the statement before the raise has both bugs of version 4, until it closes or some DDL commits.
+Got: a statement that has run before the raise has both bugs of version 4 until some DDL commits, also on a new connection.
     Under publish = 'update, delete' the subscriber gets only a deletion, and loses the row.
 Cause: src/sql/planner/row_changes.cc:132 and :320, and src/sql/planner/modification_nodes.cc:88, read GetActiveClusterVersion() while
     they plan, but a raise invalidates no cached plan.
