@@ -201,6 +201,6 @@ A slice now has at most a tenth of a second's rows, versions from the overlay co
 - A target's own buckets also wait for its sources' seals (C18). That matters only when a source fails between its last report and its seal, during a removal.
 - Bulk loads that commit faster than their key ranges are scanned keep a copy from ending.
 - An online index build that spans the switch gets 40001 like any writer (C22).
-- Free space is checked only at the start, and for each member separately. The purge does not wait for the target's third copy.
+- Free space is checked only at the start, and for each member separately.
 - Each target has its own scan, so a source with many targets reads its store many times.
 - No test has run on several machines, and `tests/faults` has no resize.

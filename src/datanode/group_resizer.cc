@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(5);
 constexpr Duration kHoldInterval = std::chrono::milliseconds(100);
+// The imported commits of up to twice this time may lack their third copy at the switch.
+constexpr Duration kThirdCopyInterval = std::chrono::seconds(1);
 // The export of a larger commit would prolong the targets' pause.
 constexpr size_t kMaxPreparedSizeAtSwitch = size_t{4} << 20;
 
@@ -34,10 +36,12 @@ bool HasLargeUndecidedWrites(const GroupState& state) {
 
 }  // namespace
 
-GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state, LogWriter& log_writer,
+GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state,
+                           const ReplicatedLog& log, LogWriter& log_writer,
                            TransactionTable& transactions, Worker& worker,
                            Function<void()> request_heartbeat)
     : state_(state),
+      log_(log),
       group_(environment.node_id.group),
       context_(environment, state, log_writer, transactions, worker),
       request_heartbeat_(std::move(request_heartbeat)),
@@ -86,6 +90,7 @@ void GroupResizer::RunPeriodicWork() {
   timer_->Start(kTickInterval);
   context_.changed.NotifyAll();
   AdvanceHold();
+  AdvanceRequiredReplicatedIndex();
   // Only a reply tells of the switch, and the targets pause from then until the seal.
   if (is_switch_imminent_ || NeedsSeal()) request_heartbeat_();
 }
@@ -109,6 +114,15 @@ void GroupResizer::AdvanceHold() {
   }
   if (std::min(index, state_.GetLastCommitIndex()) > *hold_index)
     context_.log_writer.AppendLazily(ExportHoldRecord{index});
+}
+
+void GroupResizer::AdvanceRequiredReplicatedIndex() {
+  const TimePoint now = context_.environment.loop.GetTime();
+  if (now < next_sample_time_) return;
+  next_sample_time_ = now + kThirdCopyInterval;
+  context_.required_replicated_index =
+      std::max(context_.required_replicated_index,
+               std::exchange(sampled_edit_index_, state_.GetLastEditIndex()));
 }
 
 bool GroupResizer::NeedsSeal() const {
@@ -137,6 +151,9 @@ ResizeReport GroupResizer::BuildReport() const {
   report.pending_work = phase_work_;
   report.expects_switch = is_switch_imminent_;
   report.purged_row_count = purged_row_count_;
+  if (resize.phase == ResizePhase::kCopying && is_importing_ &&
+      log_.GetReplicatedIndex() < context_.required_replicated_index)
+    report.pending_work = "waits until every member has the copied rows";
   if (resize.phase == ResizePhase::kCopying && HasLargeUndecidedWrites(state_))
     report.pending_work = "waits for the end of a large transaction";
   if (resize.phase == ResizePhase::kSwitched && !state_.CanServeMap(layout.map.version))

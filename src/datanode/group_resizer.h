@@ -13,8 +13,9 @@ namespace snapshard::datanode {
 // reports on that. resizing.md has the protocol.
 class GroupResizer {
  public:
-  GroupResizer(NodeEnvironment& environment, GroupState& state, LogWriter& log_writer,
-               TransactionTable& transactions, Worker& worker, Function<void()> request_heartbeat);
+  GroupResizer(NodeEnvironment& environment, GroupState& state, const ReplicatedLog& log,
+               LogWriter& log_writer, TransactionTable& transactions, Worker& worker,
+               Function<void()> request_heartbeat);
   ~GroupResizer();
 
   void AcceptImportLink(std::unique_ptr<Link> link);
@@ -34,6 +35,7 @@ class GroupResizer {
   void ProposeLayout();
   bool MayJoinResize(const Resize& resize) const;
   void AdvanceHold();
+  void AdvanceRequiredReplicatedIndex();
   bool NeedsSeal() const;
   ResizeReport BuildReport() const;
 
@@ -43,6 +45,7 @@ class GroupResizer {
   Task<> PurgeBuckets(BucketSet buckets);
 
   GroupState& state_;
+  const ReplicatedLog& log_;
   const GroupId group_;
   ResizeContext context_;
   Function<void()> request_heartbeat_;
@@ -55,6 +58,8 @@ class GroupResizer {
   bool is_seal_proposed_ = false;
   TimePoint next_hold_time_ = TimePoint::min();
   std::optional<TimePoint> backlog_start_time_;
+  TimePoint next_sample_time_ = TimePoint::min();
+  LogIndex sampled_edit_index_ = 0;
   uint64_t purged_row_count_ = 0;
   std::string phase_work_;  // What the task does, as in ResizeReport::pending_work.
   std::list<BucketExport> exports_;

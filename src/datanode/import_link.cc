@@ -47,6 +47,10 @@ void ImportLink::HandleMessage(std::string_view message) {
       context_.state.GetResizeState().AcceptsImport(*record)) {
     LogImport(context_.log_writer, *record);
     index = context_.log_writer.GetLastIndex();
+    const ImportCursor previous =
+        *context_.state.GetResizeState().FindCursor(record->resize_id, record->source);
+    if (previous.state == ImportCursor::State::kEmpty || previous.HasUnscannedKeys())
+      context_.required_replicated_index = index;
   }
   reply_ = ReplyAfter(index, record->resize_id, record->source);
   reply_.Start();

@@ -50,7 +50,7 @@ Primary::Primary(NodeEnvironment& environment, Term term, GroupState& state, Rep
                            SendDeadlockProbe(link_id, probe);
                          }),
       workers_(workers),
-      resizer_(environment, state, log_writer_, transactions_, workers.move_worker,
+      resizer_(environment, state, log, log_writer_, transactions_, workers.move_worker,
                [this] { heartbeat_sender_.RequestHeartbeat(); }),
       slot_hold_keeper_(state, log, log_writer_, options.max_slot_backlog_size),
       command_handler_(environment.loop, state, transactions_.GetOverlay(), log, log_writer_,

@@ -59,6 +59,9 @@ class ResizeContext {
   bool needs_catalog = false;
   // By source, the log index of the last ImportRecord that an ImportLink has proposed.
   std::map<GroupId, LogIndex> proposed_import_indexes;
+  // The switch waits until all three members have the imports up to this index: every scanned row,
+  // and all but the latest commits.
+  LogIndex required_replicated_index = state.GetAppliedIndex();
 
  private:
   uint64_t GetMaxRowsPerSecond() const;

@@ -65,6 +65,7 @@ class GroupMember final : public ReplicatedLog,
   LogIndex GetSynchronousIndex() const override {
     return std::max(synchronous_index_, raft_.GetSynchronousIndex());
   }
+  LogIndex GetReplicatedIndex() const override { return raft_.GetReplicatedIndex(); }
   Duration GetSecondStandbyWait() const override { return options_.second_standby_wait; }
   MemberEpoch GetEpoch() const override { return {raft_.GetTerm(), raft_.GetGenerations()}; }
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }

@@ -174,6 +174,9 @@ class ReplicatedLog {
   // On a primary, the committed entries up to this index are on every standby that is not excluded.
   // No safety argument depends on it.
   virtual LogIndex GetSynchronousIndex() const = 0;
+  // On a primary, all three members have flushed the entries up to this index. It decreases when a
+  // member restarts, and is 0 while one has not answered this primary.
+  virtual LogIndex GetReplicatedIndex() const = 0;
   virtual Duration GetSecondStandbyWait() const = 0;
   virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.

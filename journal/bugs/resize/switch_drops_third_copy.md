@@ -1,0 +1,17 @@
+# If a member of a remaining group is down, remove-group reduces rows that had three copies to two, and deletes the originals
+
+Suspected from a model's reading of invariant B15 in [bucket-moves](../../bucket-moves.md), and reproduced at 78f3819f in a model-run test (loss, rare fault).
+One member of the remaining group was down during `remove-group`, and the other two then lost their disks. The group stopped with "lost committed writes", although every
+commit had been flushed on three members. Without the resize, the same faults lost nothing.
+
+Cause: a target was ready for the switch once a majority had logged its imports.
+
+Fix: it is ready only once all three members have flushed every scanned row, and the imported commits that are over 2 s old. Those of the last 2 s can have two copies, like any commit.
+
+B15 made the *purge* wait instead. That was not built: the switch raises the manager's write positions, so the target would stop all the same, and no command returns the buckets to
+the source. It would also prolong the switched phase, which cannot be cancelled, and of which the archive restores no step.
+
+Cost: while a member of a target is down, the resize copies but does not switch. The progress says so. The operator starts or replaces the member, or cancels the resize.
+A member of a source, a manager or a coordinator may be down as before, and so may any member after the switch.
+
+Test: `tests/regressions/resize/switch_drops_third_copy.py`.
