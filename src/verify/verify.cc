@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cluster/config_file.h"
 #include "cluster/launcher.h"
 #include "cluster/resizing.h"
 #include "cluster/secrets.h"
@@ -140,16 +141,22 @@ struct DatabaseResult {
   std::vector<std::string> other_database_names;
 };
 
-// Returns the number of groups with buckets. `config` can list further ones.
-Result<GroupId> ReadSettledGroupCount(const cluster::Config& config, Duration timeout) {
+struct SettledCluster {
+  cluster::Config config;
+  GroupId group_count = 0;  // Of the groups with buckets. `config` can list further ones.
+};
+
+// Reads the file of `initial_config` again, because a resize may have changed its groups.
+Result<SettledCluster> ReadSettledCluster(const cluster::Config& initial_config, Duration timeout) {
   ASSIGN_OR_RETURN(const ResizeStatus status,
-                   cluster::ResizeClient(config, timeout).SendRequest({}));
+                   cluster::ResizeClient(initial_config, timeout).SendRequest({}));
   if (status.layout.resize) {
     return MakeError(sql_state::kObjectInUse,
                      "groups are being added or removed: repeat the command after the resize");
   }
+  ASSIGN_OR_RETURN(cluster::Config config, cluster::LoadConfig(initial_config.file));
   const GroupId group_count = status.layout.map.group_count;
-  if (group_count <= config.GetGroupCount()) return group_count;
+  if (group_count <= config.GetGroupCount()) return SettledCluster{std::move(config), group_count};
   return MakeError(sql_state::kObjectNotInPrerequisiteState,
                    "{} has {} groups, but {} have buckets: copy the current file to this host",
                    config.file.string(), config.GetGroupCount(), group_count);
@@ -160,12 +167,12 @@ Result<DatabaseResult> VerifyNewSnapshot(const cluster::Config& config, const st
   ASSIGN_OR_RETURN(const std::string cluster_key, ReadClusterKey(config));
   const auto loop = SystemEventLoop::Create();
   ASSIGN_OR_RETURN(Session session, OpenSessionOnAnyCoordinator(*loop, config, name, timeout));
-  ASSIGN_OR_RETURN(const GroupId group_count, ReadSettledGroupCount(config, timeout));
+  ASSIGN_OR_RETURN(const SettledCluster settled, ReadSettledCluster(config, timeout));
   if (!session.other_database_names.empty())
     fmt::print("Database \"{}\":\n", absl::Utf8SafeCHexEscape(name));
-  MemberScanner scanner(*loop, config, cluster_key, session.plan.snapshot, timeout);
+  MemberScanner scanner(*loop, settled.config, cluster_key, session.plan.snapshot, timeout);
   VerificationState state{.loop = *loop, .scanner = scanner};
-  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, group_count)));
+  RETURN_IF_ERROR(RunUntilDone(*loop, RunChecks(state, session, settled.group_count)));
   fmt::print(
       "Checked {} tables with {} rows and {} index entries on {} replicas, and {} foreign keys\n",
       session.plan.tables.size(), state.row_count, state.entry_count, state.members.size(),

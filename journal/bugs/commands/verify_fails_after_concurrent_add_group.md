@@ -6,6 +6,6 @@ Result: the command waits for the end of the resize, exits with 1, and asks for 
 
 Cause: the command reads the file once, and `VerifyDatabase()` repeats its attempts with that configuration.
 
-Fix: none yet.
+Fix: each attempt reads the file again after the manager has reported that no resize is running. No cost.
 
 Test: `tests/regressions/commands/verify_fails_after_concurrent_add_group.py`.

@@ -1,6 +1,5 @@
 """`cluster verify` fails on an intact cluster if add-group starts while it runs, and asks for a file that is already current.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: docs/verification.md: "During a resize, the command waits up to `--timeout` seconds for its end, and then checks the current database from the start."
