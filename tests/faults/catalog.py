@@ -9,6 +9,7 @@ import network_faults
 import partial_partition_faults
 import placement_faults
 import process_faults
+import resize_faults
 import transaction_faults
 import zone_faults
 from hosts import FILTER_ACTIONS
@@ -49,6 +50,8 @@ TARGETS = {
                                                     for group in [None, MANAGER, *testbed.groups]],
     "primary_zone": functools.partial(select_zone, PRIMARY_ZONE),
     "other_zone": functools.partial(select_zone, PRIMARY_ZONE + 1),
+    "first_primary": lambda testbed, *_: [testbed.get_primary(testbed.groups[0])],
+    "last_primary": lambda testbed, *_: [testbed.get_primary(testbed.groups[-1])],
     "all": lambda testbed, *_: list(testbed.nodes),
     "none": lambda *_: [],
     **RELAYS,
@@ -170,3 +173,19 @@ def list_faults(is_isolated, shared_host_count, has_zones):
                     for step, counts in COMMIT_STEPS.items()]
     return [FaultKind(f"{name}:{target}", action, TARGETS[target])
             for name, action, targets in actions for target in targets]
+
+
+def list_resize_faults(is_isolated):
+    """Lists each twice, so that it occurs once while the last group leaves, and once as it joins.
+
+    A resize moves the keys of the recorder's probes, so no other fault may be in the same run.
+    """
+    actions = [process_faults.kill, process_faults.pause]
+    if is_isolated:
+        actions += [network_faults.isolate, network_faults.drop_inbound]
+    return [FaultKind(f"resize_with_{action.__name__}:{target}",
+                      functools.partial(resize_faults.resize, action=action,
+                                        select_nodes=TARGETS[target]), TARGETS["none"])
+            for action in actions
+            for target in ["first_primary", "last_primary", "manager_primary", "every_primary"]
+            for _ in range(2)]

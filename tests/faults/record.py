@@ -137,6 +137,8 @@ def parse_options():
     parser.add_argument("urls", nargs="+", help="one per coordinator, in the order of the indexes")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--duration", type=float, default=60, help="seconds")
+    parser.add_argument("--report-duration", type=float, default=float("inf"),
+                        help="seconds after which a report ends, and the next one starts")
     parser.add_argument("--clients", type=int, default=4,
                         help="transfer, merchant and list clients per coordinator; half as many "
                              "run payments, locking list transactions and READ COMMITTED transfers")

@@ -20,6 +20,7 @@ import traceback
 from pathlib import Path
 
 import catalog
+import resize_faults
 import schema
 from check import check_history
 from history import HistoryWriter, get_time
@@ -33,6 +34,7 @@ RECORDING_LIMIT = 24 * 3600
 FAULT_TIME_RESERVE = 12
 SETTLING_TIME = 1
 PROMOTION_READ_TIME = 0.3
+RESIZE_REPORT_DURATION = 5  # A resize ends only after the reports that began before its switch.
 
 
 class LoadGenerator:
@@ -67,7 +69,9 @@ class LoadGenerator:
 
 def draw_faults(options, generator):
     """Yields (kind, duration)."""
-    all_kinds = catalog.list_faults(options.isolate, options.shared_hosts, options.zones)
+    all_kinds = (catalog.list_resize_faults(options.isolate and not options.shared_hosts)
+                 if options.resizes
+                 else catalog.list_faults(options.isolate, options.shared_hosts, options.zones))
     kinds = [kind for kind in all_kinds if re.search(options.faults, kind.name)]
     if not kinds:
         sys.exit(f"no fault matches {options.faults}")
@@ -147,12 +151,15 @@ def record_history(options, testbed):
     load_generator = LoadGenerator(options, testbed, writer)
     recorder = subprocess.Popen(
         [DIRECTORY / "record.py", *testbed.urls, "--output", history_directory,
-         "--duration", str(RECORDING_LIMIT), "--pause", str(options.pause)],
+         "--duration", str(RECORDING_LIMIT), "--pause", str(options.pause),
+         "--report-duration", str(RESIZE_REPORT_DURATION if options.resizes else RECORDING_LIMIT)],
         stdout=subprocess.PIPE, start_new_session=True)
     try:
         assert recorder.stdout.readline(), "the recorder did not start"
         with testbed.connect(testbed.coordinators[0]) as connection:
             testbed.create_marker_rows(schema.find_keys_by_group(connection))
+        if options.resizes:
+            resize_faults.create_table(testbed)
         for kind, duration in draw_faults(options, generator):
             load_generator.renew_run()
             if not inject_fault(testbed, writer, generator, kind, duration):
@@ -186,6 +193,8 @@ def parse_options():
              "have three of their own")
     add("--zones", action="store_true",
         help="configure three zones, with all primaries in one, and add the faults of a zone")
+    add("--resizes", action="store_true",
+        help="instead of the other faults, run resizes with a fault at each step")
     add("--setting", action="append", default=[], help="KEY=VALUE, a top-level key of cluster.toml")
     add("--port", type=int, default=7432, help="the first port on each host")
     add("--coordinators", type=int, default=3)

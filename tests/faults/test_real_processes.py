@@ -69,6 +69,26 @@ def test_writes_resume_after_the_loss_of_a_zone(tmp_path):
     assert all(f"| {name} " in output for name in faults), output
 
 
+@pytest.mark.parametrize("layout_options, faults", [
+    pytest.param(["--no-isolate"], ["kill:last_primary", "pause:first_primary",
+                                    "kill:manager_primary"],
+                 id="processes", marks=pytest.mark.xdist_group("resize_process_faults")),
+    pytest.param(["--isolate"], ["isolate:last_primary", "isolate:every_primary"], id="networks",
+                 marks=[pytest.mark.xdist_group("resize_network_faults"),
+                        pytest.mark.skipif(not can_isolate_nodes(),
+                                           reason="namespaces or loop devices are not permitted")]),
+])
+def test_the_promises_hold_during_resizes(tmp_path, layout_options, faults):
+    with reserve_ports(10) as port:
+        status, output = run_script(
+            "run.py", "--output", tmp_path / "run", "--binary", BINARY, "--port", port, "--resizes",
+            *layout_options, "--faults", "|".join(faults), "--fault-duration", 1,
+            "--coordinators", 2, "--accounts", 20_000, "--rate", 300, "--connections", 60,
+            "--load-duration", 40, "--pause", 0.05)
+    assert status == 0, output
+    assert all(f"| resize_with_{name} " in output for name in faults), output
+
+
 @pytest.mark.parametrize("isolation_level, expected_lines", [
     ("REPEATABLE READ", ["check_snapshot_isolation: ok", "check_snapshot_order: ok",
                          "check_reads_match_snapshots: ok", "check_reports: ok"]),

@@ -246,10 +246,13 @@ async def aggregate_accounts(client):
 
 
 async def run_report(client):
-    """Reads all accounts repeatedly under one snapshot, until it fails or the recording ends."""
+    """Reads all accounts repeatedly under one snapshot, until it fails or its time is up."""
+    end_time = get_time() + client.recorder.options.report_duration
 
     async def read_repeatedly(record):
         while not client.recorder.is_stopping() and "abort_time" not in record:
+            if get_time() > end_time:
+                break
             for read_accounts in (aggregate_accounts, stream_accounts):
                 record["results"].append(await read_accounts(client))
         # On a slow machine, the only pass can start both reads before the first transfer commits.
