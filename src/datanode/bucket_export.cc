@@ -1,7 +1,12 @@
 #include "datanode/bucket_export.h"
 
+#include <algorithm>
+#include <limits>
+#include <utility>
+
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "datanode/switch_readiness.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -27,12 +32,35 @@ BucketExport::BucketExport(ResizeContext& context, const Resize& resize, GroupId
   task_.Start();
 }
 
+void BucketExport::LimitBacklog() {
+  const TimePoint now = context_.environment.loop.GetTime();
+  const DataNodeOptions& options = context_.transactions.GetOptions();
+  const GroupState::ExportBacklog backlog = context_.state.ComputeExportBacklog(
+      std::max(exported_index_, *context_.state.GetResizeState().hold_index));
+  if (backlog.size <= options.max_export_backlog_size) {
+    backlog_start_time_.reset();
+  } else if (!backlog_start_time_) {
+    backlog_start_time_ = now;
+  }
+  if (backlog.eager_version_count > options.max_export_backlog_version_count ||
+      now - backlog_start_time_.value_or(now) >= options.export_backlog_timeout) {
+    exported_index_ = std::numeric_limits<LogIndex>::max();
+    is_current_ = false;
+  }
+}
+
+bool BucketExport::HasLargeBacklog() const {
+  const auto& loads = context_.state.GetResizeState().committed_loads;
+  return !cursor_ || cursor_->state == State::kEmpty || cursor_->HasUnscannedKeys() ||
+         (!loads.empty() && loads.back().decision_index > exported_index_) ||
+         context_.state.ComputeExportBacklog(exported_index_).size > kMaxSwitchBacklogSize;
+}
+
 void BucketExport::AddProgress(ResizeReport& report) const {
   if (cursor_) report.copied_row_count += cursor_->row_count;
-  const auto& loads = context_.state.GetResizeState().committed_loads;
   if (!scan_status_.IsOk()) {
     report.pending_work = fmt::format("cannot copy: {}", scan_status_.GetError().message);
-  } else if (!is_current_ || (!loads.empty() && loads.back().decision_index > exported_index_)) {
+  } else if (!is_current_ || HasLargeBacklog()) {
     report.pending_work = fmt::format("copies to group {}", target_);
   }
 }
@@ -45,12 +73,15 @@ bool BucketExport::HasUnexportedCommits() const {
 bool BucketExport::IsBatchDue() const {
   // A deposed primary would replace rows by older versions.
   if (context_.state.GetAppliedIndex() < cursor_->source_index) return false;
-  return HasUnexportedCommits() ||
-         (cursor_->HasUnscannedKeys() ? context_.IsWithinRateLimit() : !is_current_);
+  return HasUnexportedCommits() || (cursor_->HasUnscannedKeys() ? MayScan() : !is_current_);
+}
+
+bool BucketExport::MayScan() const {
+  return context_.IsWithinRateLimit() && !context_.needs_catalog &&
+         context_.environment.loop.GetTime() >= next_scan_time_;
 }
 
 Task<> BucketExport::Run() {
-  co_await context_.WaitForStore();
   while (true) {
     while (is_reply_pending_) co_await context_.changed.Wait();
     if (!cursor_ || cursor_->state == State::kInvalid) {
@@ -62,13 +93,19 @@ Task<> BucketExport::Run() {
       co_await context_.changed.Wait();
       continue;
     }
+    // Only a scan needs the store, so a failover after the switch does not wait for its backlog.
+    if ((cursor_->state == State::kEmpty || cursor_->HasUnscannedKeys()) &&
+        !std::exchange(has_waited_for_store_, true)) {
+      co_await context_.WaitForStore();
+      continue;
+    }
     const ImportCursor previous = *cursor_;
     const auto batch = std::make_shared<ExportBatch>(
         context_.state, previous, buckets_, context_.transactions.GetOptions().export_batch_size,
         context_.GetMaxSliceRowCount());
     exported_index_ = batch->GetCursor().commit_index;
     // A backlog of commits precedes further slices.
-    if (batch->GetCursor().HasUnscannedKeys() && context_.IsWithinRateLimit() &&
+    if (batch->GetCursor().HasUnscannedKeys() && MayScan() &&
         previous.commit_index == previous.source_index && !co_await AddSlice(batch))
       continue;
     if (is_reply_pending_) continue;  // The link has been replaced.
@@ -89,11 +126,10 @@ Task<bool> BucketExport::AddSlice(std::shared_ptr<ExportBatch> batch) {
     scan_status_ = is_scanned.GetStatus();
     if (!scan_status_.HasCode(sql_state::kObjectNotInPrerequisiteState))
       context_.environment.stop_node(scan_status_);
-    co_await Sleep(context_.environment.loop, kScanRetryInterval);
+    next_scan_time_ = context_.environment.loop.GetTime() + kScanRetryInterval;
   }
   if (!is_scanned.IsOk() || !*is_scanned) {
     context_.needs_catalog = true;
-    while (context_.needs_catalog) co_await context_.changed.Wait();
     co_return false;
   }
   scan_status_ = {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "datanode/export_batch.h"
 #include "datanode/resize_context.h"
 #include "rpc/primary_link.h"
@@ -14,6 +16,9 @@ class BucketExport final : private PrimaryLinkHandler {
 
   // The later commits may still have to be exported.
   LogIndex GetExportedIndex() const { return exported_index_; }
+  // If too many of them wait, stops holding them until the target's next reply, so that the copy
+  // starts again. Requires: the group has a hold.
+  void LimitBacklog();
   void AddProgress(ResizeReport& report) const;
 
  private:
@@ -21,6 +26,9 @@ class BucketExport final : private PrimaryLinkHandler {
   // Whether the target lacks an applied commit or the seal.
   bool HasUnexportedCommits() const;
   bool IsBatchDue() const;
+  bool MayScan() const;
+  // Whether the work that remains after the target's last reply would prolong the switch.
+  bool HasLargeBacklog() const;
   // Returns false if the batch must be discarded.
   Task<bool> AddSlice(std::shared_ptr<ExportBatch> batch);
   void SendRecord(const ImportCursor& cursor, std::string_view rows);
@@ -38,8 +46,11 @@ class BucketExport final : private PrimaryLinkHandler {
   LogIndex exported_index_ = 0;
   bool is_reply_pending_ = true;
   bool is_current_ = false;  // The last batch has left nothing to export.
+  bool has_waited_for_store_ = false;
+  std::optional<TimePoint> backlog_start_time_;
   Status scan_status_;
-  Task<> task_;  // Last, because it refers to the other members.
+  TimePoint next_scan_time_ = TimePoint::min();  // After a failed scan.
+  Task<> task_;                                  // Last, because it refers to the other members.
 };
 
 }  // namespace snapshard::datanode

@@ -27,6 +27,9 @@ struct DataNodeOptions {
   // A copy starts again if more bytes of commits than this have awaited their export for this long.
   size_t max_export_backlog_size = size_t{256} << 20;
   std::chrono::milliseconds export_backlog_timeout{10'000};
+  // It starts again at once above this many of their versions, which a failover would have to
+  // index.
+  size_t max_export_backlog_version_count = 2'000'000;
   // A replication slot that needs more bytes of the log is invalidated.
   uint64_t max_slot_backlog_size = uint64_t{4} << 30;
   BucketResolverFactory create_bucket_resolver = nullptr;  // Needed only if a row has no tag.

@@ -8,10 +8,12 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(5);
 constexpr Duration kHoldInterval = std::chrono::milliseconds(100);
-// The imported commits of up to twice this time may lack their third copy at the switch.
-constexpr Duration kThirdCopyInterval = std::chrono::seconds(1);
-// The export of a larger commit would prolong the targets' pause.
-constexpr size_t kMaxPreparedSizeAtSwitch = size_t{4} << 20;
+// As long as a coordinator waits for a group without a primary.
+constexpr std::chrono::seconds kMapTimeout{30};
+constexpr Duration kFreeSpaceInterval = std::chrono::milliseconds(50);
+// A copy leaves this part of the space that was free at its start, for commits and compactions.
+constexpr uint64_t kReservedSpaceDivisor = 4;
+constexpr uint64_t kMaxReservedSpace = uint64_t{16} << 30;
 
 Counter purged_row_counter(
     "data_purged_rows_total",
@@ -24,16 +26,6 @@ bool HasUntaggedWrites(const LoggedTransaction& transaction) {
   });
 }
 
-bool HasLargeUndecidedWrites(const GroupState& state) {
-  return std::ranges::any_of(state.GetBulkLoads().ExportLoads(),
-                             [](const auto& entry) {
-                               return entry.second.outcome == TransactionOutcome::kInProgress;
-                             }) ||
-         std::ranges::any_of(state.GetPreparedTransactions(), [](const auto& entry) {
-           return entry.second->size > kMaxPreparedSizeAtSwitch;
-         });
-}
-
 }  // namespace
 
 GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state,
@@ -41,11 +33,12 @@ GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state,
                            TransactionTable& transactions, Worker& worker,
                            Function<void()> request_heartbeat)
     : state_(state),
-      log_(log),
       group_(environment.node_id.group),
       context_(environment, state, log_writer, transactions, worker),
       request_heartbeat_(std::move(request_heartbeat)),
+      readiness_(context_, log, request_heartbeat_),
       received_revision_(state.GetLayout().revision),
+      received_map_version_(state.GetLayout().map.version),
       is_importing_(!state.GetResizeState().import_cursors.empty()),
       advance_call_(environment.loop, TurnPhase::kBatch, [this] { Advance(); }),
       timer_(environment.loop.CreateTimer([this] { RunPeriodicWork(); })) {
@@ -61,9 +54,18 @@ void GroupResizer::AcceptImportLink(std::unique_ptr<Link> link) {
   import_links_.try_emplace(peer, context_, std::move(link));
 }
 
-Task<> GroupResizer::WaitForMap(SnapshotVersion map_version) {
+Task<Status> GroupResizer::WaitForMap(SnapshotVersion map_version) {
   if (map_version > received_revision_) request_heartbeat_();
-  while (!state_.CanServeMap(map_version)) co_await context_.changed.Wait();
+  const TimePoint deadline = context_.environment.loop.GetTime() + kMapTimeout;
+  while (!state_.CanServeMap(map_version)) {
+    if (context_.environment.loop.GetTime() >= deadline) {
+      co_return MakeError(sql_state::kCannotConnectNow,
+                          "group {} has waited {} s for the last rows of a resize", group_,
+                          kMapTimeout.count());
+    }
+    co_await context_.changed.Wait();
+  }
+  co_return {};
 }
 
 void GroupResizer::Advance() {
@@ -79,6 +81,9 @@ void GroupResizer::Advance() {
       phase_task_ = RunPhase();
       phase_task_.Start();
     }
+    context_.lacks_free_space = false;
+    free_space_task_ = MonitorFreeSpace();
+    free_space_task_.Start();
     timer_->Start(kTickInterval);
     request_heartbeat_();
   }
@@ -90,9 +95,9 @@ void GroupResizer::RunPeriodicWork() {
   timer_->Start(kTickInterval);
   context_.changed.NotifyAll();
   AdvanceHold();
-  AdvanceRequiredReplicatedIndex();
+  readiness_.RunPeriodicWork();
   // Only a reply tells of the switch, and the targets pause from then until the seal.
-  if (is_switch_imminent_ || NeedsSeal()) request_heartbeat_();
+  if (readiness_.IsSwitchImminent() || NeedsSeal()) request_heartbeat_();
 }
 
 void GroupResizer::AdvanceHold() {
@@ -101,28 +106,17 @@ void GroupResizer::AdvanceHold() {
   if (!hold_index || exports_.empty() || now < next_hold_time_) return;
   next_hold_time_ = now + kHoldInterval;
   LogIndex index = state_.GetAppliedIndex();
-  for (const BucketExport& bucket_export : exports_)
+  for (BucketExport& bucket_export : exports_) {
+    bucket_export.LimitBacklog();
     index = std::min(index, bucket_export.GetExportedIndex());
-
-  const DataNodeOptions& options = context_.transactions.GetOptions();
-  if (state_.ComputeCommitSizeAfter(index) <= options.max_export_backlog_size) {
-    backlog_start_time_.reset();
-  } else if (!backlog_start_time_) {
-    backlog_start_time_ = now;
-  } else if (now - *backlog_start_time_ >= options.export_backlog_timeout) {
-    index = state_.GetAppliedIndex();
   }
   if (std::min(index, state_.GetLastCommitIndex()) > *hold_index)
     context_.log_writer.AppendLazily(ExportHoldRecord{index});
 }
 
-void GroupResizer::AdvanceRequiredReplicatedIndex() {
-  const TimePoint now = context_.environment.loop.GetTime();
-  if (now < next_sample_time_) return;
-  next_sample_time_ = now + kThirdCopyInterval;
-  context_.required_replicated_index =
-      std::max(context_.required_replicated_index,
-               std::exchange(sampled_edit_index_, state_.GetLastEditIndex()));
+bool GroupResizer::DefersCleanup() const {
+  return is_importing_ &&
+         (readiness_.IsSwitchImminent() || !state_.CanServeMap(received_map_version_));
 }
 
 bool GroupResizer::NeedsSeal() const {
@@ -131,7 +125,8 @@ bool GroupResizer::NeedsSeal() const {
          resize.seal_index == 0 && !is_seal_proposed_;
 }
 
-void GroupResizer::CompleteHeartbeat(group_protocol::Heartbeat& heartbeat) const {
+void GroupResizer::CompleteHeartbeat(group_protocol::Heartbeat& heartbeat) {
+  readiness_.RecordHeartbeat();
   heartbeat.resize = BuildReport();
   heartbeat.needs_catalog = context_.needs_catalog;
   heartbeat.lists_all_transactions = NeedsSeal();
@@ -149,13 +144,10 @@ ResizeReport GroupResizer::BuildReport() const {
     return report;
   }
   report.pending_work = phase_work_;
-  report.expects_switch = is_switch_imminent_;
+  report.expects_switch = readiness_.ExpectsSwitch();
   report.purged_row_count = purged_row_count_;
-  if (resize.phase == ResizePhase::kCopying && is_importing_ &&
-      log_.GetReplicatedIndex() < context_.required_replicated_index)
-    report.pending_work = "waits until every member has the copied rows";
-  if (resize.phase == ResizePhase::kCopying && HasLargeUndecidedWrites(state_))
-    report.pending_work = "waits for the end of a large transaction";
+  if (resize.phase == ResizePhase::kCopying && phase_work_.empty())
+    report.pending_work = readiness_.FindPendingWork();
   if (resize.phase == ResizePhase::kSwitched && !state_.CanServeMap(layout.map.version))
     report.pending_work = "waits for the last commits of its sources";
   for (const BucketExport& bucket_export : exports_) bucket_export.AddProgress(report);
@@ -169,13 +161,14 @@ ResizeReport GroupResizer::BuildReport() const {
 }
 
 void GroupResizer::HandleHeartbeatReply(const group_protocol::HeartbeatReply& reply) {
-  is_switch_imminent_ = reply.is_switch_imminent;
+  readiness_.HandleHeartbeatReply(reply.is_switch_imminent);
   if (reply.has_all_outcomes && NeedsSeal()) {
     is_seal_proposed_ = true;
     context_.log_writer.Append(SealRecord{});
   }
   if (reply.layout != nullptr && reply.layout->revision > received_revision_) {
     received_revision_ = reply.layout->revision;
+    received_map_version_ = reply.layout->map.version;
     unlogged_layout_ = reply.layout;
     const std::optional<Resize>& resize = reply.layout->resize;
     is_importing_ = resize && resize->IsTransferring() && !resize->ListSources(group_).empty();
@@ -238,6 +231,23 @@ Task<> GroupResizer::RestartInvalidImports(const Resize& resize) {
       phase_work_.clear();
     }
     co_await context_.changed.Wait();
+  }
+}
+
+Task<> GroupResizer::MonitorFreeSpace() {
+  if (!is_importing_ || !state_.GetLayout().IsInPhase(ResizePhase::kCopying)) co_return;
+  NodeEnvironment& environment = context_.environment;
+  const auto get_size = [&file_system = environment.file_system,
+                         directory = environment.data_directory] {
+    return file_system.GetAvailableSize(directory);
+  };
+  for (std::optional<uint64_t> reserved_size;;) {
+    if (const Result<uint64_t> size = co_await context_.RunOnWorker(get_size); size.IsOk()) {
+      if (!reserved_size)
+        reserved_size = std::min(*size / kReservedSpaceDivisor, kMaxReservedSpace);
+      context_.lacks_free_space = *size < *reserved_size;
+    }
+    co_await Sleep(environment.loop, kFreeSpaceInterval);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "datanode/bucket_export.h"
 #include "datanode/import_link.h"
+#include "datanode/switch_readiness.h"
 #include "txn/group_protocol.h"
 
 namespace snapshard::datanode {
@@ -19,14 +20,19 @@ class GroupResizer {
   ~GroupResizer();
 
   void AcceptImportLink(std::unique_ptr<Link> link);
-  void CompleteHeartbeat(group_protocol::Heartbeat& heartbeat) const;
+  void CompleteHeartbeat(group_protocol::Heartbeat& heartbeat);
   // Requires: the primary is registered, and has decided reply.finished_transactions.
   void HandleHeartbeatReply(const group_protocol::HeartbeatReply& reply);
 
   // Whether rows of dropped storage can still arrive.
   bool IsImporting() const { return is_importing_; }
-  // Returns once GroupState::CanServeMap() holds.
-  Task<> WaitForMap(SnapshotVersion map_version);
+  // Whether the horizon must not advance, because the last imports would wait for the write-back
+  // that it starts.
+  bool DefersCleanup() const;
+  SwitchReadiness& GetReadiness() { return readiness_; }
+  const SwitchReadiness& GetReadiness() const { return readiness_; }
+  // Returns once GroupState::CanServeMap() holds, or 57P03 after 30 s.
+  Task<Status> WaitForMap(SnapshotVersion map_version);
 
  private:
   // Starts the work of the applied layout.
@@ -35,31 +41,28 @@ class GroupResizer {
   void ProposeLayout();
   bool MayJoinResize(const Resize& resize) const;
   void AdvanceHold();
-  void AdvanceRequiredReplicatedIndex();
   bool NeedsSeal() const;
   ResizeReport BuildReport() const;
 
   Task<> RunPhase();
+  Task<> MonitorFreeSpace();
   Task<> PurgeMovedRows(const Resize& resize);
   Task<> RestartInvalidImports(const Resize& resize);
   Task<> PurgeBuckets(BucketSet buckets);
 
   GroupState& state_;
-  const ReplicatedLog& log_;
   const GroupId group_;
   ResizeContext context_;
   Function<void()> request_heartbeat_;
+  SwitchReadiness readiness_;
   std::shared_ptr<const BucketLayout> unlogged_layout_;
   SnapshotVersion received_revision_;
+  SnapshotVersion received_map_version_;
   bool is_importing_;
-  bool is_switch_imminent_ = false;
   // The resize and the phase for which the exports and the task were started.
   std::optional<std::pair<SnapshotVersion, ResizePhase>> started_phase_;
   bool is_seal_proposed_ = false;
   TimePoint next_hold_time_ = TimePoint::min();
-  std::optional<TimePoint> backlog_start_time_;
-  TimePoint next_sample_time_ = TimePoint::min();
-  LogIndex sampled_edit_index_ = 0;
   uint64_t purged_row_count_ = 0;
   std::string phase_work_;  // What the task does, as in ResizeReport::pending_work.
   std::list<BucketExport> exports_;
@@ -67,6 +70,7 @@ class GroupResizer {
   DeferredCall advance_call_;
   std::unique_ptr<Timer> timer_;
   Task<> phase_task_;
+  Task<> free_space_task_;
 };
 
 }  // namespace snapshard::datanode

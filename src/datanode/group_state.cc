@@ -24,6 +24,19 @@ bool ReleasesPinnedSnapshot(const Retention& current, const Retention& next) {
   });
 }
 
+// A promotion indexes all versions of a write set of up to 8 KiB. Of a larger one, the first
+// lookups index about as many.
+size_t CountEagerVersions(const WriteSet& write_set) {
+  constexpr size_t kMaxCount = 512;
+  size_t count = 0;
+  for (const std::string& segment : write_set.segments) {
+    for (Decoder decoder(segment); !decoder.IsAtEnd(); decoder.Read<RowWrite>()) {
+      if (++count == kMaxCount) return count;
+    }
+  }
+  return count;
+}
+
 std::string EncodePrepare(const LoggedTransaction& transaction,
                           const LoggedTransaction::Part& part) {
   const TransactionId id = transaction.write_set.transaction_id;
@@ -184,6 +197,8 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
     progress_.committed_write_index =
         std::max(progress_.committed_write_index, write_set.prepare_index);
     unsubmitted_size_ += transaction->size;
+    if (progress_.resize.hold_index)
+      transaction->eager_version_count = CountEagerVersions(write_set);
     committed_.push_back(std::move(transaction));
   } else {
     RemoveTransaction(std::move(transaction));
@@ -328,17 +343,25 @@ LogIndex GroupState::GetLastCommitIndex() const {
                   loads.empty() ? 0 : loads.back().decision_index);
 }
 
-size_t GroupState::ComputeCommitSizeAfter(LogIndex index) const {
-  size_t size = 0;
+GroupState::ExportBacklog GroupState::ComputeExportBacklog(LogIndex index) const {
+  ExportBacklog backlog;
   LogIndex first_index = applied_index_;
   for (auto commit = committed_.rbegin();
        commit != committed_.rend() && (*commit)->decision_index > index; ++commit) {
-    size += (*commit)->size;
+    backlog.size += (*commit)->size;
+    backlog.eager_version_count += (*commit)->eager_version_count;
     first_index = (*commit)->decision_index;
   }
   for (auto spill = held_spill_sizes_.rbegin();
        spill != held_spill_sizes_.rend() && spill->first > first_index; ++spill)
-    size += spill->second;
+    backlog.size += spill->second;
+  return backlog;
+}
+
+size_t GroupState::ComputeWriteBackSize() const {
+  size_t size = std::accumulate(job_sizes_.begin(), job_sizes_.end(), size_t{0});
+  for (size_t count = CountWritableCommits(); count > 0; --count)
+    size += committed_[submitted_commit_count_ + count - 1]->size;
   return size;
 }
 

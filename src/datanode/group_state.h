@@ -41,6 +41,9 @@ struct LoggedTransaction {
   std::string locks;                        // Encoded LoggedLocks.
   size_t size = sizeof(LoggedTransaction);  // Approximate bytes of memory.
   LogIndex decision_index = 0;              // 0 until its decision is applied.
+  // The versions that a promotion may index before it serves. Set only for a commit during an
+  // export.
+  size_t eager_version_count = 0;
   boost::container::small_vector<Part, 1> parts;
 };
 
@@ -70,6 +73,11 @@ class GroupState {
     TransactionId transaction_id = kInvalidTransactionId;
     CommandId command_id = 0;
     std::shared_ptr<const std::string> rows;  // Encoded RowWrites. Empty for a rollback.
+  };
+
+  struct ExportBacklog {
+    size_t size = 0;                 // In bytes.
+    size_t eager_version_count = 0;  // As in LoggedTransaction.
   };
 
   static Result<std::unique_ptr<GroupState>> Open(NodeEnvironment& environment,
@@ -148,9 +156,11 @@ class GroupState {
   LogIndex GetLastEditIndex() const { return last_edit_index_; }
   // Of the last decision among GetCommittedTransactions() and ResizeState::committed_loads, or 0.
   LogIndex GetLastCommitIndex() const;
-  // The bytes of the unstored commits after `index`, and of the spills since the first of them,
-  // which it keeps in the log.
-  size_t ComputeCommitSizeAfter(LogIndex index) const;
+  // Covers the unstored commits after `index`. Its size includes the spills since the first of
+  // them, which it keeps in the log.
+  ExportBacklog ComputeExportBacklog(LogIndex index) const;
+  // The bytes that the worker writes before an edit that is applied now.
+  size_t ComputeWriteBackSize() const;
 
   // Whether every row version that the snapshot sees is kept. Once false, it stays false.
   bool IsRetained(SnapshotVersion version) const;

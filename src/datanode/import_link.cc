@@ -1,9 +1,12 @@
 #include "datanode/import_link.h"
 
+#include <chrono>
+
 namespace snapshard::datanode {
 namespace {
 
 constexpr size_t kMaxBoundSize = 4096;
+constexpr Duration kRefusalDelay = std::chrono::milliseconds(200);
 
 // Returns a superset of `range` whose bounds have at most kMaxBoundSize bytes.
 KeyRange ShortenBounds(const KeyRange& range) {
@@ -43,7 +46,7 @@ void ImportLink::HandleMessage(std::string_view message) {
   LogIndex& index = context_.proposed_import_indexes[record->source];
   // Behind an unapplied batch, the first record of LogImport() would have no effect, and the second
   // would move the cursor past its rows.
-  if (index <= context_.state.GetAppliedIndex() &&
+  if (index <= context_.state.GetAppliedIndex() && !context_.lacks_free_space &&
       context_.state.GetResizeState().AcceptsImport(*record)) {
     LogImport(context_.log_writer, *record);
     index = context_.log_writer.GetLastIndex();
@@ -58,6 +61,8 @@ void ImportLink::HandleMessage(std::string_view message) {
 
 Task<> ImportLink::ReplyAfter(LogIndex index, SnapshotVersion resize_id, GroupId source) {
   co_await context_.WaitForStore();
+  // The source repeats a batch that was not logged at once.
+  if (context_.lacks_free_space) co_await Sleep(context_.environment.loop, kRefusalDelay);
   while (context_.state.GetAppliedIndex() < index) co_await context_.changed.Wait();
   if (link_ != nullptr) link_->Send(context_.state.GetResizeState().FindCursor(resize_id, source));
 }

@@ -98,7 +98,7 @@ bool Primary::PollHandoverDrain() {
   return duration >= kMaxDrainDuration || (duration >= kMinDrainDuration && is_empty);
 }
 
-group_protocol::Heartbeat Primary::BuildHeartbeat() const {
+group_protocol::Heartbeat Primary::BuildHeartbeat() {
   group_protocol::Heartbeat heartbeat{
       .term = context_->term,
       .unresolved_ids = transactions_.ListUnresolvedIds(),
@@ -166,7 +166,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
                                     command_handler_.GetErasureDriver().TakeFileWait());
   resizer_.HandleHeartbeatReply(reply);
   command_handler_.GetErasureDriver().HandleHeartbeatReply(reply);
-  ProposeCleanup(std::move(reply));
+  if (!resizer_.DefersCleanup()) ProposeCleanup(std::move(reply));
 }
 
 bool Primary::CheckRegistration(const group_protocol::HeartbeatReply& reply) {
@@ -261,7 +261,7 @@ void Primary::RunPeriodicWork() {
   if (IsBlockedByStore()) StartHandover(std::nullopt, "requests wait for its stalled store");
   // While a standby is down, reads that still progress do not justify an election.
   if (HasSlowReads() &&
-      (log_.AreAllStandbysAvailable() || workers_.scan_worker.GetStallTime() >= kStoreStallTimeout))
+      (log_.AreAllStandbysAvailable() || workers_.GetScanStallTime() >= kStoreStallTimeout))
     StartHandover(std::nullopt, "requests wait for slow reads of its store");
 }
 
@@ -271,7 +271,8 @@ bool Primary::HasSlowReads() const { return workers_.GetSlowReadTime() >= kStore
 bool Primary::IsBlockedByStore() const {
   const bool is_write_back_awaited =
       !state_.GetPendingSpills().empty() || state_.GetLastEditIndex() > state_.GetStoredIndex() ||
-      state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size;
+      state_.GetBacklogSize() > transactions_.GetOptions().max_backlog_size ||
+      resizer_.GetReadiness().IsWaitingForWriteBack();
   return workers_.read_worker.GetStallTime() >= kStoreStallTimeout ||
          (is_write_back_awaited && state_.GetWriteBackStallTime() >= kStoreStallTimeout);
 }

@@ -36,7 +36,7 @@ class Primary {
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:
-  group_protocol::Heartbeat BuildHeartbeat() const;
+  group_protocol::Heartbeat BuildHeartbeat();
   // If the end of the current phase would discard this group's log, names what still needs it.
   std::optional<std::string_view> FindHolderOfLeavingGroup() const;
   void HandleHeartbeatReply(group_protocol::HeartbeatReply reply);

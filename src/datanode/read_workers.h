@@ -17,9 +17,14 @@ struct ReadWorkers {
         scan_worker(loop, {"scan", scan_thread_count, /*is_low_priority=*/true}),
         move_worker(loop, {"move"}) {}
 
-  // These are as in MonitoredWorker, for both workers.
+  // These are as in MonitoredWorker, for all workers.
   Duration GetSlowReadTime() const {
-    return std::max(read_worker.GetSlowReadTime(), scan_worker.GetSlowReadTime());
+    return std::max({read_worker.GetSlowReadTime(), scan_worker.GetSlowReadTime(),
+                     move_worker.GetSlowReadTime()});
+  }
+  // As MonitoredWorker::GetStallTime(), for the scans of requests and of a resize.
+  Duration GetScanStallTime() const {
+    return std::max(scan_worker.GetStallTime(), move_worker.GetStallTime());
   }
   void CallAfterSubmittedJobs(Function<void()> callback) {
     read_worker.CallAfterSubmittedJobs([this, callback = std::move(callback)]() mutable {

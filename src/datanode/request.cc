@@ -157,7 +157,12 @@ void Request::EndTrialRun(const Result<ResultChunk>& result) {
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   if (fragment_ != nullptr && !buckets_) {
-    co_await context_.resizer.WaitForMap(message_.map_version);
+    if (Status status = co_await context_.resizer.WaitForMap(message_.map_version);
+        !status.IsOk()) {
+      // It has not had its turn, so its failure would not stop the transaction's later requests.
+      if (transaction_ != nullptr) fatal_error_ = status;
+      co_return Finish(std::move(status));
+    }
     buckets_ = context_.state.GetBuckets(message_.map_version);
   }
   Result<ResultChunk> result = ResultChunk();
@@ -201,6 +206,8 @@ Task<> Request::Run() {
     if (fragment_ != nullptr && is_awaited && !HasUnlockedRead()) {
       owner_.SendReply(data_protocol::FragmentFinished{request_id_, transaction_->timestamp});
     }
+    if (context_.state.GetLayout().IsInPhase(ResizePhase::kCopying))
+      co_await context_.resizer.GetReadiness().WaitUntilReported(*transaction_);
     while (transaction_->phase != TransactionPhase::kPrepared) {
       co_await transaction_->changed.Wait();
     }

@@ -18,6 +18,8 @@ Task<> ResizeContext::LogEdits(StoreEditRecord record) {
 
 uint64_t ResizeContext::GetMaxRowsPerSecond() const {
   const std::optional<Resize>& resize = state.GetLayout().resize;
+  // After the switch, only a copy that has started again scans, and its targets serve nothing.
+  if (state.GetLayout().IsInPhase(ResizePhase::kSwitched)) return std::nano::den;
   return (resize ? resize->options : ResizeOptions()).max_rows_per_second;
 }
 

@@ -57,6 +57,7 @@ class ResizeContext {
   // Null until a scan has met an untagged row, and the manager has sent its catalog.
   std::shared_ptr<const BucketResolver> resolver;
   bool needs_catalog = false;
+  bool lacks_free_space = false;  // A target then accepts no batch.
   // By source, the log index of the last ImportRecord that an ImportLink has proposed.
   std::map<GroupId, LogIndex> proposed_import_indexes;
   // The switch waits until all three members have the imports up to this index: every scanned row,

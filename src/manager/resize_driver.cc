@@ -123,7 +123,9 @@ bool ResizeDriver::AreAllReadySince(const BucketLayout& layout, TimePoint time) 
 }
 
 bool ResizeDriver::IsSwitchImminent(const BucketLayout& layout, TimePoint now) const {
-  return layout.IsInPhase(ResizePhase::kCopying) && AreAllReadySince(layout, now - kReportTimeout);
+  return layout.IsInPhase(ResizePhase::kCopying) &&
+         (drain_start_time_ || advanced_revision_ == layout.revision ||
+          AreAllReadySince(layout, now - kReportTimeout));
 }
 
 ResizeStatus ResizeDriver::BuildStatus(const BucketLayout& layout, TimePoint now) const {

@@ -31,7 +31,8 @@ class ResizeDriver {
   // Requires: the heartbeat has the group's registered term.
   Actions HandleHeartbeat(GroupId group, const group_protocol::Heartbeat& heartbeat,
                           const BucketLayout& layout, TimePoint now);
-  // Whether each active group has recently reported that it is ready for the switch.
+  // Whether each active group has recently reported that it is ready for the switch, or the switch
+  // can still follow from such reports.
   bool IsSwitchImminent(const BucketLayout& layout, TimePoint now) const;
   ResizeStatus BuildStatus(const BucketLayout& layout, TimePoint now) const;
 

@@ -6,7 +6,7 @@ Promise: G3, G10; docs/guarantees.md: if a second member loses its data, "Commit
 Expected: rows that were flushed on three members survive the loss of two disks, as they do without the resize.
 Got: the remaining group stops with "the group has lost committed writes", and the removed group's directories have been deleted.
 Cause: a target reported that it was ready for the switch once a majority of its members had the imported rows (datanode/group_resizer.cc, BuildReport).
-Repeats: 3 of 3 runs; control 0 of 2.
+Repeats: 1 of 1 runs; control 0 of 1.
 """
 
 import resize_support

@@ -1,6 +1,5 @@
 """If remove-group switches right after a large UPDATE, the remaining group serves nothing until it has written that commit back.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: P5, O40, O41; docs/operations.md: "The cluster serves while its buckets move"
@@ -42,6 +41,8 @@ def reproduce(is_control):
             outage_s = 0
             deadline = time.monotonic() + 15
             while time.monotonic() < deadline:
+                if "copied" in resize_support.get_progress(cluster):  # The switch may wait for the write-back.
+                    deadline = max(deadline, time.monotonic() + 3)
                 start_time = time.monotonic()
                 client.execute("UPDATE tenants SET balance = balance + 1 WHERE id = %s", (tenant_id,))
                 outage_s = max(outage_s, time.monotonic() - start_time)

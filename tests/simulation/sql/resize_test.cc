@@ -203,6 +203,39 @@ TEST_F(ResizeTest, LockOfTheOldMapNeverCommits) {
   EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("300/300;"));
 }
 
+TEST_F(ResizeTest, SwitchWaitsForTheThirdCopyOfATarget) {
+  SimulatedNode& member = cluster_.GetNode(GetDataNodeId(0, 2));
+  member.Kill();
+  StartResize(1);
+  cluster_.simulation.RunFor(10s);
+  EXPECT_TRUE(GetLayout().IsInPhase(ResizePhase::kCopying));
+  CHECK_OK(member.Start());
+  WaitForPhase(std::nullopt);
+}
+
+TEST_F(ResizeTest, BulkLoadAfterTheLastReportLeavesNoScanForTheSwitch) {
+  client_->RunQuery("BEGIN; SELECT FROM r");
+  CHECK_OK(cluster_
+               .SendResizeRequest(
+                   {ResizeRequest::Action::kStart, GetLayout().revision, 1, {.drain_ms = 150}})
+               .GetStatus());
+  WaitForPhase(ResizePhase::kCopying);
+  while (
+      !std::ranges::all_of(cluster_.SendResizeRequest({})->reports, &ResizeReport::expects_switch))
+    cluster_.simulation.RunFor(1ms);
+  cluster_.simulation.RunFor(20ms);
+  // The manager keeps the source's report of readiness, and switches at the end of the drain.
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster_.simulation.Block(*cluster_.deployment.FindPrimary(GetDataNodeId(1, 0)),
+                              cluster_.GetNode(GetManagerId(index)));
+  client_->SendQuery("INSERT INTO t SELECT generate_series(-3000, -1), NULL, 1; COMMIT");
+  WaitForPhase(ResizePhase::kSwitched);
+  cluster_.simulation.HealNetwork();
+  EXPECT_THAT(client_->AwaitReplies(), HasSubstr("40001"));
+  WaitForPhase(std::nullopt);
+  EXPECT_THAT(other_client_->RunQuery(kTotals), HasSubstr("300/300;"));
+}
+
 TEST(ResizeRateTest, CopyAndPurgeFollowTheCurrentLimit) {
   SqlCluster cluster({.simulation = {.group_count = 1}, .coordinator_count = 1});
   cluster.deployment.AddGroup(NodeRole::kData, 1);

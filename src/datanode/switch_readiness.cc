@@ -1,0 +1,91 @@
+#include "datanode/switch_readiness.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace snapshard::datanode {
+namespace {
+
+// The imported commits of up to twice this time may lack their third copy at the switch.
+constexpr Duration kThirdCopyInterval = std::chrono::seconds(1);
+// Limits one prepared transaction at the switch, and the sum of the votes that no report includes.
+constexpr size_t kMaxVoteSize = size_t{4} << 20;
+
+}  // namespace
+
+bool SwitchReadiness::IsCopyingTarget() const {
+  return context_.state.GetLayout().IsInPhase(ResizePhase::kCopying) &&
+         !context_.state.GetResizeState().import_cursors.empty();
+}
+
+bool SwitchReadiness::HasLargeUndecidedWrites() const {
+  size_t prepared_size = 0;
+  const auto exceeds_limit = [&](size_t size) {
+    prepared_size += size;
+    return size > kMaxVoteSize || prepared_size > kMaxSwitchBacklogSize;
+  };
+  for (const auto& [id, transaction] : context_.state.GetPreparedTransactions()) {
+    if (exceeds_limit(transaction->size)) return true;
+  }
+  // The log may still lack the rows of a bulk load, and the later parts of a prepare.
+  prepared_size = 0;
+  for (const TransactionId id : context_.transactions.ListAllIds()) {
+    const LocalTransaction& transaction = *context_.transactions.Find(id);
+    if (transaction.spills != nullptr) return true;
+    if (transaction.phase != TransactionPhase::kActive &&
+        exceeds_limit(transaction.writes.GetSize()))
+      return true;
+  }
+  return std::ranges::any_of(context_.state.GetBulkLoads().ExportLoads(), [](const auto& entry) {
+    return entry.second.outcome == TransactionOutcome::kInProgress;
+  });
+}
+
+bool SwitchReadiness::IsWaitingForWriteBack() const {
+  return IsCopyingTarget() && context_.state.ComputeWriteBackSize() > kMaxSwitchBacklogSize;
+}
+
+std::string_view SwitchReadiness::FindPendingWork() const {
+  if (context_.lacks_free_space) return "lacks free disk space";
+  if (HasLargeUndecidedWrites()) return "waits for the end of a large transaction";
+  if (IsWaitingForWriteBack()) return "writes back a backlog of commits";
+  if (IsCopyingTarget() && log_.GetReplicatedIndex() < context_.required_replicated_index)
+    return "waits until every member has the copied rows";
+  return {};
+}
+
+bool SwitchReadiness::ExpectsSwitch() const {
+  return imminent_index_ && context_.state.GetAppliedIndex() >= *imminent_index_;
+}
+
+void SwitchReadiness::RunPeriodicWork() {
+  const TimePoint now = context_.environment.loop.GetTime();
+  if (now < next_sample_time_) return;
+  next_sample_time_ = now + kThirdCopyInterval;
+  context_.required_replicated_index =
+      std::max(context_.required_replicated_index,
+               std::exchange(sampled_edit_index_, context_.state.GetLastEditIndex()));
+}
+
+void SwitchReadiness::HandleHeartbeatReply(bool is_switch_imminent) {
+  if (std::exchange(reported_vote_size_, sent_vote_size_) != sent_vote_size_)
+    context_.changed.NotifyAll();
+  if (!is_switch_imminent) {
+    imminent_index_.reset();
+  } else if (!imminent_index_) {
+    context_.log_writer.EndEntry();
+    imminent_index_ = context_.log_writer.GetLastIndex();
+  }
+}
+
+Task<> SwitchReadiness::WaitUntilReported(const LocalTransaction& transaction) {
+  // A spill adds its key range to the copy, whatever its size.
+  vote_size_ += transaction.spills != nullptr ? kMaxVoteSize + 1 : transaction.writes.GetSize();
+  const uint64_t end_size = vote_size_;
+  // Steady votes are reported before they reach the limit, so they do not wait.
+  if (end_size > sent_vote_size_ + kMaxVoteSize / 2) request_heartbeat_();
+  while (end_size > reported_vote_size_ + kMaxVoteSize) co_await context_.changed.Wait();
+}
+
+}  // namespace snapshard::datanode
