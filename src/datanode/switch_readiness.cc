@@ -74,6 +74,8 @@ void SwitchReadiness::HandleHeartbeatReply(bool is_switch_imminent) {
   if (!is_switch_imminent) {
     imminent_index_.reset();
   } else if (!imminent_index_) {
+    // A record without effect. A primary that has lost its majority could not log its seal either.
+    context_.log_writer.Append(CommitVersionRecord{});
     context_.log_writer.EndEntry();
     imminent_index_ = context_.log_writer.GetLastIndex();
   }

@@ -5,6 +5,6 @@ Found at 78f3819f by a model-run tester of the core (hang, ordinary fault); 3f5e
 
 The scans of an export and of a purge run on `ReadWorkers::move_worker`. The primary's rules for a stalled or slow store examine only the other two workers.
 
-Fix: none yet.
+Fix: they examine all three. Cost: such a stall causes a handover even if only the resize waits.
 
 Test: `tests/regressions/resize/hung_read_of_source_stops_resize.py`.

@@ -1,6 +1,5 @@
 """If a source's primary hangs in a read of its store during the copy, the resize never continues, and the primary never hands over.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: ordinary fault
 Promise: G4, O40; docs/operations.md: "The move itself continues without the command, and after any node's failure"

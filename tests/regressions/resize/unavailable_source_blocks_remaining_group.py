@@ -1,4 +1,4 @@
-"""If a leaving group loses its majority up to 1.4 s before the switch, all statements on the healthy group hang, without any timeout.
+"""If a leaving group loses its majority during the drain before the switch, all statements on the healthy group fail after 30 s.
 
 Open: see the known issues in README.md.
 Severity: hang
@@ -6,10 +6,9 @@ Trigger: rare fault
 Promise: G6, O16; docs/guarantees.md: "A transaction that needs only healthy groups is not delayed by another group's failure",
 "a statement that needs it fails with 57P03 after 30 s"
 Expected: a row that never moves stays available, and a statement on a row of the leaving group gets 57P03 after 30 s.
-Got: both statements wait until the leaving group returns. cancel-resize is refused, because the buckets have switched.
+Got: both statements get 57P03 after 30 s. cancel-resize is refused, because the buckets have switched.
 Cause: a primary reports that it is ready until it steps down, although it can no longer commit its seal, so the manager switches
-(ResizeDriver::AdvanceDrain()). The target then delays every request of the new map, also for its own buckets (GroupState::CanServeMap()),
-and GroupResizer::WaitForMap() has no timeout.
+(ResizeDriver::AdvanceDrain()). The target then delays every request of the new map, also for its own buckets (GroupState::CanServeMap()).
 Repeats: 2 of 2 runs; control 0 of 2.
 """
 

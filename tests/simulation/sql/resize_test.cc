@@ -213,6 +213,20 @@ TEST_F(ResizeTest, SwitchWaitsForTheThirdCopyOfATarget) {
   WaitForPhase(std::nullopt);
 }
 
+TEST_F(ResizeTest, SourceWithoutAMajorityPreventsTheSwitch) {
+  SimulatedNode& target_member = cluster_.GetNode(GetDataNodeId(0, 2));
+  target_member.Kill();  // Delays the switch.
+  StartResize(1);
+  cluster_.simulation.RunFor(10s);
+  SimulatedNode& source = *cluster_.deployment.FindPrimary(GetDataNodeId(1, 0));
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    if (index != source.GetId().index) cluster_.GetNode(GetDataNodeId(1, index)).Pause();
+  }
+  CHECK_OK(target_member.Start());
+  cluster_.simulation.RunFor(10s);
+  EXPECT_TRUE(GetLayout().IsInPhase(ResizePhase::kCopying));
+}
+
 TEST_F(ResizeTest, BulkLoadAfterTheLastReportLeavesNoScanForTheSwitch) {
   client_->RunQuery("BEGIN; SELECT FROM r");
   CHECK_OK(cluster_
