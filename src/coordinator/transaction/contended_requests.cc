@@ -103,6 +103,11 @@ bool HasKeyedContention(const Attempt& attempt) {
   return !attempt.has_broadcast_request && std::ranges::any_of(attempt.participants, MayBeAwaited);
 }
 
+bool HasLaterRequest(const Participant& participant, const Participant& waiter) {
+  return &participant != &waiter &&
+         participant.last_request_number > waiter.first_waiting_request_number;
+}
+
 // Returns the order that avoids the lock inversion of the attempt, if it has one.
 std::optional<LockOrder> FindLockInversion(const Attempt& attempt, bool locks_paused_rows) {
   if (!attempt.snapshot.IsWhole() || attempt.has_inherited_rows ||
@@ -114,8 +119,7 @@ std::optional<LockOrder> FindLockInversion(const Attempt& attempt, bool locks_pa
         attempt.lock_order == LockOrder::kParallel && IsUnfinished(waiter) && MayWait(waiter);
     if (!gives_up_claims && !may_wait) continue;
     for (const Participant& holder : attempt.participants) {
-      if (&holder == &waiter || holder.last_request_number < waiter.first_waiting_request_number)
-        continue;
+      if (!HasLaterRequest(holder, waiter)) continue;
       if (gives_up_claims && (holder.contention || MayBeAwaited(holder)))
         return LockOrder::kSequentialLocks;
       if (MayBeAwaited(holder) || (locks_paused_rows && IsPaused(holder)))
@@ -261,6 +265,15 @@ bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client) {
            return other.client != &client && IsUnfinished(other) &&
                   !(keeps_claims && IsPaused(other));
          });
+}
+
+bool HasOvertakenRequest(const Attempt& attempt) {
+  return std::ranges::any_of(attempt.participants, [&](const Participant& waiter) {
+    return IsUnfinished(waiter) &&
+           std::ranges::any_of(attempt.participants, [&](const Participant& other) {
+             return HasLaterRequest(other, waiter);
+           });
+  });
 }
 
 void HandleWaitReport(Attempt& attempt, WaitContext& context, const data_protocol::Probe& report) {

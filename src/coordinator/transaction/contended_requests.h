@@ -28,6 +28,8 @@ void RequestEarlyProposals(Attempt& attempt);
 bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client);
 // Whether a group may have passed its locks on. The attempt then waits only for other commits.
 bool MayHavePassedLocksOn(const Attempt& attempt);
+// Whether a request is outstanding, and a later one has gone to another group.
+bool HasOvertakenRequest(const Attempt& attempt);
 // For a probe with `reports_wait` or `reports_waiter`.
 void HandleWaitReport(Attempt& attempt, WaitContext& context, const data_protocol::Probe& report);
 // Whether `failed_attempt` may leave the rows of a request reserved, but not those of an earlier

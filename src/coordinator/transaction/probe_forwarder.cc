@@ -39,6 +39,10 @@ bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
   if (probe.initiator.age == age_ &&
       initiator_substitution_count_ >= kMaxInitiatorSubstitutionCount)
     return false;
+  // The pipelined statements of an interactive transaction get 40001, as they would if the holder
+  // committed a change.
+  if (!is_in_statement_ && !attempt_.has_broadcast_request && HasOvertakenRequest(attempt_))
+    return true;
   return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
 }
 

@@ -361,6 +361,33 @@ TEST_F(ReadCommittedTest, WholeTransactionDoesNotFailAYoungerOneThatLocksInOrder
   EXPECT_EQ(other_client_->AwaitReplies(), ";SELECT 1;111;UPDATE 1;111;UPDATE 1;Z;");
 }
 
+TEST_F(ReadCommittedTest, PipelinedStatementsDoNotFailAYoungerTransactionThatLocksInOrder) {
+  RunSuccessfully(*other_client_, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM accounts");
+  const auto younger = cluster_.LogIn(GetCoordinatorId(1));
+  RunSuccessfully(*younger, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  StartQuery(*other_client_, FormatAddition(1, 10) + ";" + FormatAddition(2, 10));
+
+  EXPECT_EQ(younger->RunQuery(FormatAddition(2, 1) + "; COMMIT"), "101;UPDATE 1;COMMIT;Z;");
+  EXPECT_EQ(other_client_->AwaitReplies(), "error 40001;Z;");
+}
+
+TEST_F(ReadCommittedTest, ReservationOfAClientRetryYieldsToAYoungerTransactionThatLocksInOrder) {
+  constexpr std::string_view kFirstRequest = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+  RunSuccessfully(*other_client_, kFirstRequest);
+  RunSuccessfully(*other_client_, FormatAddition(1, 10));
+  RunSuccessfully(*client_, FormatAddition(2, 1) + "; COMMIT");
+  ASSERT_EQ(other_client_->RunQuery(FormatAddition(2, 10)), "error 40001;Z;");
+  RunSuccessfully(*other_client_, "ROLLBACK");
+
+  const auto younger = cluster_.LogIn(GetCoordinatorId(1));
+  RunSuccessfully(*younger, fmt::format("{}; {}", kBegin, FormatAddition(1, 1)));
+  RunSuccessfully(*other_client_, kFirstRequest);
+  StartQuery(*other_client_, FormatAddition(1, 10));
+  EXPECT_EQ(younger->RunQuery(FormatAddition(2, 1)), "102;UPDATE 1;Z;");
+  RunSuccessfully(*younger, "ROLLBACK");
+  EXPECT_EQ(other_client_->AwaitReplies(), "110;UPDATE 1;Z;");
+}
+
 TEST_F(ReadCommittedTest, OldestWholeTransactionYieldsOnlyEightTimes) {
   constexpr size_t kMaxYieldCount = 8;
   RunSuccessfully(*other_client_, FormatAddition(1, 0));
