@@ -31,6 +31,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [A hot row's handover at READ COMMITTED](interactive-hot-rows.md)
 - [Transaction IDs after a restore](restored-transaction-ids.md)
 - [Several contended rows in one transaction](ordered-locks.md)
+- [Lock inversions of whole transactions](lock-inversions.md)
 - [Data primaries without deltas](restricted-snapshots.md)
 - [The round trips of ordinary payments](payment-round-trips.md)
 - [Handing a hot row over at COMMIT](lock-handovers.md)

@@ -115,7 +115,7 @@ It took 2.4 s around the kill of the manager primary, but that rise began 2 s ea
 ## Open
 
 - **The fee load can still stop for good.** In [the third run](../docs/performance-cluster.md#failures-at-peak) it exceeded the noisy hosts' capacity. Once its latency reached the clients' timeout of 3 s, hardly anything committed for the remaining 88 s.
-  Each disconnect probably aborts a chain member and all behind it, while 20,000 logins repeat. That is not reproduced.
+  Each disconnect probably aborts a chain member and all behind it, while 20,000 logins repeat. Such aborts were [reproduced and fixed](bugs/hot_rows/disconnects_stop_commits_on_hot_rows.md) on one machine; that run was not repeated.
 - A starved data machine's primaries still handed over only about 3 s after the fault, although one window now suffices. Why is unknown.
 - A TLS login costs the load generator 3.8 ms of CPU with these machines' OpenSSL policy, which prefers P-384. So one client machine cannot log 2,500 clients in within 2 s of their timeout.
 - The fee load's 3.6 s was blamed on the timeout for a predecessor. The logs show [planned handovers](primary-placement.md#draining-before-a-handover) instead. Their drain has not been measured under that load.

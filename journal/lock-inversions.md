@@ -33,5 +33,5 @@ A transfer that cannot be ordered runs once more, and holds each of its hot rows
 ## Limits
 
 - Transactions that lock hot rows in opposite orders still deadlock, and each cycle waits for a probe.
-- The pipelined statements of an interactive transaction, and the groups of a scan, still lock in parallel.
+- The pipelined statements of an interactive transaction, and the groups of a scan, still lock in parallel. A probe ends their cycles.
 - A transaction that fails this way draws its sequence values again, and starts its `lock_timeout` again.
