@@ -108,6 +108,10 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
   Status CheckSnapshotRetention() const;
   // Returns the error for a deadlock or a write conflict on `key`, and records it for the response.
   Status ReportConflict(std::string_view key);
+  // Records for the response that an insertion has met a row that its snapshot does not see.
+  void RecordNewerDuplicate(std::string_view key) {
+    if (message_.is_serializable && !message_.locks_first) conflict_key_ = key;
+  }
   // Records that only a snapshot from `version` on is known to see the earlier holders of `key`.
   void RequireVersion(std::string_view key, SnapshotVersion version);
   ReadTracker& GetReadTracker() { return read_tracker_; }

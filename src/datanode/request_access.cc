@@ -470,8 +470,10 @@ Task<Result<bool>> RequestAccess::InsertRow(std::string_view key, std::string_vi
   CO_ASSIGN_OR_RETURN(const auto existing, co_await ReadUnmodifiedLockedRow(key, buffer));
   if (existing) {
     request_.GetReadTracker().RecordUnlockedRead();
+    if (!IsNewerThanSnapshot(*existing, LockMode::kKeyShare)) co_return false;
+    request_.RecordNewerDuplicate(key);
     // A routine can handle the violation, and must then find the row.
-    if (request_.GetMessage().locks_first && IsNewerThanSnapshot(*existing, LockMode::kKeyShare))
+    if (request_.GetMessage().locks_first)
       request_.RequireVersion(key, request_.GetSnapshot().GetVersion() + 1);
     co_return false;
   }
@@ -488,7 +490,9 @@ Task<Result<bool>> RequestAccess::InsertRow(std::string_view key, std::string_vi
     CO_RETURN_IF_ERROR(AcceptNewerVersion(key));
   }
   if (newest->value) {
+    const bool is_newer = IsNewerThanSnapshot(*newest, LockMode::kKeyShare);
     CO_RETURN_IF_ERROR(co_await CheckLockMarkers(key, LockMode::kUpdate));
+    if (is_newer) request_.RecordNewerDuplicate(key);
     co_return false;
   }
   const CommandId command_id = request_.GetMessage().command_id;

@@ -349,7 +349,8 @@ struct Response {
   Status status;
   ResultChunk chunk;
   SnapshotUse snapshot_use;
-  // The row that has caused a 40001 or snapshot_use.required_version, if any.
+  // The row that has caused a 40001 or snapshot_use.required_version, if any. At SERIALIZABLE, also
+  // a duplicate that the snapshot does not see.
   std::string conflict_key;
   LockMode conflict_mode = LockMode::kKeyShare;  // In which a deadlock's victim has requested it.
   // The transaction must abort as a whole because it has lost state: no savepoint revives it.

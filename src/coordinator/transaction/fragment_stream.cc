@@ -13,6 +13,20 @@ constexpr Duration kReplicaCheckInterval = std::chrono::milliseconds(50);
 
 Counter conflict_counter("coordinator_conflicts_total", "Requests that failed on a contended row.");
 
+// Whether a SERIALIZABLE transaction has met a duplicate that its snapshot does not see, after a
+// read that may have shown the key to be free. No serial order gives 23505 then.
+bool MayContradictRead(const data_protocol::Response& response,
+                       const KeyAccessSet& earlier_accesses) {
+  if (!response.status.HasCode(sql_state::kUniqueViolation) || response.conflict_key.empty())
+    return false;
+  // The insertion itself can count as a read of its key.
+  return earlier_accesses.HasKind(KeyAccess::Kind::kRead) ||
+         std::ranges::any_of(response.accesses, [&](const KeyAccess& access) {
+           return access.kind == KeyAccess::Kind::kRead &&
+                  (access.IsRange() || !response.conflict_key.starts_with(access.begin));
+         });
+}
+
 }  // namespace
 
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
@@ -173,6 +187,11 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
+  if (!read_mode_.locks_first && MayContradictRead(response, attempt_.key_accesses)) {
+    response.status =
+        MakeError(sql_state::kSerializationFailure,
+                  "could not serialize access due to read/write dependencies among transactions");
+  }
   for (const KeyAccess& access : response.accesses)
     attempt_.key_accesses.Add(access.kind, access.begin, access.end, request_.command_id);
   attempt_.is_urgent |= response.has_lock_queue && !attempt_.snapshot.IsWhole();

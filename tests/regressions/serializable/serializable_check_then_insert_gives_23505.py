@@ -1,6 +1,5 @@
 """At SERIALIZABLE, a transaction that has checked that a key is free gets 23505 for it instead of 40001, so its client does not retry.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1; serializable.md and sql.md list no such difference
@@ -23,6 +22,16 @@ CASES = [
     ("SELECT coalesce(max(number), 0) + 1 FROM invoices WHERE year = 2027", "INSERT INTO invoices VALUES (2027, {})"),
     ("SELECT CASE WHEN EXISTS (SELECT FROM users WHERE name = 'kim') THEN 'kim2' ELSE 'kim' END", "INSERT INTO users (name) VALUES ('{}')"),
 ]
+# A query, another transaction's write, an insertion, and its SQLSTATE. In every second one, the insertion waits for that transaction.
+INSERTION = "INSERT INTO users VALUES (2, 'bob')"
+INTERLEAVINGS = [
+    *[("SELECT FROM users WHERE id = 2", INSERTION, INSERTION, "40001")] * 2,
+    *[("SELECT 1", INSERTION, INSERTION, "23505")] * 2,
+    ("SELECT 1", INSERTION, "INSERT INTO users SELECT 2, 'eve' WHERE NOT EXISTS (SELECT FROM users WHERE id = 2)", "40001"),
+    ("SELECT FROM users", INSERTION, "UPDATE users SET name = 'bob'", "40001"),
+    ("SELECT FROM users", "UPDATE users SET name = name", "INSERT INTO users VALUES (1, 'eve')", "23505"),
+    ("SELECT FROM users", INSERTION, "INSERT INTO users VALUES (3, 'eve'), (3, 'joe')", "23505"),
+]
 
 
 def reproduce(is_control):
@@ -43,6 +52,14 @@ def reproduce(is_control):
             second.execute("ROLLBACK")
             if error and not error.startswith("40001"):
                 violations.append(f"{second_insertion} gave {error}, expected 40001")
+        for index, (query, concurrent_write, insertion, expected) in enumerate([] if is_control else INTERLEAVINGS):
+            first.execute("DELETE FROM users; INSERT INTO users VALUES (1, 'ann')")
+            second.execute(f"BEGIN; {query}")
+            error = isolation_support.run_beside_holder(
+                first, concurrent_write, lambda: isolation_support.get_sql_state(lambda: second.execute(insertion)), commits_first=index % 2 == 0)
+            second.execute("ROLLBACK")
+            if not str(error).startswith(expected):
+                violations.append(f"after {query} and a concurrent {concurrent_write}, {insertion} gave {error}, expected {expected}")
     return violations
 
 
