@@ -223,8 +223,8 @@ class NodeDescriber : NodeFormatter {
   std::string operator()(const LockKey& lock) const {
     constexpr std::string_view kModes[] = {"KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"};
     constexpr std::string_view kPolicies[] = {"", " NOWAIT", " SKIP LOCKED"};
-    constexpr std::string_view kActions[] = {"Lock",       "Try Lock",   "Unlock",
-                                             "Lock Probe", "Lock Probe", "Lock"};
+    constexpr std::string_view kActions[] = {
+        "Lock", "Try Lock", "Unlock", "Lock Probe", "Lock Probe", "Lock", "Own Write Search"};
     return fmt::format("{} on {}: FOR {}{}", kActions[static_cast<int>(lock.action)],
                        lock.table_name, kModes[static_cast<int>(lock.mode)],
                        kPolicies[static_cast<int>(lock.policy)]);

@@ -108,8 +108,7 @@ class NodeValidator {
   }
 
   bool operator()(const physical::LockKey& lock) const {
-    return lock.mode <= LockMode::kUpdate &&
-           lock.action <= physical::LockAction::kLockUnwrittenRow &&
+    return lock.mode <= LockMode::kUpdate && lock.action <= physical::LockAction::kFindWrittenRow &&
            AddsColumns(lock.columns.GetColumnCount());
   }
 

@@ -301,6 +301,9 @@ enum class LockAction : uint8_t {
   kProbeLock,  // Yields only the rows whose lock is unavailable, and adds no column.
   // As kLock, but also drops a row that the current command has written. From cluster version 5.
   kLockUnwrittenRow,
+  // Yields only a row that the transaction has written. It acts as kProbeRow in kKeyShare mode, and
+  // otherwise as kLock. From cluster version 5.
+  kFindWrittenRow,
 };
 
 // Locks an encoded key, and adds `columns` of its row. It drops a row that is missing or skipped.

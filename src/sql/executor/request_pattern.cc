@@ -96,7 +96,10 @@ bool CountUnlockedScans(const PhysicalNode& node, int& unlocked_scan_count) {
             ++unlocked_scan_count;
           },
           [&](const physical::LockKey& lock) {
-            if (lock.mode != LockMode::kKeyShare) --unlocked_scan_count;
+            // The write that follows such a search counts for its row.
+            if (lock.mode != LockMode::kKeyShare &&
+                lock.action != physical::LockAction::kFindWrittenRow)
+              --unlocked_scan_count;
           },
           [&](const physical::WriteRow& write) {
             if (write.kind != physical::WriteKind::kInsert) --unlocked_scan_count;

@@ -199,9 +199,11 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
       shard.UndoLock(key, operation_.mode);
       co_return false;
     }
-    Task<Result<LockedRow>> access = operation_.action == physical::LockAction::kProbeRow
-                                         ? shard.ProbeRow(key)
-                                         : shard.Lock(key, operation_.mode, operation_.policy);
+    const bool finds_written_row = operation_.action == physical::LockAction::kFindWrittenRow;
+    const bool is_probe = operation_.action == physical::LockAction::kProbeRow ||
+                          (finds_written_row && operation_.mode == LockMode::kKeyShare);
+    Task<Result<LockedRow>> access =
+        is_probe ? shard.ProbeRow(key) : shard.Lock(key, operation_.mode, operation_.policy);
     const Result<LockedRow> locked = co_await access;
     if (operation_.policy == LockWaitPolicy::kFail &&
         locked.GetStatus().HasCode(sql_state::kLockNotAvailable)) {
@@ -210,6 +212,7 @@ class LockKeyOperator final : public PerRowOperator<physical::LockKey> {
                           operation_.table_name);
     }
     if (!locked.IsOk()) co_return locked.GetStatus();
+    if (finds_written_row) co_return locked->is_written_by_transaction;
     if (operation_.action == physical::LockAction::kTryLock) co_return locked->is_skipped;
     if (locked->is_skipped || (operation_.action == physical::LockAction::kLockUnwrittenRow &&
                                locked->is_written_by_current_command))

@@ -86,13 +86,14 @@ void ForeignKeyPlanner::AddEnqueueNodes(Subplan& plan, const RowChange& change) 
       assigned_key_ids_.insert(key.id);
   }
   for (const ForeignKeyDefinition& key : change.table->foreign_keys) {
-    if (change.new_row && AffectsColumns(change, key.columns)) AddOutgoingKey(plan, change, key);
+    if (change.new_row && (ChecksRewrittenRows(change, key) || AffectsColumns(change, key.columns)))
+      AddOutgoingKey(plan, change, key);
   }
   for (const TableDefinition& partition : change.table->partitions) {
     const bool can_enter = AffectsColumns(change, {&*change.table->partition_column, 1});
     for (const ForeignKeyDefinition& key : partition.foreign_keys) {
       if (change.new_row && partition.OwnsKey(key) &&
-          (can_enter || AffectsColumns(change, key.columns)))
+          (can_enter || ChecksRewrittenRows(change, key) || AffectsColumns(change, key.columns)))
         AddOutgoingKey(plan, change, key);
     }
   }
@@ -133,9 +134,15 @@ void ForeignKeyPlanner::AddOutgoingKey(Subplan& plan, const RowChange& change,
   // A cascade can round the new key to the old one, which then has no referenced row.
   ExpressionPtr is_changed =
       is_cascaded ? MakeBoolConstant(true) : MakeChangeCondition(builder_, change, key.columns);
+  if (ChecksRewrittenRows(change, key)) {
+    is_changed = MakeOr(
+        {is_changed, MakeIsNotNull(builder_.GetAnalysis().MakeReference(*change.rewrite_marker))});
+  }
   if (step.child->parent_id == change.table->id) {
     const ExpressionPtr is_moved =
-        MakeChangeCondition(builder_, change, {&*change.table->partition_column, 1});
+        change.old_row
+            ? MakeNot(BindToColumns(step.child->partition_condition, change.old_row->columns))
+            : MakeBoolConstant(true);
     is_changed = MakeAnd({MakeOr({is_changed, is_moved}),
                           BindToColumns(step.child->partition_condition, change.new_row->columns)});
   }

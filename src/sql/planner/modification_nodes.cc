@@ -75,15 +75,9 @@ void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& tabl
 // a join can yield, and the rows that another part of the statement has written.
 void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
   const TableDefinition& table = *change.table;
-  const bool removes_key =
-      !change.new_row || std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
-        return IsReferenceable(index) &&
-               std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) !=
-                   change.written_positions.end();
-      });
   const physical::LockKey lock{
       .key = *change.old_row->key,
-      .mode = removes_key ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
+      .mode = MayRemoveKey(change) ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
       .table_name = table.name,
       .action = GetActiveClusterVersion() >= 5 ? LockAction::kLockUnwrittenRow : LockAction::kLock};
   AddRowLock(builder, plan, table, *change.old_row, lock);
@@ -105,6 +99,7 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
                           ColumnSet columns, const TriggerChain& triggers) {
   const auto& [builder, node, request] = arguments;
   builder.RecordTableAccess(*target.table, TableAccess::kWrite);
+  PlanRewriteMarker(builder, change);
   const std::optional<ColumnSet> follow_up_columns = GetFollowUpColumns(change);
   if (follow_up_columns) AddColumns(*follow_up_columns, columns);
   const bool needs_rows = !request.discards_rows || follow_up_columns;
@@ -184,6 +179,7 @@ class ConflictHandler {
     triggers_ = PlanBeforeUpdateTriggers(builder, table_, conflict_.existing_columns, assignments_,
                                          change_.is_update);
     change_.assigned_positions = ListPositions(assignments_);
+    PlanRewriteMarker(builder, change_);
   }
 
   const RowChange& GetChange() const { return change_; }

@@ -4,6 +4,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/referenceable_keys.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/expression/resolver.h"
 #include "sql/planner/foreign_keys.h"
@@ -144,6 +145,23 @@ void AddRowInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& chang
   if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
   RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
               [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });
+}
+
+void AddRewriteMarker(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  // The first lock of a row must have its final mode, which only the write knows for a key.
+  const physical::LockKey search{
+      .key = *change.old_row->key,
+      .mode = MayRemoveKey(change) ? LockMode::kKeyShare : LockMode::kNoKeyUpdate,
+      .table_name = change.table->name,
+      .action = physical::LockAction::kFindWrittenRow};
+  const auto add_search = [&](Subplan& row) {
+    builder.AddNode(row, search);
+    builder.AddProjection(row, {{*change.rewrite_marker, MakeBoolConstant(true)}}, nullptr);
+  };
+  // Without a guard, the search could run beside `plan` and drop its other rows.
+  RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row),
+              change.is_update ? change.is_update : MakeBoolConstant(true), ApplyKind::kLeft,
+              add_search, {*change.rewrite_marker});
 }
 
 // Inserts the new rows and entries that are delayed, or else those that are not.
@@ -321,12 +339,33 @@ void AddInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& change, 
   AddRowInsertion(builder, plan, change, row, guard, is_counted, /*moves_rows=*/false);
 }
 
+void PlanRewriteMarker(PlanBuilder& builder, RowChange& change) {
+  const auto has_unvalidated_key = [](const TableDefinition& table) {
+    return std::ranges::count(table.foreign_keys, BuildState::kNotValid,
+                              &ForeignKeyDefinition::state) > 0;
+  };
+  if (change.new_row && GetActiveClusterVersion() >= 5 &&
+      (has_unvalidated_key(*change.table) ||
+       std::ranges::any_of(change.table->partitions, has_unvalidated_key)))
+    change.rewrite_marker = builder.AddColumn("is_rewritten", TypeId::kBool);
+}
+
+bool MayRemoveKey(const RowChange& change) {
+  return !change.new_row ||
+         std::ranges::any_of(change.table->indexes, [&](const IndexDefinition& index) {
+           return IsReferenceable(index) &&
+                  std::ranges::find_first_of(change.written_positions, ListKeyPositions(index)) !=
+                      change.written_positions.end();
+         });
+}
+
 bool ChecksPolicyBeforeWrite(const RowChange& change) {
   return HasUpdateCheck(change) && !ListCalledRoutines(change.table->update_check).empty();
 }
 
 void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change, ApplyKind kind) {
   if (ChecksPolicyBeforeWrite(change)) AddUpdateCheck(builder, plan, change);
+  if (change.rewrite_marker) AddRewriteMarker(builder, plan, change);
   physical::WriteRow write = MakeRowWrite(
       builder, change, change.new_row ? physical::WriteKind::kUpdate : physical::WriteKind::kDelete,
       builder.IsCountingRows());
@@ -386,21 +425,26 @@ std::optional<ColumnSet> GetFollowUpColumns(const RowChange& change) {
     if (NeedsEntryWrites(change, index)) add_if_affected(ListEntryPositions(table, index));
     if (index.is_deferrable && change.new_row) add_if_affected(ListKeyPositions(index));
   }
+  const auto add_outgoing_key = [&](const ForeignKeyDefinition& key) {
+    if (ChecksRewrittenRows(change, key) || AffectsColumns(change, key.columns))
+      positions.insert(positions.end(), key.columns.begin(), key.columns.end());
+  };
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
-    if (change.new_row) add_if_affected(key.columns);
+    if (change.new_row) add_outgoing_key(key);
   }
   for (const ForeignKeyDefinition& key : table.incoming_foreign_keys) {
     if (change.old_row) add_if_affected(key.referenced_columns);
   }
   for (const TableDefinition& partition : table.partitions) {
     for (const ForeignKeyDefinition& key : partition.foreign_keys) {
-      if (change.new_row && partition.OwnsKey(key)) add_if_affected(key.columns);
+      if (change.new_row && partition.OwnsKey(key)) add_outgoing_key(key);
     }
   }
   if (positions.empty()) return std::nullopt;
   if (table.IsPartitioned()) positions.push_back(*table.partition_column);
   if (table.distribution_column) positions.push_back(*table.distribution_column);
   ColumnSet columns;
+  if (change.rewrite_marker) columns.insert(*change.rewrite_marker);
   for (const std::optional<RowImage>* row : {&change.old_row, &change.new_row}) {
     if (!*row) continue;
     for (const ColumnPosition position : positions) columns.insert((*row)->columns[position]);

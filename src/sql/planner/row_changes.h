@@ -29,7 +29,18 @@ struct RowChange {
   // `insertion_time` applies to neither.
   std::optional<std::vector<ObjectId>> arbiter_indexes;
   InsertionTime insertion_time = InsertionTime::kWithRow;
+  // Set by PlanRewriteMarker(). It is NULL unless the transaction has written the old row.
+  std::optional<ColumnId> rewrite_marker;
 };
+
+// As in PostgreSQL, an update checks an unchanged reference if its transaction has written the old
+// row. That can only fail for a NOT VALID key. Precedes GetFollowUpColumns().
+void PlanRewriteMarker(PlanBuilder& builder, RowChange& change);
+inline bool ChecksRewrittenRows(const RowChange& change, const ForeignKeyDefinition& key) {
+  return change.rewrite_marker && key.state == BuildState::kNotValid;
+}
+// Whether the deletion or update of `change` may need kUpdate as its lock of a row.
+bool MayRemoveKey(const RowChange& change);
 
 // Adds the operators of `add_operators` so that they run, for each row of `plan` that satisfies
 // `guard`, on the groups of `route`. `kind` says what they yield. They must add `added_columns`.
