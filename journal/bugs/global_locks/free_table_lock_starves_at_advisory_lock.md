@@ -14,6 +14,9 @@ Found by the model-run tests of the area `accounting`.
 - Repeats: 3 of 3 runs on 5a984fe; control 0 of 1; 45c4b11 1 of 1. Under random load, once with
   pg_current_snapshot() instead of a table lock.
 
-Fix: none yet.
+Fix: after the second failure, the next attempt inherits the rows and the advisory locks also if it has table locks, and requests only those again. The inherited locks end with the
+inherited rows: when that request is queued, after 250 ms, or at their own timeout.
+
+Cost: none was measured.
 
 Test: `tests/regressions/global_locks/free_table_lock_starves_at_advisory_lock.py`.

@@ -10,7 +10,10 @@ Found by the model-run tests of the area `filters`. Line numbers are those of th
 - Cause: WaitForRowWaiters() (src/coordinator/transaction/transaction_locks.cc) ignores its timeout, and the next attempt starts a new one.
 - Repeats: 3 of 3 runs; control (no row waiter) 0 of 1; 7fa759d 0 of 1.
 
-Fix: none yet. Requesting the advisory lock without a wait did not help, because the last timeout is that of the row. Failing at the end of the
-backoff would report the error before the savepoints of the transaction exist. The livelock without the backoff was worse.
+Fix: if the backoff has lasted for a whole lock timeout, the next attempt has a timeout of at most 0.5 s until it gets a table lock or an advisory lock. So the statement that must still wait
+reports `55P03`, after its savepoints exist. The script's transaction fails after about 4.5 s.
+
+Two other attempts failed. Requesting the advisory lock without a wait did not help, because the last timeout is that of the row. Failing at the end of the
+backoff would report the error before the savepoints of the transaction exist.
 
 Test: `tests/regressions/retries/retry_backoff_adds_lock_timeout.py`.

@@ -11,7 +11,9 @@ Found by a model that read the code.
   (src/coordinator/transaction/transaction_locks.cc). For the same reason, an UPDATE of a whole table after a busy table lock loses its
   reserved rows in each attempt.
 
-Fix: none yet. A retry that acquired the table lock before its rows would reverse the lock order, and abort a writer that holds such a row after 20 ms.
-The manager would have to transfer a granted lock to the ID of the next attempt, which needs a new logged command.
+Fix: after the fourth failure, the retry takes its table locks before its first statement, as one without rows does after the second. That reverses its lock order, so the reservation ends after 50 ms plus twice
+the time that the failed attempt took to reach its request. A transfer of the granted lock to the next attempt would keep the order, but needs a new logged command.
+
+Cost: such a retry can abort a writer that holds one of its rows and waits for the table.
 
 Test: `tests/regressions/retries/retry_with_rows_starves_at_busy_table_lock.py`.

@@ -95,7 +95,7 @@ class DistributedTransaction final : public Transaction {
     attempt_.snapshot.SetReadCommitted(is_read_committed_ && !has_inherited_rows_);
   }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
-    context_.lock_timeout = timeout;
+    context_.lock_timeout = locks_.LimitLockTimeout(timeout);
   }
   void Interrupt(Status reason) override;
   void ClearInterrupt() override;

@@ -23,6 +23,9 @@ constexpr Duration kDeadlockTimeout = std::chrono::seconds(1);
 // A table lock that is not granted in this time may await a writer that waits for a reserved row.
 constexpr Duration kRowReservationTimeout = std::chrono::milliseconds(250);
 constexpr Duration kMinLockReservationTimeout = std::chrono::milliseconds(50);
+// A retry that takes its table locks before its rows reverses its lock order, and can abort the
+// holders of those rows. So that follows only this many missed holders.
+constexpr uint32_t kMaxMissedHolderCountWithRows = 3;
 
 Histogram wait_histogram("coordinator_global_lock_wait_seconds",
                          "Time for which a statement waited for a table lock or an advisory lock.");
@@ -158,7 +161,8 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
              explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
     // A reservation would end at the same ROLLBACK TO.
     const bool reserves_locks = attempt_.snapshot.IsWhole() && !explicit_->has_rolled_back_lock;
-    if (reserves_locks && has_missed_holder_ && !has_any_rolled_back_lock_) ExtendReservations();
+    if (reserves_locks && missed_holder_count_ > 0 && !has_any_rolled_back_lock_)
+      ExtendReservations();
     CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));
   }
   co_return status;
@@ -245,7 +249,7 @@ Task<> TransactionLocks::WaitForRowWaiters() {
     return waiter_ids.empty() || cluster_.loop.GetTime() - progress_time >= kMaxTotalBackoff;
   };
   // The advisory lock may be free by then, so the lock timeout only ends this wait.
-  std::ignore = co_await PollUntil({}, is_done);
+  has_spent_lock_timeout_ = (co_await PollUntil({}, is_done)).HasCode(sql_state::kLockNotAvailable);
 }
 
 Task<Status> TransactionLocks::PollUntil(std::vector<GlobalLockRequest> awaited_locks,
@@ -340,8 +344,12 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
     co_return MakeLockTimeoutError();
   }
   // Waiting with them could close a cycle with clients that lock in the same order.
-  if (!parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode}))
-    reserved_locks_.clear();
+  const bool is_unreserved =
+      !parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode});
+  // Locks that are reserved with rows have a timeout, and end with those rows in SendRequest().
+  const bool shares_row_reservation =
+      is_unreserved && IsTableLock(parameters) && are_locks_reserved_with_rows_;
+  if (is_unreserved && !shares_row_reservation) reserved_locks_.clear();
   std::list<Request> reported_locks;
   if (!parameters.is_nowait && !parameters.keys.empty())
     reported_locks = ReportImplicitLocks(parameters.client_id);
@@ -382,6 +390,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   }
   RecordChanges(parameters, status.changed_keys);
   request->is_used = true;
+  has_spent_lock_timeout_ &= parameters.keys.empty();
   for (const GlobalLockKey& key : parameters.keys) reserved_locks_.erase({key, parameters.mode});
   co_return request;
 }
@@ -427,12 +436,16 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
     drain_timeout *= 2;
     replace_request();
   });
-  const auto row_release_timer = cluster_.loop.CreateTimer([this] { row_reservations_.Release(); });
+  const auto release_rows = [&] {
+    row_reservations_.Release();
+    if (IsTableLock(lock.request) && are_locks_reserved_with_rows_) ReleaseReservedLocks();
+  };
+  const auto row_release_timer = cluster_.loop.CreateTimer(release_rows);
   if (IsTableLock(lock.request)) row_release_timer->Start(kRowReservationTimeout);
   const auto is_done = [&] {
     const LockState state = request->GetStatus().state;
     // The holder may need a reserved row.
-    if (state == LockState::kQueued && request->IsAnswered()) row_reservations_.Release();
+    if (state == LockState::kQueued && request->IsAnswered()) release_rows();
     if (state == LockState::kDraining && !is_draining) drain_timer->Start(drain_timeout);
     is_draining = state == LockState::kDraining;
     return state >= LockState::kGranted;
@@ -493,21 +506,29 @@ Task<> TransactionLocks::WaitForAnswer(const Request& request) {
 
 void TransactionLocks::ExtendReservations() {
   const bool has_row_locks = !attempt_.participants.empty();
-  if (HasTableLock() && !has_row_locks) {
+  // The next attempt may wait for another row, whose holder waits for a reserved lock.
+  const Duration timeout = kMinLockReservationTimeout + 2 * explicit_->time_to_last_request;
+  if (HasTableLock() && (!has_row_locks || missed_holder_count_ >= kMaxMissedHolderCountWithRows)) {
     pending_reservations_.clear();
     for (const HeldLock& lock : explicit_->locks)
       pending_reservations_.push_back(
           {.parameters = lock.parameters, .lock_timeout = lock.lock_timeout});
-  } else if (!HasTableLock() && has_row_locks) {
-    explicit_->needs_reserved_rows = true;
-    // The next attempt may wait for another row, whose holder waits for a reserved lock.
-    reservation_timer_ = cluster_.loop.CreateTimer([this] { ReleaseReservedLocks(); });
-    reservation_timer_->Start(kMinLockReservationTimeout + 2 * explicit_->time_to_last_request);
+    pending_reservation_timeout_ = has_row_locks ? std::optional(timeout) : std::nullopt;
+  } else if (has_row_locks &&
+             !std::ranges::all_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
+    explicit_->needs_reserved_rows = are_locks_reserved_with_rows_ = true;
+    StartReservationTimer(timeout);
   }
+}
+
+void TransactionLocks::StartReservationTimer(Duration timeout) {
+  reservation_timer_ = cluster_.loop.CreateTimer([this] { ReleaseReservedLocks(); });
+  reservation_timer_->Start(timeout);
 }
 
 Task<Status> TransactionLocks::AcquirePendingReservations() {
   ReleaseReservedLocks();
+  reservation_timer_.reset();
   std::vector<HeldLock> locks = std::exchange(pending_reservations_, {});
   for (HeldLock& lock : locks) {
     lock.parameters.protects_all_reads = false;  // Its release must not outdate any snapshot.
@@ -530,15 +551,22 @@ Task<Status> TransactionLocks::AcquirePendingReservations() {
     }
     reserved_locks_[name] = *std::move(request);
   }
+  if (pending_reservation_timeout_) {
+    RecordRetryStart();  // The wait for these locks must not extend the next timeout.
+    StartReservationTimer(*pending_reservation_timeout_);
+  }
   co_return Status();
 }
 
 Task<Status> TransactionLocks::HandleMissedHolder(bool reserves_locks, HeldLock last_lock) {
   // An attempt that waits for rows while it holds later locks can abort the rows' holders, so that
   // is only the remedy for a repeated failure.
-  const bool is_repeated = std::exchange(has_missed_holder_, true);
-  if (reserves_locks && (attempt_.participants.empty() || is_repeated) && !HasTableLock()) {
-    for (const HeldLock& lock : explicit_->locks) ReserveLock(lock.parameters);
+  const bool is_repeated = missed_holder_count_++ > 0;
+  if (reserves_locks && (attempt_.participants.empty() || is_repeated) &&
+      (!HasTableLock() || explicit_->needs_reserved_rows)) {
+    for (const HeldLock& lock : explicit_->locks) {
+      if (!IsTableLock(lock.parameters)) ReserveLock(lock.parameters);
+    }
     if (last_lock.request != nullptr) ReserveLock(last_lock.parameters);
   }
   // These must precede the abort, which would record the attempt as a holder.

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <list>
 #include <map>
 #include <memory>
@@ -44,6 +45,7 @@ class TransactionLocks {
                                                                 Function<void()> on_loss);
   void RecordSessionLocks(uint32_t client_id) { session_lock_client_id_ = client_id; }
   void SetIdle(bool is_idle) {
+    has_spent_lock_timeout_ &= !is_idle;
     holder_.idle_start_time.reset();
     if (is_idle && holder_.is_linked()) holder_.idle_start_time = cluster_.loop.GetTime();
   }
@@ -64,10 +66,16 @@ class TransactionLocks {
   // retry keeps its age, and would take those rows back from them.
   bool WasAbortedByAdvisoryLock() const { return was_aborted_by_advisory_lock_; }
   Task<> WaitForRowWaiters();
+  // If that has lasted for a whole lock timeout, the retry gets a short one until it has a global
+  // lock.
+  std::chrono::milliseconds LimitLockTimeout(std::chrono::milliseconds timeout) const {
+    return has_spent_lock_timeout_ ? std::min(timeout, kRemainingLockTimeout) : timeout;
+  }
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
   void ReleaseReservedLocks() {
     reserved_locks_.clear();
     timed_out_reservation_.reset();
+    are_locks_reserved_with_rows_ = false;
   }
   // Whether the attempt has locked rows before its reserved locks. The next attempt would reverse
   // that order unless it inherits the rows too.
@@ -88,6 +96,8 @@ class TransactionLocks {
   }
 
  private:
+  static constexpr std::chrono::milliseconds kRemainingLockTimeout{500};
+
   enum class WaitKind { kExplicitLock, kImplicitLock, kManagerReply, kAfterAbort };
 
   using Request = GlobalLockClient::Request;
@@ -145,6 +155,7 @@ class TransactionLocks {
   void ReserveLock(const GlobalLockRequest& parameters);
   // Precedes the second and each later HandleMissedHolder() for a read of a whole transaction.
   void ExtendReservations();
+  void StartReservationTimer(Duration timeout);
   // For an attempt that fails because its snapshot misses a previous holder. Its locks fail no
   // later holder. With `reserves_locks`, the next attempt inherits them, and `last_lock`, which it
   // has not used yet.
@@ -170,13 +181,15 @@ class TransactionLocks {
   std::map<LockName, std::unique_ptr<Request>> reserved_locks_;
   std::unique_ptr<Timer> reservation_timer_;    // Releases locks that were reserved with rows.
   std::vector<HeldLock> pending_reservations_;  // Without requests.
+  std::optional<Duration> pending_reservation_timeout_;  // Set if row locks precede their requests.
+  bool are_locks_reserved_with_rows_ = false;
   // The attempt's request for it fails at once, because its lock timeout has already elapsed.
   std::optional<LockName> timed_out_reservation_;
   std::unique_ptr<GlobalLockRequest> deadlocked_request_;
   bool has_session_lock_deadlock_ = false;
   TimePoint retry_start_time_ = cluster_.loop.GetTime();
   Duration earlier_row_wait_time_{0};      // Before `retry_start_time_`.
-  bool has_missed_holder_ = false;         // In any attempt.
+  uint32_t missed_holder_count_ = 0;       // Of all attempts.
   bool has_any_rolled_back_lock_ = false;  // In any attempt.
   std::unique_ptr<TableAccessSet> blocked_accesses_;
   // The table lock that the attempt was requesting when it was aborted.
@@ -184,6 +197,7 @@ class TransactionLocks {
   // The transactions that were waiting for its rows at that time.
   std::vector<TransactionId> row_waiter_ids_;
   bool was_aborted_by_advisory_lock_ = false;
+  bool has_spent_lock_timeout_ = false;
   std::vector<GlobalLockRequest> awaited_locks_;  // During WaitUntil().
 };
 

@@ -1,7 +1,5 @@
 """A whole transaction with an uncontended table lock, a write, a busy advisory lock and a read never commits.
 
-Open: see the known issues in README.md.
-
 Severity: needless failure
 Trigger: plain use. The table lock can also be that of DDL, such as ALTER TABLE.
 Promise: G16, G28 (docs/locks.md: "the automatic retry of a transaction keeps its transaction-level advisory locks")

@@ -1,6 +1,5 @@
 """A transaction that was aborted while it waited for an advisory lock waits for two more lock timeouts.
 
-Open: see the known issues in README.md.
 Severity: long wait, minor (a regression of "Let blocked row waiters precede an advisory lock's retry")
 Trigger: plain use
 Promise: G25, C10

@@ -1,6 +1,5 @@
 """A whole transaction that writes a row, takes a busy table lock, and then reads, never commits.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use
 Promise: G16, G28
