@@ -103,8 +103,8 @@ struct WaitTimes {
 class RowLockRelease {
  public:
   virtual ~RowLockRelease() = default;
-  // Returns once every group has acknowledged the release, or after `timeout`.
-  virtual Task<> WaitForGroups(std::chrono::milliseconds timeout) = 0;
+  // Returns true once every group has acknowledged the release, or false after `timeout`.
+  virtual Task<bool> WaitForGroups(std::chrono::milliseconds timeout) = 0;
 };
 
 // A READ COMMITTED statement that acquires locks. During each of its runs, the transaction's
@@ -284,9 +284,6 @@ class Transaction {
 // The counter from which catalog objects and storage get their IDs.
 inline constexpr ObjectId kObjectIdCounter = 0;
 
-// For TransactionService::WaitForLockReleases(). It covers a failover of the manager.
-inline constexpr std::chrono::seconds kLockReleaseTimeout{5};
-
 // The cluster, as the sessions of one event loop see it. Destroying a returned task is safe. Calls
 // fail with 57P03 when the manager stays unreachable.
 class TransactionService {
@@ -319,10 +316,11 @@ class TransactionService {
   virtual Task<Status> SkipIds(TransactionId end_id) = 0;
   // The end of the last skipped range, at least as recent as every result of GetOutcome().
   virtual TransactionId GetSkippedEndId() const = 0;
-  // Returns once the manager has applied the lock releases of `client_id`, or after `timeout`.
-  virtual Task<> WaitForLockReleases(uint32_t /*client_id*/,
-                                     std::chrono::milliseconds /*timeout*/) {
-    co_return;
+  // Returns true once the manager has applied the lock releases of `client_id`, or false after
+  // `timeout`.
+  virtual Task<bool> WaitForLockReleases(uint32_t /*client_id*/,
+                                         std::chrono::milliseconds /*timeout*/) {
+    co_return true;
   }
   // Fails at once if the group has no reachable primary.
   virtual Task<Result<GroupActivity>> GetGroupActivity(GroupId group) = 0;

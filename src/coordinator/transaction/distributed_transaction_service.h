@@ -51,7 +51,7 @@ class DistributedTransactionService final : public TransactionService,
   }
   Task<Status> SkipIds(TransactionId end_id) override { return proxy_.SkipIds(end_id); }
   TransactionId GetSkippedEndId() const override { return proxy_.GetSkippedEndId(); }
-  Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {
+  Task<bool> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout) override {
     return locks_.WaitForLockReleases(client_id, timeout);
   }
   Task<Result<GroupActivity>> GetGroupActivity(GroupId group) override;

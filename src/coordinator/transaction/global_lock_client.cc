@@ -32,8 +32,10 @@ GlobalLockClient::Request::~Request() {
 
 void GlobalLockClient::Request::SendRelease() {
   if (!client_.requests_.contains(id_) || std::exchange(is_release_sent_, true)) return;
-  client_.pending_release_ids_[lock_.request.client_id] =
+  const LockOperationId release_id =
       client_.Send(session_protocol::ReleaseLock{.lock_id = id_, .is_unused = !is_used});
+  if (!lock_.request.keys.empty())
+    client_.pending_release_ids_[lock_.request.client_id] = release_id;
 }
 
 Task<> GlobalLockClient::Request::Release() {
@@ -106,8 +108,8 @@ void GlobalLockClient::AddWaiter(Waiter& waiter) {
   waiter_added_.NotifyAll();
 }
 
-Task<> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeout) {
-  if (!pending_release_ids_.contains(client_id)) co_return;
+Task<bool> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeout) {
+  if (!pending_release_ids_.contains(client_id)) co_return true;
   bool is_timed_out = false;
   const auto timer = loop_.CreateTimer([&] {
     is_timed_out = true;
@@ -115,6 +117,7 @@ Task<> GlobalLockClient::WaitForLockReleases(uint32_t client_id, Duration timeou
   });
   timer->Start(timeout);
   while (pending_release_ids_.contains(client_id) && !is_timed_out) co_await view_changed_.Wait();
+  co_return !pending_release_ids_.contains(client_id);
 }
 
 void GlobalLockClient::HandleSessionExpiry() {

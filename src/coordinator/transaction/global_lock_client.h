@@ -84,7 +84,7 @@ class GlobalLockClient {
                                                     TransactionId transaction_id) const;
   void AddWaiter(Waiter& waiter);
   // As in TransactionService.
-  Task<> WaitForLockReleases(uint32_t client_id, Duration timeout);
+  Task<bool> WaitForLockReleases(uint32_t client_id, Duration timeout);
 
   void HandleView(session_protocol::LockView view);
   // Requires: no operation that was sent so far reaches the next session.

@@ -11,16 +11,15 @@ ReleaseConfirmation::ReleaseConfirmation(const ClusterAccess& cluster,
     calls_.emplace_back(*cluster.groups.at(group), aborted_id, progress_);
 }
 
-Task<> ReleaseConfirmation::WaitForGroups(std::chrono::milliseconds timeout) {
-  const Duration remaining_time = std::min<Duration>(timeout, deadline_ - loop_.GetTime());
-  if (remaining_time <= Duration::zero()) co_return;
+Task<bool> ReleaseConfirmation::WaitForGroups(std::chrono::milliseconds timeout) {
   bool is_timed_out = false;
   const auto timer = loop_.CreateTimer([&] {
     is_timed_out = true;
     progress_.NotifyAll();
   });
-  timer->Start(remaining_time);
+  timer->Start(std::max<Duration>(timeout, Duration::zero()));
   while (!is_timed_out && !std::ranges::all_of(calls_, &Call::IsDone)) co_await progress_.Wait();
+  co_return std::ranges::all_of(calls_, &Call::IsConfirmed);
 }
 
 void ReleaseConfirmation::Call::SendRequest() {
@@ -28,9 +27,9 @@ void ReleaseConfirmation::Call::SendRequest() {
 }
 
 // The locks of a prepared or provisional transaction outlive its link.
-void ReleaseConfirmation::Call::HandleFailure(const Status& status) {
-  if (status.HasCode(sql_state::kSerializationFailure)) return Start();
-  MarkDone();
+void ReleaseConfirmation::Call::HandleFailure(const Status& /*status*/) {
+  has_lost_link_ = true;
+  Start();
 }
 
 void ReleaseConfirmation::Call::MarkDone() {

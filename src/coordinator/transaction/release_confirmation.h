@@ -7,14 +7,14 @@
 
 namespace snapshard::coordinator {
 
-// Awaits the answers to a ConfirmRelease on each group, for at most kLockReleaseTimeout in total.
+// Awaits the answers to a ConfirmRelease on each group.
 class ReleaseConfirmation final : public RowLockRelease {
  public:
   // `aborted_ids` has ConfirmRelease::aborted_id for each group. `cluster` outlives this object.
   ReleaseConfirmation(const ClusterAccess& cluster,
                       const std::map<GroupId, TransactionId>& aborted_ids);
 
-  Task<> WaitForGroups(std::chrono::milliseconds timeout) override;
+  Task<bool> WaitForGroups(std::chrono::milliseconds timeout) override;
 
  private:
   class Call final : private GroupCall {
@@ -24,7 +24,14 @@ class ReleaseConfirmation final : public RowLockRelease {
       Start();
     }
 
-    bool IsDone() const { return is_done_; }
+    // An inactive group has been removed by a resize.
+    bool IsDone() const { return is_done_ || !GetClient().IsActive(); }
+    // A lost link may not have delivered a rollback to a savepoint, and its primary can keep those
+    // locks until it notices the loss.
+    bool IsConfirmed() const {
+      return IsDone() && (!has_lost_link_ || aborted_id_ != kInvalidTransactionId ||
+                          first_term_ != GetClient().GetRoute().term);
+    }
 
    private:
     void SendRequest() override;
@@ -35,10 +42,11 @@ class ReleaseConfirmation final : public RowLockRelease {
     const TransactionId aborted_id_;
     Condition& progress_;
     bool is_done_ = false;
+    const uint64_t first_term_ = GetClient().GetRoute().term;
+    bool has_lost_link_ = false;
   };
 
   EventLoop& loop_;
-  const TimePoint deadline_ = loop_.GetTime() + kLockReleaseTimeout;
   Condition progress_{loop_};
   std::list<Call> calls_;
 };

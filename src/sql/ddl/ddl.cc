@@ -127,7 +127,6 @@ Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context
   DdlResult result{.command_tag = statement.command_tag};
   if (context.is_only_statement && CanRunOnline(statement)) {
     CO_RETURN_IF_ERROR(co_await RunOnline(statement, context, result));
-    co_await context.service.WaitForLockReleases(context.client_id, kLockReleaseTimeout);
   } else {
     CO_RETURN_IF_ERROR(
         co_await context.run_interruptibly(RunInTransaction(statement, context, result)));

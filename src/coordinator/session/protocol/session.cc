@@ -5,6 +5,7 @@
 #include "coordinator/session/protocol/startup.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/routine/routine_call.h"
+#include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/views/system_views.h"
 #include "runtime/computation_scheduler.h"
@@ -17,8 +18,6 @@ using BlockState = TransactionBlock::State;
 
 // Longer than any failover.
 constexpr Duration kMaxRetryDuration = std::chrono::seconds(20);
-// The error may be a timeout, so it does not wait for a failover of the manager.
-constexpr std::chrono::milliseconds kErrorLockReleaseTimeout{500};
 
 bool StartsStatement(char message_type) {
   return message_type == frontend::kQuery || message_type == frontend::kParse ||
@@ -337,9 +336,14 @@ Task<bool> Session::RecoverFromError(Status error) {
     }
   }
   is_rewound_ = false;  // A retry can fail before its first statement.
-  state_.SendError(error.GetError());
+  Error reported_error = state_.RevealRowDetail(error.GetError());
+  reported_error.row_detail.clear();  // The rollback can change the role.
   state_.block.HandleError();
-  co_await state_.block.WaitForLockReleases(state_.GetLockClientId(), kErrorLockReleaseTimeout);
+  // A transaction with an unknown outcome may keep its locks.
+  if (error.HasCode(sql_state::kTransactionResolutionUnknown) ||
+      (co_await ConfirmLockReleases(state_, error)).IsOk()) {
+    state_.SendError(std::move(reported_error));
+  }
   state_.EndStatement();
   state_.connection.Flush();
   co_return false;

@@ -404,12 +404,14 @@ void TransactionBlock::HandleError() {
   state_ = State::kFailed;
 }
 
-Task<> TransactionBlock::WaitForLockReleases(uint32_t client_id,
-                                             std::chrono::milliseconds timeout) {
+Task<bool> TransactionBlock::WaitForLockReleases(uint32_t client_id,
+                                                 std::chrono::milliseconds timeout) {
   const TimePoint deadline = host_.GetLoop().GetTime() + timeout;
-  co_await host_.GetTransactionService().WaitForLockReleases(client_id, timeout);
+  if (!co_await host_.GetTransactionService().WaitForLockReleases(client_id, timeout))
+    co_return false;
   timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.GetLoop().GetTime());
-  if (row_lock_release_ != nullptr) co_await row_lock_release_->WaitForGroups(timeout);
+  if (row_lock_release_ == nullptr) co_return true;
+  co_return co_await row_lock_release_->WaitForGroups(timeout);
 }
 
 void TransactionBlock::ResetState(bool is_committed) {

@@ -249,9 +249,9 @@ class TransactionBlock {
   void RollBack() { End(/*is_committed=*/false); }
   // Ends an implicit transaction. Fails a block, and undoes it to its last savepoint or wholly.
   void HandleError();
-  // Follows a rollback of any kind. Returns once other sessions find its locks free, or after
-  // `timeout`. `client_id` is as in TransactionService::WaitForLockReleases().
-  Task<> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout);
+  // Follows a rollback of any kind. Returns true once other sessions find its locks free, or false
+  // after `timeout`. `client_id` is as in TransactionService::WaitForLockReleases().
+  Task<bool> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout);
   // Before HandleError() for a 40001. If the next transaction has the same first request, it is
   // taken for the client's retry. Requires: FindTransaction() != nullptr.
   void RecordConflict();

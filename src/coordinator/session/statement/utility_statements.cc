@@ -3,6 +3,7 @@
 #include "common/scoped_value.h"
 #include "coordinator/session/copy/copy_statement.h"
 #include "coordinator/session/state/latest_privileges.h"
+#include "coordinator/session/state/lock_releases.h"
 #include "coordinator/session/state/snapshot_sharing.h"
 #include "coordinator/session/state/variable_access.h"
 #include "coordinator/session/statement/database_statements.h"
@@ -83,8 +84,7 @@ class UtilityRunner {
     if (control.kind == Kind::kBegin || control.kind == Kind::kStart) co_return RunBegin(control);
     if (control.kind != Kind::kCommit && control.kind != Kind::kRollback) {
       CO_RETURN_IF_ERROR(RunSavepointStatement(control));
-      co_await WaitForLockReleases();
-      co_return Status();
+      co_return co_await WaitForLockReleases();
     }
     const bool commits = control.kind == Kind::kCommit && block_.GetState() != BlockState::kFailed;
     portal_.command_tag = commits ? "COMMIT" : "ROLLBACK";
@@ -97,7 +97,7 @@ class UtilityRunner {
       CO_RETURN_IF_ERROR(co_await block_.Commit());
     } else {
       block_.RollBack();
-      co_await WaitForLockReleases();
+      CO_RETURN_IF_ERROR(co_await WaitForLockReleases());
     }
     if (control.is_chained) {
       // The checkpoint precedes the transaction that has just ended, which must not run again.
@@ -358,6 +358,8 @@ class UtilityRunner {
              session_.GetAdministratorName(), portal_.prepared->parameter_types,
              portal_.prepared->statement->GetVariableNames(),
              std::bind_front(RunWithTimeout, std::ref(session_.host.GetLoop()))}));
+    // An online build has its own transactions, which have ended.
+    if (is_only_statement) CO_RETURN_IF_ERROR(co_await WaitForLockReleases());
     if (std::holds_alternative<ast::CreateTableAs>(statement.node) ||
         std::holds_alternative<ast::CreateMaterializedView>(statement.node) ||
         std::holds_alternative<ast::RefreshMaterializedView>(statement.node))
@@ -439,9 +441,7 @@ class UtilityRunner {
 
  private:
   // After the completion of a rollback, another session must find its locks free.
-  Task<> WaitForLockReleases() {
-    return session_.block.WaitForLockReleases(session_.GetLockClientId(), kLockReleaseTimeout);
-  }
+  Task<Status> WaitForLockReleases() { return ConfirmLockReleases(session_, Status()); }
 
   Task<Status> EnsureSnapshot() { return block_.EnsureStatementSnapshot(); }
 
