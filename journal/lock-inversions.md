@@ -30,6 +30,17 @@ A victim's retry reserved its second row before it locked its first, which forme
 
 A transfer that cannot be ordered runs once more, and holds each of its hot rows for two more round trips.
 
+Commits/s of 600 clients with `stress_load_support`'s transfers, on 4 groups and builds with `-O1`. Three alternating model-run measurements of 3 s, while the machine's load average fell from about 32 to 23, so a loss of a few percent would not show:
+
+| Transfer | 78f3819f | With the rule |
+|---|---|---|
+| Two hot accounts | 21,324, 33,419, 34,831 | 21,425, 31,529, 29,414 |
+| One hot account, then a `bigserial` entry | 3,777, 4,657, 5,666 | 2,472, 4,594, 5,364 |
+| A `SELECT`, then one hot account | 3,616, 4,002, 4,672 | 2,263, 4,372, 4,456 |
+| Two hot accounts, then a `bigserial` entry | 173, 179, 73 | 2,046, 3,395, 3,218 |
+
+With 30 clients that move money in both directions among 3 and 20 accounts, and then insert such an entry, one run gave 78 and 489 before, and 72 and 473 with the rule.
+
 ## Limits
 
 - Transactions that lock hot rows in opposite orders still deadlock, and each cycle waits for a probe.
