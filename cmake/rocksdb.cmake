@@ -55,6 +55,10 @@ block()
   if(patched_text STREQUAL original_text)
     message(FATAL_ERROR "The patch of db_impl_compaction_flush.cc no longer applies")
   endif()
+  # The log macros skip the length of RocksDB's directory in __FILE__, and the copy's path is shorter.
+  string(CONCAT patched_text "#include \"logging/logging.h\"\n"
+         "#define RocksLogShorterFileName(path) \"db/db_impl/db_impl_compaction_flush.cc\"\n#line 1\n"
+         "${patched_text}" "#undef RocksLogShorterFileName\n")
   file(CONFIGURE OUTPUT ${output_directory}/patched_flush.cc CONTENT "@patched_text@" @ONLY)
   list(TRANSFORM sources REPLACE "^db/db_impl/db_impl_compaction_flush" "patched_flush")
 
