@@ -29,20 +29,7 @@ SalvageReply SalvageExtent(const LogDirectory& directory, const Extent& extent,
   reply.is_conclusive =
       file.IsOk() ? file->unreadable_end == 0 : file.GetStatus().HasCode(sql_state::kUndefinedFile);
   if (!file.IsOk()) return reply;
-  const std::string_view bytes = file->bytes;
-  for (size_t offset = 0;
-       (offset = FindFrame(bytes, offset, extent.segment.salt)) != std::string_view::npos;) {
-    const std::optional<Frame> frame = DecodeFrame(bytes.substr(offset), extent.segment.salt);
-    offset += frame ? frame->size : 1;
-    if (!frame) continue;
-    LogPosition previous = frame->write.previous;
-    for (const EntryView& entry : frame->write.entries) {
-      const LogIndex index = previous.index + 1;
-      if (index >= first_index && index <= last_index)
-        reply.entries.push_back({previous, {entry.term, std::string(entry.payload)}});
-      previous = {entry.term, index};
-    }
-  }
+  reply.entries = SalvageEntries(extent, file->bytes, first_index, last_index);
   return reply;
 }
 

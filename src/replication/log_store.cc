@@ -59,6 +59,25 @@ Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_vi
   return entries;
 }
 
+std::vector<SalvagedEntry> SalvageEntries(const Extent& extent, std::string_view bytes,
+                                          LogIndex first_index, LogIndex last_index) {
+  std::vector<SalvagedEntry> entries;
+  for (size_t offset = 0;
+       (offset = FindFrame(bytes, offset, extent.segment.salt)) != std::string_view::npos;) {
+    const std::optional<Frame> frame = DecodeFrame(bytes.substr(offset), extent.segment.salt);
+    offset += frame ? frame->size : 1;
+    if (!frame) continue;
+    LogPosition previous = frame->write.previous;
+    for (const EntryView& entry : frame->write.entries) {
+      const LogIndex index = previous.index + 1;
+      if (index >= first_index && index <= last_index)
+        entries.push_back({previous, {entry.term, std::string(entry.payload)}});
+      previous = {entry.term, index};
+    }
+  }
+  return entries;
+}
+
 Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
                                                          const SegmentIndex& index,
                                                          LogIndex first_index, LogIndex last_index,
@@ -81,6 +100,12 @@ Function<Result<std::vector<LogEntry>>()> PrepareLogRead(LogDirectory directory,
           bytes.IsOk() ? DecodeExtent(extent, *bytes, first_index) : bytes.GetStatus();
       if (!views.IsOk()) {
         failures->Push({extent, views.GetStatus()});
+        const std::string_view readable_bytes = bytes.IsOk() ? *bytes : std::string_view();
+        for (SalvagedEntry& salvaged : SalvageEntries(
+                 extent, readable_bytes, first_index + entries.size(), extent.last_index)) {
+          if (salvaged.previous.index + 1 != first_index + entries.size()) break;
+          entries.push_back(std::move(salvaged.entry));
+        }
         if (entries.empty()) return views.GetStatus();
         // Another member can continue after these entries, although its own log has earlier damage.
         break;

@@ -9,6 +9,7 @@
 
 #include "common/atomic_queue.h"
 #include "replication/log_recovery.h"
+#include "replication/messages.h"
 
 namespace snapshard::replication {
 
@@ -17,6 +18,10 @@ Result<std::string> ReadExtent(const LogDirectory& directory, const Extent& exte
 // extent is damaged.
 Result<std::vector<EntryView>> DecodeExtent(const Extent& extent, std::string_view bytes,
                                             LogIndex first_index);
+
+// Returns the entries of the valid frames in `bytes`, from `first_index` to `last_index`.
+std::vector<SalvagedEntry> SalvageEntries(const Extent& extent, std::string_view bytes,
+                                          LogIndex first_index, LogIndex last_index);
 
 using ReadFailures = AtomicQueue<std::pair<Extent, Status>>;
 

@@ -6,6 +6,6 @@ Result: after an outage of the archive, no member uploaded the extent or anythin
 
 Cause: a read of the log fails for a whole extent of up to 1 MiB if one of its frames is damaged. At cluster version 4 a repair neither fetches nor discards an entry that the archive holds.
 
-Fix: none yet.
+Fix: `PrepareLogRead()` also returns the consecutive entries of a damaged extent's valid frames, so the members upload in turn. It still reports the damage. It has no cost.
 
 Test: `tests/regressions/archive/nearby_damage_stalls_archive_before_raise.py`.

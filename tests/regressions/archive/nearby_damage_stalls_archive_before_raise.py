@@ -1,6 +1,5 @@
 """Before `raise-version`, damage at a different entry of the same extent of each member's log stops the archive, although each entry has two intact copies.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R7, O35, and invariant 12 of src/replication/README.md.
