@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "archive/checkpoint_verifier.h"
 #include "archive/log_reader.h"
 #include "archive/member_restore.h"
 
@@ -68,9 +69,12 @@ class ArchiveChecker {
 
   Status CheckChunks(const GroupArchive& archive, const Manifest& part) {
     if (archive.IsManagerArchive()) RETURN_IF_ERROR(CheckObject(archive.GetChunkKey(part, 0)));
-    const Status status =
-        VisitChunks(archive, part, [](const auto&... /*chunk*/) { return Status(); });
-    if (status.IsOk()) return {};
+    CheckpointVerifier verifier;
+    const Status status = VisitChunks(archive, part, [&](const auto&... chunk) {
+      verifier.AddChunk(chunk...);
+      return Status();
+    });
+    if (status.IsOk()) return Record(CheckFiles(archive, part, verifier));
     RETURN_IF_ERROR(Record(status));
     // Only the size of that chunk would tell how many follow it.
     ASSIGN_OR_RETURN(const auto keys, archive.ListChunkKeys(part.number));
@@ -78,6 +82,17 @@ class ArchiveChecker {
       if (key.starts_with(archive.GetChunkPrefix(part))) RETURN_IF_ERROR(CheckObject(key));
     }
     return {};
+  }
+
+  static Status CheckFiles(const GroupArchive& archive, const Manifest& part,
+                           const CheckpointVerifier& verifier) {
+    Status status = verifier.VerifyFiles(
+        [&](const std::string& /*file_name*/, const CheckpointVerifier::Chunk& chunk) {
+          return ReadObjectBody(archive.GetStore(), archive.GetChunkKey(part, chunk.index));
+        });
+    if (!IsDamage(status)) return status;
+    return MakeError(sql_state::kDataCorrupted, "the checkpoint of {} is damaged: {}",
+                     archive.GetName(), status.GetError().message);
   }
 
   // It also reads the entry after `range`, which compares the objects on both sides of its end.

@@ -37,7 +37,11 @@ BackupNumber BackupExpiry::SelectFirstRetained(const std::vector<Manifest>& back
     creation_times_.try_emplace(backup.number, creation_time);
   }
   BackupNumber number = backups.front().number;
+  Timestamp max_past_time = INT64_MIN;
   for (const Manifest& backup : backups) {
+    // Only the earlier ones show a restore by time that the clock was behind at this one.
+    if (backup.time < max_past_time) continue;
+    if (backup.time <= now.wall_time) max_past_time = backup.time;
     if (microseconds(now.wall_time - backup.time) >= retention_ &&
         now.steady_time - creation_times_.at(backup.number) >= retention_)
       number = backup.number;

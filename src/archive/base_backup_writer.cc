@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "archive/attempt_lease.h"
 #include "archive/awaited_call.h"
+#include "archive/checkpoint_verifier.h"
 #include "archive/failure_reporter.h"
 #include "archive/log_reader.h"
 #include "common/logging.h"
@@ -213,7 +215,9 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   CO_RETURN_IF_ERROR(
       co_await AwaitBlockingCall(loop, *worker_, [&] { return CheckNewCheckpoint(manifest); }));
   failed_attempt_ = manifest;
-  CO_RETURN_IF_ERROR(co_await UploadFiles(manifest));
+  const Status upload_status = co_await UploadFiles(manifest);
+  has_upload_failed_ = !upload_status.IsOk();
+  CO_RETURN_IF_ERROR(upload_status);
   CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(manifest, restore_indexes));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedLog(manifest));
   co_return co_await AwaitBlockingCall(loop, *worker_,
@@ -244,9 +248,11 @@ Status BaseBackupWriter::PublishManifest(const Manifest& manifest,
     RETURN_IF_ERROR(WriteObjectBody(store, archive_.GetChunkKey(manifest, 0), manager_state,
                                     WriteMode::kReplace));
   }
+  if (has_lease_) RETURN_IF_ERROR(ConfirmLease(archive_, manifest));
   failed_attempt_.reset();  // A write that fails may take effect.
   ASSIGN_OR_RETURN(const Manifest stored_manifest,
                    CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest));
+  if (has_lease_) RETURN_IF_ERROR(RemoveLease(archive_, manifest));
   return RemoveChunks(archive_, stored_manifest, /*selects_attempt=*/false);
 }
 
@@ -269,13 +275,19 @@ Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
   return AwaitBlockingCall(environment_.loop, *worker_, [this, &manifest]() -> Status {
     FileSystem& file_system = environment_.file_system;
     ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(checkpoint_directory_));
+    const auto open_file = [&](const std::string& name) {
+      return file_system.GetUncachedView().OpenFile(checkpoint_directory_ / name,
+                                                    OpenMode::kExisting);
+    };
+    ASSIGN_OR_RETURN(has_lease_, CreateLease(archive_, manifest));
+    CheckpointVerifier verifier;
     uint64_t chunk_index = 0;
     for (const std::string& name : names) {
-      ASSIGN_OR_RETURN(const auto file, file_system.GetUncachedView().OpenFile(
-                                            checkpoint_directory_ / name, OpenMode::kExisting));
+      ASSIGN_OR_RETURN(const auto file, open_file(name));
       uint64_t size = 0;
       while (true) {
         ASSIGN_OR_RETURN(const std::string bytes, file->Read(size, options_.object_size));
+        verifier.AddChunk(name, size, bytes);
         if (bytes.empty()) break;
         RETURN_IF_ERROR(WriteObjectBody(archive_.GetStore(),
                                         archive_.GetChunkKey(manifest, ++chunk_index), bytes,
@@ -284,7 +296,11 @@ Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
       }
       manifest.files.push_back({name, size});
     }
-    return {};
+    return verifier.VerifyFiles([&](const std::string& name,
+                                    const CheckpointVerifier::Chunk& chunk) -> Result<std::string> {
+      ASSIGN_OR_RETURN(const auto file, open_file(name));
+      return file->Read(chunk.offset, chunk.size);
+    });
   });
 }
 
@@ -339,6 +355,12 @@ Task<Status> BaseBackupWriter::RemoveUnusedObjects() {
       return RemoveChunks(archive_, *failed_attempt_, /*selects_attempt=*/true);
     }));
     failed_attempt_.reset();
+  }
+  // Without a failure the archive may have room for both, and the other attempt may end first.
+  if (has_upload_failed_ || uploader_.HasFailed()) {
+    CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(
+        loop, *worker_, [this] { return RemoveUnfinishedAttempts(archive_); }));
+    has_upload_failed_ = false;
   }
   if (loop.GetTime() < next_expiry_time_) co_return Status();
   const BackupExpiry::Observation now{

@@ -62,6 +62,8 @@ class BaseBackupWriter {
   bool is_log_check_due_ = true;
   std::vector<Manifest> group_parts_;       // Of the base backup that the managers write.
   std::optional<Manifest> failed_attempt_;  // No manifest refers to its chunks.
+  bool has_lease_ = false;                  // Of the current attempt.
+  bool has_upload_failed_ = false;          // Since the last removal of unfinished attempts.
   std::atomic<Timestamp> last_backup_time_ = GetTimestamp();
   GaugeSampler sampler_;
   Task<> task_;

@@ -55,7 +55,8 @@ std::string GroupArchive::GetManifestKey(BackupNumber number) const {
 }
 
 std::string GroupArchive::GetChunkPrefix(const Manifest& manifest) const {
-  return fmt::format("{}chunks/{:020}-{:016x}-", GetPrefix(), manifest.number, manifest.attempt_id);
+  return fmt::format("{}{:020}-{:016x}-", GetChunkDirectory(), manifest.number,
+                     manifest.attempt_id);
 }
 
 std::string GroupArchive::GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const {
@@ -101,10 +102,10 @@ Result<std::vector<Manifest>> GroupArchive::ListManifests(std::vector<Status>* d
 }
 
 Result<std::vector<std::string>> GroupArchive::ListChunkKeys(BackupNumber number) const {
-  const std::string prefix = GetPrefix() + "chunks/";
+  const std::string prefix = GetChunkDirectory();
   const std::string number_text = fmt::format("{:020}", number);
   ASSIGN_OR_RETURN(const auto names, store_.ListAfter(prefix, number_text));
-  const RE2 pattern(number_text + R"(-[0-9a-f]+-\d+)");
+  const RE2 pattern(number_text + R"(-[0-9a-f]+-.+)");
   std::vector<std::string> keys;
   for (const std::string& name : names) {
     if (RE2::FullMatch(name, pattern)) keys.push_back(prefix + name);

@@ -34,7 +34,8 @@ struct LogHead {
   uint64_t last_checksum = 0;
   uint16_t member_index = 0;  // Of the writer.
   // In the managers' head, the HistoryPosition of their state at the last upload. A data group's
-  // has only the `history_id` of its last LogObject.
+  // has the `history_id` of its last LogObject, and the `version` of a commit that its writer has
+  // known for so long that the managers should have archived it, or 0.
   HistoryId history_id = 0;
   SnapshotVersion version = 0;
   uint32_t upload_interval_ms = 0;  // Of the writer. 0 if it is unknown.
@@ -112,6 +113,7 @@ class GroupArchive {
   std::string GetProbeKey() const { return GetPrefix() + "probe"; }
   std::string GetLogKey(IndexRange range) const;
   std::string GetManifestKey(BackupNumber number) const;
+  std::string GetChunkDirectory() const { return GetPrefix() + "chunks/"; }
   std::string GetChunkPrefix(const Manifest& manifest) const;
   std::string GetChunkKey(const Manifest& manifest, uint64_t chunk_index) const;
   Error MakeGapError(IndexRange missing_range) const;
@@ -121,7 +123,7 @@ class GroupArchive {
   // Ordered by number. Those of the managers stand for the complete base backups.
   // Damaged ones are omitted, and are added to `defects` unless that is null.
   Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
-  // Returns the keys of the chunks of all attempts at base backup `number`.
+  // Returns the keys of the chunks and leases of all attempts at base backup `number`.
   Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;
   // Removes the base backups below `number`, and the log objects that end below `index`.
   Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;

@@ -137,6 +137,10 @@ Status VerifyManifest(FileSystem& file_system, const Path& directory) {
   return current_path == path ? status : VerifyManifest(file_system, directory);
 }
 
+bool IsCompleteManifest(std::string_view contents) {
+  return !contents.empty() && FindValidSize(contents) == contents.size();
+}
+
 Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory) {
   ASSIGN_OR_RETURN(const Path path, ReadManifestPath(file_system, directory));
   if (!IsManifestPath(path)) return false;

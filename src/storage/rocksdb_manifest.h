@@ -4,6 +4,7 @@
 // MANIFEST therefore has a size file, which records how many of its bytes are synced.
 
 #include <cstdint>
+#include <string_view>
 
 #include "files/file_system.h"
 
@@ -23,6 +24,9 @@ Status RecoverManifest(FileSystem& file_system, const Path& directory);
 // Returns XX001 if RecoverManifest() would, and 58P01 if the MANIFEST is missing. The database may
 // be open.
 Status VerifyManifest(FileSystem& file_system, const Path& directory);
+
+// Whether `contents` consists of whole and valid records, as the MANIFEST of a checkpoint does.
+bool IsCompleteManifest(std::string_view contents);
 
 // Both return false if `directory` does not exist.
 Result<bool> HasManifestWithoutSizeFile(FileSystem& file_system, const Path& directory);

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
+#include <map>
+#include <string>
 
 #include "files/file_system.h"
 #include "storage/shared_database.h"
@@ -11,5 +15,14 @@ namespace snapshard {
 // call. It prevents the deletion of no file, so a long pass retains no disk space.
 Status ScrubDatabase(FileSystem& file_system, const Path& directory, SharedDatabase& database,
                      uint64_t max_bytes_per_second);
+
+// Returns at most `size` bytes of a file.
+using CheckpointReadFunction =
+    absl::FunctionRef<Result<std::string>(const std::string& name, uint64_t offset, size_t size)>;
+
+// The same for a checkpoint whose files need not be on a disk. Returns XX001, or the error of
+// `read_file`. `file_sizes` is by name.
+Status VerifyCheckpointFiles(const std::map<std::string, uint64_t>& file_sizes,
+                             CheckpointReadFunction read_file);
 
 }  // namespace snapshard

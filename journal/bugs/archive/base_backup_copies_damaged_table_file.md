@@ -7,6 +7,9 @@ exited with 0, and `archive restore --latest` failed with a checksum mismatch. F
 
 Cause: the store is verified only before the checkpoint. `BaseBackupWriter::UploadFiles()` reads the files again, for as long as the upload takes, and gives each chunk a new checksum.
 
-Fix: none yet.
+Fix: after the upload, `CheckpointVerifier` checks the table files, the MANIFEST and CURRENT against RocksDB's own checksums. It reads them again, and compares each chunk with the uploaded one,
+so a transient wrong read fails the attempt too. The next attempt verifies the live store, and finds lasting damage. `archive check` runs the same verifier on the stored chunks, for base backups of 3f5e11b6.
 
-Test: `tests/regressions/archive/base_backup_copies_damaged_table_file.py`.
+Cost: an attempt reads the store three times instead of twice, and `archive check` reads each chunk twice. Neither was timed.
+
+Test: `tests/regressions/archive/base_backup_copies_damaged_table_file.py` and `check_misses_damage_before_upload.py`.

@@ -6,6 +6,11 @@ Result: a primary was killed after 24 MiB of a base backup of 64 MiB, on a volum
 
 Cause: [the earlier fix](failed_base_backup_keeps_archive_full.md) removes only `failed_attempt_`, which is in memory. The chunks of another process are removed only after a successful attempt.
 
-Fix: none yet.
+Fix: from cluster version 5 on, an attempt has a lease (invariant 14 of src/archive/README.md). After a failed upload, a member revokes the leases of the other unfinished attempts, and removes their chunks.
 
-Test: `tests/regressions/archive/interrupted_base_backup_keeps_archive_full.py`.
+Rejected: a tombstone that competes with the manifest needs a write, which a full archive refuses. A note on the member's own disk is lost with that disk. A revocation before each attempt would discard
+the work of a former primary that is about to finish.
+
+Cost: three small objects per attempt, which are removed at its end. Chunks still remain until the next successful attempt at cluster version 4, or if their writer stops between its last two writes.
+
+Test: `tests/regressions/archive/interrupted_base_backup_keeps_archive_full.py`, and `BaseBackupTest.AnAttemptIsEitherRemovedOrPublished`.

@@ -1,6 +1,5 @@
 """A table file that is damaged during the upload of a base backup is archived as it is, so `archive check` accepts a backup that cannot be restored.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R7, R10; continuous-backup.md: `archive check` "prints each gap or damaged object", and `archive backup` is the step before a risky change.

@@ -1,6 +1,5 @@
 """A primary that is restarted during a base backup leaves its chunks, and if the next attempt does not fit beside them, no base backup ever completes.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: R6, R9; CHANGELOG.md: "Failed attempts and canceled groups leave no objects".

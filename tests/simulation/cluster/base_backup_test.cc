@@ -1,5 +1,6 @@
 // Which base backups an archive has, and which points it refuses, after faults of the archive.
 
+#include "archive/attempt_lease.h"
 #include "archive/backup_expiry.h"
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/cluster/archived_run.h"
@@ -72,6 +73,25 @@ TEST(BaseBackupTest, FailedAttemptsLeaveNoChunks) {
   EXPECT_LE(run.archive.GetDataArchive(0, 0).ListChunkKeys(2)->size(), 1);
 }
 
+TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
+  MemoryObjectStore store;
+  const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
+  const archive::Manifest revoked{.number = 1, .attempt_id = 1};
+  const archive::Manifest confirmed{.number = 1, .attempt_id = 2};
+  const archive::Manifest without_lease{.number = 1, .attempt_id = 3};
+  ASSERT_TRUE(*CreateLease(group, revoked) && *CreateLease(group, confirmed));
+  for (const archive::Manifest& attempt : {revoked, confirmed, without_lease})
+    CHECK_OK(WriteObject(store, group.GetChunkKey(attempt, 1), true));
+  CHECK_OK(ConfirmLease(group, confirmed));
+  store.is_full = true;
+  CHECK_OK(RemoveUnfinishedAttempts(group));
+  store.is_full = false;
+  EXPECT_FALSE(store.objects.contains(group.GetChunkKey(revoked, 1)));
+  EXPECT_TRUE(ConfirmLease(group, revoked).HasCode(sql_state::kObjectInUse));
+  EXPECT_TRUE(store.objects.contains(group.GetChunkKey(confirmed, 1)));
+  EXPECT_TRUE(store.objects.contains(group.GetChunkKey(without_lease, 1)));
+}
+
 TEST(BaseBackupTest, LatestPointIsRefusedIfAGroupEndsLongBeforeTheManagers) {
   ArchivedRun run({});
   SimulatedCluster cluster(run.options);
@@ -128,6 +148,26 @@ TEST(BaseBackupTest, RestoresTheCommitsAfterAResizeWithoutALaterOne) {
     EXPECT_EQ(plan.group_cuts.size(), group_count);
     run.CheckLatestPointHasAllTransfers();
   }
+}
+
+TEST(BaseBackupTest, TheFirstRetainedOneHasNoRegressedTime) {
+  constexpr archive::Timestamp kDayUs = std::chrono::microseconds(24h).count();
+  MemoryObjectStore store;
+  const archive::GroupArchive archive(store, 1, GetManagerId(0));
+  archive::BackupNumber number = 0;
+  for (const int day : {9, 10, 5, 6, 13}) {
+    const archive::Manifest backup{.number = ++number, .time = kDayUs * day};
+    CHECK_OK(WriteObject(store, archive.GetManifestKey(number), backup));
+  }
+  archive::BackupExpiry expiry(archive, {});
+  const auto find_first_retained = [&](int day) {
+    CHECK_OK(expiry.RemoveExpiredObjects(*archive.ListManifests(),
+                                         {day * kDayUs, TimePoint() + day * 24h}));
+    return archive.ListManifests()->front().number;
+  };
+  EXPECT_EQ(find_first_retained(13), 1);
+  EXPECT_EQ(find_first_retained(19), 2);
+  EXPECT_EQ(find_first_retained(20), 5);
 }
 
 TEST(BaseBackupTest, AJumpOfTheWallClockDoesNotEndTheRetention) {

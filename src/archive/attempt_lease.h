@@ -1,0 +1,22 @@
+#pragma once
+
+// Lets one member remove the chunks of another's attempt at a base backup, although that member may
+// still run. All calls block.
+
+#include "archive/layout.h"
+
+namespace snapshard::archive {
+
+// Precedes the first chunk of `attempt`. Returns false below cluster version 5, at which an attempt
+// has no lease, and only its own process removes it.
+Result<bool> CreateLease(const GroupArchive& archive, const Manifest& attempt);
+// Precedes the manifest. Returns 55006 if the lease has been revoked.
+Status ConfirmLease(const GroupArchive& archive, const Manifest& attempt);
+// Follows the manifest.
+Status RemoveLease(const GroupArchive& archive, const Manifest& attempt);
+
+// Revokes the lease of each attempt without a manifest, and removes its objects unless it has
+// begun to confirm that lease. It writes nothing, so it works in a full archive.
+Status RemoveUnfinishedAttempts(const GroupArchive& archive);
+
+}  // namespace snapshard::archive
