@@ -52,6 +52,14 @@ class CommitDependencies {
     return ids;
   }
 
+  std::vector<session_protocol::Commit> ListDeferredCommits() const {
+    std::vector<session_protocol::Commit> result;
+    for (const auto& [predecessor_id, commits] : deferred_commits_) {
+      for (const DeferredCommit& deferred : commits) result.push_back(deferred.commit);
+    }
+    return result;
+  }
+
   SNAPSHARD_FIELDS(aborted_ids_, deferred_commits_)
 
  private:

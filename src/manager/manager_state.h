@@ -78,6 +78,9 @@ class ManagerState {
 
   SnapshotVersion GetVersion() const { return version_; }
   std::vector<TransactionId> ListDeferredIds() const { return dependencies_.ListDeferredIds(); }
+  std::vector<session_protocol::Commit> ListDeferredCommits() const {
+    return dependencies_.ListDeferredCommits();
+  }
   TransactionId ComputeXmin() const { return in_flight_.FindMinId().value_or(xmax_); }
   TransactionId GetXmax() const { return xmax_; }
   size_t GetInFlightCount() const { return in_flight_.GetSize(); }

@@ -22,15 +22,13 @@ Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
                                     const archive::RestorePlan& plan, std::string checkpoint_key,
                                     LogIndex applied_index) {
   archive::ObjectStore& store = archive.GetStore();
-  ASSIGN_OR_RETURN(auto checkpoint, archive::FindObject<Checkpoint>(store, checkpoint_key));
-  if (!checkpoint) {
-    ASSIGN_OR_RETURN(const auto backup, archive::ReadObject<archive::Manifest>(
-                                            store, archive.GetManifestKey(plan.backup_number)));
-    checkpoint = Checkpoint{.index = backup.index, .map_version = backup.map_version};
-    ASSIGN_OR_RETURN(checkpoint->state, archive::ReadObject<manager::ManagerState>(
-                                            store, archive.GetChunkKey(backup, 0)));
-    checkpoint->backup_xmax = checkpoint->state.GetXmax();
-  }
+  Result<Checkpoint> checkpoint = archive::ReadObject<Checkpoint>(store, checkpoint_key);
+  if (archive::IsDamage(checkpoint.GetStatus()))
+    LogWarning("the standby replays its source from a base backup: {}",
+               checkpoint.GetStatus().ToString());
+  if (archive::IsDamageOrLoss(checkpoint.GetStatus()))
+    checkpoint = ReadBaseBackup(archive, plan, applied_index);
+  RETURN_IF_ERROR(checkpoint.GetStatus());
   if (checkpoint->index > applied_index) {
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      "the standby is at index {}, but had reached index {} on other data "
@@ -40,6 +38,28 @@ Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
   ASSIGN_OR_RETURN(auto log, archive::LogReader::Open(archive, checkpoint->index));
   return StepReader(store, std::move(checkpoint_key), *std::move(checkpoint), std::move(log),
                     applied_index);
+}
+
+Result<StepReader::Checkpoint> StepReader::ReadBaseBackup(const archive::GroupArchive& archive,
+                                                          const archive::RestorePlan& plan,
+                                                          LogIndex applied_index) {
+  ASSIGN_OR_RETURN(const auto backups, archive.ListManifests());
+  for (const archive::Manifest& backup : backups) {
+    if (backup.number < plan.backup_number || backup.index > applied_index) continue;
+    Checkpoint checkpoint{.index = backup.index, .map_version = backup.map_version};
+    ASSIGN_OR_RETURN(checkpoint.state, archive::ReadObject<manager::ManagerState>(
+                                           archive.GetStore(), archive.GetChunkKey(backup, 0)));
+    checkpoint.backup_xmax = checkpoint.state.GetXmax();
+    // Their requests precede the backup, but a later step decides them.
+    for (const session_protocol::Commit& commit : checkpoint.state.ListDeferredCommits()) {
+      if (checkpoint.state.IsInFlight(commit.transaction_id))
+        checkpoint.undecided_commits.try_emplace(commit.transaction_id, commit);
+    }
+    return checkpoint;
+  }
+  return MakeError(sql_state::kDataCorrupted,
+                   "the archive has a gap: no base backup precedes the standby's index {}",
+                   applied_index);
 }
 
 StepReader::StepReader(archive::ObjectStore& store, std::string checkpoint_key,
@@ -81,6 +101,7 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
   auto& undecided_commits = checkpoint_.undecided_commits;
   checkpoint_.index = log_.GetIndex();
   SourceStep step{.index = log_.GetIndex(), .size = sizeof(SourceStep) + next_payload_.size()};
+  step.previous_version = state.GetVersion();
   std::vector<ObjectId> counter_ids;
   for (const manager::Command& command : commands) {
     if (const auto* bounds = std::get_if<manager::RecordRestoreBounds>(&command)) {

@@ -19,6 +19,7 @@ struct SourceStep {
   SequencePositions sequences;
   SequencePositions replaced_sequences;  // Before the step, those that it may have moved back.
   uint64_t object_counter = 0;
+  SnapshotVersion previous_version = 0;
   std::optional<Snapshot> snapshot;  // After the step. Only the last step of each read has it.
 };
 
@@ -57,6 +58,11 @@ class StepReader {
 
     SNAPSHARD_FIELDS(index, backup_xmax, map_version, state, undecided_commits)
   };
+
+  // Returns the state of the first retained base backup from that of `plan` on.
+  static Result<Checkpoint> ReadBaseBackup(const archive::GroupArchive& archive,
+                                           const archive::RestorePlan& plan,
+                                           LogIndex applied_index);
 
   StepReader(archive::ObjectStore& store, std::string checkpoint_key, Checkpoint checkpoint,
              archive::LogReader log, LogIndex start_index);
