@@ -52,6 +52,8 @@ def get_resident_bytes_by_pid(environment_entry):
 def run_script(path):
     """Returns the exit status and the output, and ends every process that the script started."""
     options = []
+    if path.stem == "upgrade_of_large_catalog_aborts_manager":
+        pytest.skip("f82de28 itself aborts in the setup if its manager fails over")
     if re.search("start_released_cluster|released_binary", path.read_text()):
         options = ["--released-binary", get_released_binary("f82de28")]
     with (reserve_ports(PORT_COUNT) as port, tempfile.TemporaryFile() as output,

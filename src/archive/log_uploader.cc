@@ -109,6 +109,7 @@ Status LogUploader::GetFinishStatus() const {
 }
 
 Task<Status> LogUploader::RunRound() {
+  has_known_primary_ |= log_.GetPrimaryIndex().has_value();
   const TimePoint start_time = loop_.GetTime();
   const LogIndex target_index = GetUploadableIndex(log_.GetBounds());
   do {

@@ -30,6 +30,8 @@ class LogUploader {
   bool IsUploading() const { return is_uploading_; }
   // Whether the last round has failed.
   bool HasFailed() const { return !status_.IsOk(); }
+  // Until then, this member may not know which of its entries from before its start are committed.
+  bool HasKnownPrimary() const { return has_known_primary_; }
 
   // For a member that stops. Uploads in any role, and returns once the archive has each entry that
   // was committed here at the call, or while this member was the primary. Failures are retried.
@@ -64,6 +66,7 @@ class LogUploader {
   HistoryId archived_history_id_ = 0;   // On a data node, the last own one in the managers' log.
   bool is_uploading_ = false;
   bool has_head_regressed_ = false;
+  bool has_known_primary_ = false;
   bool is_in_round_ = false;
   bool is_finishing_ = false;
   bool has_finished_ = false;

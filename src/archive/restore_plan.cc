@@ -354,6 +354,23 @@ Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const Resto
   return Planner(manager_archive, target).BuildPlan();
 }
 
+Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count) {
+  ASSIGN_OR_RETURN(const auto backups, manager_archive.ListManifests());
+  const auto follows_gaps = [&](const GroupArchive& archive) {
+    const auto head = ReadObject<LogHead>(archive.GetStore(), archive.GetHeadKey());
+    const auto part =
+        ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(backups.back().number));
+    return head.IsOk() && part.IsOk() && part->index >= head->start_index;
+  };
+  bool is_continuous = !backups.empty() && backups.back().group_count == group_count &&
+                       follows_gaps(manager_archive);
+  for (GroupId group = 0; is_continuous && group < group_count; ++group) {
+    is_continuous = follows_gaps(
+        manager_archive.GetDataArchive(group, backups.back().group_incarnations.at(group)));
+  }
+  return is_continuous;
+}
+
 Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,
                                LogIndex last_index) {
   return Planner(manager_archive, {.backup_number = number}).CheckSteps(last_index);

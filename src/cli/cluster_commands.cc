@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cli/archived_stop.h"
 #include "cluster/administration.h"
 #include "cluster/config_file.h"
 #include "cluster/files.h"
@@ -210,7 +211,7 @@ Status WaitForCluster(const ClusterOptions& options) {
 
 Status StopCluster(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
-  return StopAllNodes(config);
+  return config.archive_location.empty() ? StopAllNodes(config) : StopArchivedCluster(config);
 }
 
 Status StartNode(const ClusterOptions& options) {

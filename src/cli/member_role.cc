@@ -107,12 +107,17 @@ class MemberRole final : public Role {
   }
 
   void Drain(Function<void()> done) override {
+    knew_primary_at_drain_ = GetLog().GetPrimaryIndex().has_value();
     handover_ = HandOver(std::move(done));
     handover_.Start();
   }
 
   Status GetDrainStatus() const override {
     return archiver_ ? archiver_->GetUploader().GetFinishStatus() : Status();
+  }
+
+  bool HasKnownPrimary() const override {
+    return knew_primary_at_drain_ || (archiver_ && archiver_->GetUploader().HasKnownPrimary());
   }
 
  private:
@@ -166,6 +171,7 @@ class MemberRole final : public Role {
   std::optional<TimeZoneConfirmer> time_zone_confirmer_;
   std::unique_ptr<archive::ObjectStore> object_store_;
   std::optional<archive::Archiver> archiver_;
+  bool knew_primary_at_drain_ = false;
   Task<> handover_;
   std::unique_ptr<Worker> removal_worker_;
   Task<> store_removal_;

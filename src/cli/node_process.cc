@@ -97,6 +97,11 @@ class NodeProcess {
           "the data directory is empty, so this member copies its group's state; the members of a "
           "new cluster need `snapshard cluster prepare` instead");
     }
+    was_upload_pending_ = cluster::IsUploadPending(*config, node_id_);
+    // A member on a full disk must still start.
+    const Status marked = cluster::SetUploadPending(
+        *config, node_id_, !is_coordinator && !config->archive_location.empty());
+    if (!marked.IsOk()) LogWarning("cannot record the pending upload: {}", marked.ToString());
     ASSIGN_OR_RETURN(
         role_, is_coordinator ? OpenCoordinator(config_, loops_)
                               : OpenMember(*config, *loops_.front(), directory.IsFoundingMember()));
@@ -200,7 +205,9 @@ class NodeProcess {
   }
 
   void FinishDrain() {
-    const Status status = role_->GetDrainStatus();
+    Status status = role_->GetDrainStatus();
+    if (status.IsOk() && (!was_upload_pending_ || role_->HasKnownPrimary()))
+      status = cluster::SetUploadPending(*config_.Get(), node_id_, false);
     if (status.IsOk()) return GetLoop().Stop();
     const Status recorded = cluster::RecordStopError(*config_.Get(), node_id_, status.GetError());
     if (!recorded.IsOk()) LogError("cannot record the failed stop: {}", recorded.ToString());
@@ -260,6 +267,7 @@ class NodeProcess {
   std::unique_ptr<Listener> local_link_listener_;
   std::unique_ptr<Listener> http_listener_;
   std::unique_ptr<Timer> drain_timer_;  // Null until SIGTERM.
+  bool was_upload_pending_ = false;     // Before this process started.
   uint64_t reload_count_ = 0;
   std::string reload_error_;
 };

@@ -34,6 +34,8 @@ class Role {
   virtual void Drain(Function<void()> done) = 0;
   // Fails if an exit now would leave work of Drain() undone that the operator must know of.
   virtual Status GetDrainStatus() const { return {}; }
+  // For a member with an archive: whether its group has had a primary since its start.
+  virtual bool HasKnownPrimary() const { return false; }
 };
 
 KeyValueStoreFactory CreateStoreFactory(NodeEnvironment& environment, size_t cache_size);

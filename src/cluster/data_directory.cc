@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kLockFileName = "node.lock";
 constexpr std::string_view kIdentityFileName = "node.json";
 constexpr std::string_view kStopErrorFileName = "stop-error";
+constexpr std::string_view kUploadPendingFileName = "upload-pending";
 
 // Unlike a file that holds a process ID, a POSIX lock names its holder and cannot be stale.
 std::optional<pid_t> FindLockHolder(const FileDescriptor& file) {
@@ -131,6 +132,16 @@ Status TakeStopError(const Config& config, NodeId node_id) {
   ASSIGN_OR_RETURN(const std::string message, ReadFile(path));
   RETURN_IF_ERROR(GetSystemFileSystem().Remove(path));
   return MakeError(sql_state::kIoError, "{} has stopped, but {}", node_id.GetName(), message);
+}
+
+bool IsUploadPending(const Config& config, NodeId node_id) {
+  return DoesFileExist(config.GetDataDirectory(node_id) / kUploadPendingFileName);
+}
+
+Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending) {
+  if (is_pending == IsUploadPending(config, node_id)) return {};
+  const Path path = config.GetDataDirectory(node_id) / kUploadPendingFileName;
+  return is_pending ? ReplaceFile(path, "") : GetSystemFileSystem().Remove(path);
 }
 
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id) {

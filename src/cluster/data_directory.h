@@ -50,6 +50,11 @@ Status RecordStopError(const Config& config, NodeId node_id, const Error& error)
 // Removes that record, and returns its error, if any. Requires: the node is not running.
 Status TakeStopError(const Config& config, NodeId node_id);
 
+// Whether the member may have committed entries that only it can add to the archive. That holds
+// from its start with an archive until a stop that completes its upload, and so also after a crash.
+bool IsUploadPending(const Config& config, NodeId node_id);
+Status SetUploadPending(const Config& config, NodeId node_id, bool is_pending);
+
 // Returns the process of this machine that has the node's directory open. The calling process must
 // not be that one: closing any descriptor of a file releases its POSIX locks.
 std::optional<pid_t> FindNodeProcess(const Config& config, NodeId node_id);

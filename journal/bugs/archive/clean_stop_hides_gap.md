@@ -8,6 +8,8 @@ and `archive restore --latest` failed with the gap, so only the data directories
 Cause: `LogUploader::FinishUploads()` compares only the head's `last_index` with the committed index. Nothing checks that a complete base backup follows its `start_index`.
 From reading, the same holds before the first base backup, and after a resize that the previous one cannot restore.
 
-Fix: none yet.
+Cause: each member compared only the end of its archived log with its committed index.
+
+Fix: `cluster down` then checks that the last base backup follows all gaps and has the current group count. It first waits up to `drain_timeout_ms` for one. Without one it plans a restore of `--latest`, and reports its error.
 
 Test: `tests/regressions/archive/clean_stop_hides_gap.py`.

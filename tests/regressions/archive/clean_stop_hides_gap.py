@@ -1,6 +1,5 @@
 """After a gap in the archive, `cluster down` exits with 0 before the next base backup is complete, although `--latest` then restores nothing.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: continuous-backup.md: "Once `cluster down` has exited with 0 on every host, `--latest` has every acknowledged commit."

@@ -1,6 +1,5 @@
 """If `cluster down` is repeated after its upload has failed, it exits with 0 without an upload, and `--latest` silently lacks acknowledged commits.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: ordinary fault
 Promise: R7; continuous-backup.md: "Once `cluster down` has exited with 0 on every host, `--latest` has every acknowledged commit."
@@ -19,7 +18,32 @@ import archive_support
 import support
 
 
-def reproduce(is_control):
+def check_crashed_cluster():
+    """No member uploads the last commit before the crash, and each then runs alone, without a primary."""
+    with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as parent:
+        location = Path(parent) / "archive"
+        location.mkdir()
+        with support.start_cluster(1, 1, 1, archive_location=str(location), archive_interval_ms=100) as source:
+            archive_support.wait_for_base_backup(location)
+            moved_location = location.rename(Path(parent) / "unmounted")
+            support.connect(source.urls[0]).execute("CREATE TABLE payments AS SELECT 1 AS id")
+            source.kill_all_nodes()
+            moved_location.rename(location)
+            if source.run_command("down", check=False).returncode == 0:
+                return ["cluster down has exited with 0 after a crash of all members"]
+            for node in source.get_nodes():
+                source.run_command("start", node["name"])
+                source.run_command("stop", node["name"], check=False)
+            if source.run_command("down", check=False).returncode == 0:
+                return ["cluster down has exited with 0 although no group has had a primary since its crash"]
+            source.run_command("up")
+            source.run_command("down")
+        with archive_support.start_restored_cluster(location, "--latest") as restored:
+            assert support.fetch_value(support.connect(restored.urls[0]), "SELECT count(*) FROM payments") == 1
+        return []
+
+
+def check_failed_upload(is_control):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as parent:
         location = Path(parent) / "archive"
         location.mkdir()
@@ -42,4 +66,4 @@ def reproduce(is_control):
         return [] if row_count == 1 else ["cluster down has exited with 0, but --latest lacks the acknowledged row"]
 
 
-support.run_reproduction(reproduce)
+support.run_reproduction(lambda is_control: check_failed_upload(is_control) + ([] if is_control else check_crashed_cluster()))

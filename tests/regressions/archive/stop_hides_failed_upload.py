@@ -10,6 +10,7 @@ Cause: a node that stops does not wait for its last upload.
 Repeats: every run.
 """
 
+import re
 import signal
 
 import archive_support
@@ -34,7 +35,9 @@ def reproduce(is_control):
             violations.append(f"{nodes} still run")
 
         # The groups have not yet compared the managers' history with the archive when they stop.
-        cluster.apply_settings(drain_timeout_ms=30_000)
+        path = cluster.directory / "cluster.toml"
+        path.write_text(re.sub(r"(?m)^drain_timeout_ms.*", "drain_timeout_ms = 30000", path.read_text()))
+        cluster.run_command("up")
         for command in ["down", "up"] * 3:
             cluster.run_command(command)
 

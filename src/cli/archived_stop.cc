@@ -1,0 +1,83 @@
+#include "cli/archived_stop.h"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "archive/restore_plan.h"
+#include "cli/archive_settings.h"
+#include "cluster/data_directory.h"
+#include "cluster/launcher.h"
+#include "cluster/node_status.h"
+#include "common/cluster_version.h"
+
+namespace snapshard::cli {
+namespace {
+
+using cluster::Config;
+
+constexpr auto kPollInterval = std::chrono::milliseconds(200);
+
+// A primary has all commits of its group, so its own upload stands for that of the other members.
+std::vector<NodeId> SelectMembersWithOtherPrimary(const cluster::ClusterStatus& status,
+                                                  std::vector<NodeId> members) {
+  std::erase_if(members, [&](NodeId member) {
+    return FindPrimary(status, member).value_or(member) == member;
+  });
+  return members;
+}
+
+// A base backup that is due, as in a new cluster, can complete only while the nodes run.
+void WaitForBaseBackup(const Config& config, const archive::GroupArchive& archive) {
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(config.drain_timeout_ms);
+  while (std::chrono::steady_clock::now() < deadline) {
+    const Result<bool> has_backup = HasCurrentBaseBackup(archive, config.GetGroupCount());
+    if (!has_backup.IsOk() || *has_backup) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Status CheckLogEndIsRestorable(const Config& config, const archive::GroupArchive& archive) {
+  ASSIGN_OR_RETURN(const bool has_backup, HasCurrentBaseBackup(archive, config.GetGroupCount()));
+  return has_backup ? Status() : PlanRestore(archive, {}).GetStatus();
+}
+
+}  // namespace
+
+Status StopArchivedCluster(const Config& config) {
+  const auto is_pending = [&](NodeId member) { return IsUploadPending(config, member); };
+  std::vector<NodeId> members = config.GetNodes();
+  std::erase_if(members, [&](NodeId member) { return !is_pending(member); });
+  if (members.empty()) return StopAllNodes(config);
+
+  const cluster::ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
+  // To read any object. Status requests use HTTP, so no node learns of this version.
+  RETURN_IF_ERROR(ActivateClusterVersion(kMaxClusterVersion));
+  const auto store = CreateObjectStore(config);
+  const auto get_archive = [&] {
+    return archive::GroupArchive(**store, config.cluster_id, {NodeRole::kManager});
+  };
+  if (store.IsOk() && FindPrimary(cluster_status, {NodeRole::kManager}))
+    WaitForBaseBackup(config, get_archive());
+  RETURN_IF_ERROR(StopAllNodes(config));
+  for (const NodeId member : SelectMembersWithOtherPrimary(cluster_status, members))
+    RETURN_IF_ERROR(SetUploadPending(config, member, false));
+  if (const auto member = std::ranges::find_if(members, is_pending); member != members.end()) {
+    return MakeError(sql_state::kIoError,
+                     "the nodes have stopped, but the archive may lack commits of {}; start the "
+                     "cluster to complete it",
+                     member->GetName());
+  }
+  const Status status =
+      store.IsOk() ? CheckLogEndIsRestorable(config, get_archive()) : store.GetStatus();
+  if (status.IsOk()) return {};
+  RETURN_IF_ERROR(SetUploadPending(config, members.front(), true));
+  return MakeError(sql_state::kIoError,
+                   "the nodes have stopped, but the latest commits cannot be restored: {}; start "
+                   "the cluster and run `snapshard archive backup`",
+                   status.GetError().message);
+}
+
+}  // namespace snapshard::cli
