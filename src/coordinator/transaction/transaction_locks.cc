@@ -26,6 +26,10 @@ constexpr Duration kMinLockReservationTimeout = std::chrono::milliseconds(50);
 // A retry that takes its table locks before its rows reverses its lock order, and can abort the
 // holders of those rows. So that follows only this many missed holders.
 constexpr uint32_t kMaxMissedHolderCountWithRows = 3;
+// The OID of pg_class. Its table lock is the reservation of the catalog.
+constexpr ObjectId kCatalogLockId = 1259;
+// The requester blocks the writers of its tables meanwhile.
+constexpr std::chrono::milliseconds kCatalogLockTimeout{500};
 
 Histogram wait_histogram("coordinator_global_lock_wait_seconds",
                          "Time for which a statement waited for a table lock or an advisory lock.");
@@ -304,9 +308,40 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
     attempt_.PrioritizeLocks();
   for (const GlobalLockKey& key : request.keys)
     explicit_->held_keys.emplace(LockName(key, request.mode), request.protects_all_reads);
+  const bool is_ddl_lock = IsTableLock(request) && !request.protects_all_reads &&
+                           request.mode == GlobalLockMode::kAccessExclusive;
+  const uint32_t client_id = request.client_id;
   explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request),
                               context_.lock_timeout, attempt_.participants.empty()});
-  co_return Status();
+  if (!is_ddl_lock) co_return Status();
+  const std::optional<Duration> timeout = catalog_conflicts_.RecordLock(
+      attempt_.id, cluster_.snapshots.GetCatalog()->version, cluster_.loop.GetTime());
+  if (!timeout) co_return Status();
+  co_return co_await ReserveCatalog(client_id, *timeout);
+}
+
+Task<Status> TransactionLocks::ReserveCatalog(uint32_t client_id, Duration timeout) {
+  const ScopedValue lock_timeout(context_.lock_timeout, kCatalogLockTimeout);
+  AcquireLock lock{
+      .request = {.keys = {GlobalLockKey::ForTable(kCatalogLockId)}, .client_id = client_id},
+      .transaction_id = attempt_.id,
+      .obeys_queue_order = true};
+  Result<std::unique_ptr<Request>> request = co_await SendRequest(std::move(lock));
+  // The attempt may still commit without the reservation.
+  if (request.GetStatus().HasCode(sql_state::kLockNotAvailable)) co_return Status();
+  CO_ASSIGN_OR_RETURN(catalog_reservation_, std::move(request));
+  catalog_reservation_timer_ = cluster_.loop.CreateTimer([this] { catalog_reservation_.reset(); });
+  catalog_reservation_timer_->Start(timeout);
+  co_return CheckLocksAreHeld();
+}
+
+Status TransactionLocks::CheckCatalogIsUnreserved() {
+  const TableAccess access{kCatalogLockId, TableAccess::kObjectLock};
+  TableAccessSet accesses;
+  accesses.Add(access);
+  if (implicit_locks_.IsBlocked(GetHolder(), accesses)) return MakeConcurrentSchemaChangeError();
+  RecordTableAccess(access);
+  return {};
 }
 
 Task<Result<std::unique_ptr<SessionLock>>> TransactionLocks::AcquireSessionLock(
@@ -647,6 +682,7 @@ void TransactionLocks::RollBackToCommand(CommandId command_id) {
 void TransactionLocks::ReleaseAll() {
   implicit_locks_.Release(holder_);
   explicit_.reset();
+  catalog_reservation_.reset();
   std::erase_if(reserved_locks_, [](const auto& entry) {
     return entry.second->GetLock().transaction_id != kInvalidTransactionId;
   });

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "coordinator/transaction/attempt.h"
+#include "coordinator/transaction/catalog_conflicts.h"
 #include "coordinator/transaction/global_lock_client.h"
 #include "coordinator/transaction/row_reservations.h"
 
@@ -43,6 +44,9 @@ class TransactionLocks {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss);
+  // Precedes the commit of a whole transaction's DDL. Fails with 40001 while another transaction
+  // has reserved the catalog.
+  Status CheckCatalogIsUnreserved();
   void RecordSessionLocks(uint32_t client_id) { session_lock_client_id_ = client_id; }
   void SetIdle(bool is_idle) {
     has_spent_lock_timeout_ &= !is_idle;
@@ -152,6 +156,8 @@ class TransactionLocks {
   // Also returns after a timeout or an interrupt.
   Task<> WaitForAnswer(const Request& request);
   bool HasTableLock() const;
+  // Tries to keep other whole transactions from committing DDL, for at most `timeout`.
+  Task<Status> ReserveCatalog(uint32_t client_id, Duration timeout);
   void ReserveLock(const GlobalLockRequest& parameters);
   // Precedes the second and each later HandleMissedHolder() for a read of a whole transaction.
   void ExtendReservations();
@@ -185,6 +191,9 @@ class TransactionLocks {
   bool are_locks_reserved_with_rows_ = false;
   // The attempt's request for it fails at once, because its lock timeout has already elapsed.
   std::optional<LockName> timed_out_reservation_;
+  CatalogConflicts catalog_conflicts_;
+  std::unique_ptr<Request> catalog_reservation_;
+  std::unique_ptr<Timer> catalog_reservation_timer_;
   std::unique_ptr<GlobalLockRequest> deadlocked_request_;
   bool has_session_lock_deadlock_ = false;
   TimePoint retry_start_time_ = cluster_.loop.GetTime();

@@ -89,6 +89,8 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
         (attempt_.snapshot.IsWhole() && !attempt_.participants.empty()));
   if (attempt_.is_dry_run) co_return attempt_.FailOnError(MakeDryRunError());
   CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
+  if (catalog_change != nullptr && attempt_.snapshot.IsWhole())
+    CO_RETURN_IF_ERROR(attempt_.FailOnError(locks_.CheckCatalogIsUnreserved()));
   if (attempt_.participants.empty() && catalog_change == nullptr &&
       !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
       attempt_.fatal_status.IsOk()) {

@@ -1,6 +1,5 @@
 """Twelve sessions that repeat COMMENT on their own tables make DDL on another table fail with 40001.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: continuous concurrent DDL
 Promise: Q1 (D4 allows 40001 for the later of two concurrent DDL transactions)
