@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -64,6 +65,8 @@ struct FragmentRequest {
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
+  // It belongs to a routine's write that shares the run of a READ COMMITTED statement.
+  bool is_shared_write = false;
   // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
   // Of the map that chose `group`. The request fails with 40001 unless its snapshot has that map.
@@ -123,7 +126,9 @@ class RepeatableStatement {
   virtual ~RepeatableStatement() = default;
   virtual void StartRun(SnapshotSource source) = 0;
   // The caller cannot repeat the run, so FinishRun() accepts it unless it is known to be outdated.
-  virtual void RecordIrreversibleEffect() = 0;
+  // `definitions` are the routines, views and domains that it has used, with their catalog
+  // versions.
+  virtual void RecordIrreversibleEffect(std::map<ObjectId, SnapshotVersion> definitions) = 0;
   // Returns true if `outcome` counts. On false, the run's writes are undone, and the caller repeats
   // it after Transaction::ConfirmSnapshot(). Requires: the run has no outstanding request.
   virtual Task<Result<bool>> FinishRun(Status outcome) = 0;

@@ -1,5 +1,7 @@
 #include "coordinator/transaction/read_committed_statement.h"
 
+#include <algorithm>
+
 #include "common/metrics.h"
 #include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/row_reservations.h"
@@ -63,11 +65,23 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
     const bool needs_current_catalog =
         run.has_newer_version &&
         (MayDependOnRows(outcome) || (run.has_read_catalog && is_repeatable_));
-    if (run.needs_later_snapshot || needs_current_catalog) RequestConfirmation();
+    const bool needs_current_definitions = !used_definitions_.empty() && run.has_newer_version;
+    const bool may_miss_holder =
+        !run.shared_read_table_ids.empty() && is_repeatable_ && !has_kept_locks_ && outcome.IsOk();
+    if (run.needs_later_snapshot || needs_current_catalog || needs_current_definitions ||
+        may_miss_holder)
+      RequestConfirmation();
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
-    if (!(uses_cached_snapshot_ || needs_current_catalog) || !HasCatalogChanged()) co_return true;
-    action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
+    if (needs_current_definitions && HasUsedDefinitionChanged()) {
+      action = RepetitionPolicy::Action::kRepeatWithoutLocks;
+    } else if (!(uses_cached_snapshot_ || needs_current_catalog) || !HasCatalogChanged()) {
+      if (!may_miss_holder || AreTablesUnused(run.shared_read_table_ids)) co_return true;
+      action = RepetitionPolicy::Action::kRepeatWithLocks;
+    } else {
+      action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
+    }
   }
+  has_kept_locks_ = action == RepetitionPolicy::Action::kRepeatWithLocks;
   confirmation_task_ = {};
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
@@ -108,6 +122,19 @@ bool ReadCommittedStatement::HasCatalogChanged() const {
   return cluster_.snapshots.GetCatalog()->version != attempt_.snapshot.GetCatalogVersion() ||
          cluster_.snapshots.GetBucketMap().version !=
              attempt_.snapshot.GetShared().bucket_map->version;
+}
+
+bool ReadCommittedStatement::HasUsedDefinitionChanged() const {
+  return std::ranges::any_of(used_definitions_, [&](const auto& use) {
+    return cluster_.snapshots.GetCatalog()->HasChangedSince(use.first, use.second);
+  });
+}
+
+bool ReadCommittedStatement::AreTablesUnused(const std::set<ObjectId>& table_ids) const {
+  return std::ranges::all_of(table_ids, [&](ObjectId id) {
+    return id != kUnknownTableId &&
+           cluster_.proxy.GetTableUses().IsUnusedSince(id, attempt_.snapshot.GetVersion());
+  });
 }
 
 }  // namespace snapshard::coordinator

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/repetition_policy.h"
@@ -17,7 +19,10 @@ class ReadCommittedStatement final : public RepeatableStatement {
   ~ReadCommittedStatement() override;
 
   void StartRun(SnapshotSource source) override;
-  void RecordIrreversibleEffect() override { is_repeatable_ = false; }
+  void RecordIrreversibleEffect(std::map<ObjectId, SnapshotVersion> definitions) override {
+    is_repeatable_ = false;
+    used_definitions_ = std::move(definitions);
+  }
   Task<Result<bool>> FinishRun(Status outcome) override;
 
  private:
@@ -30,6 +35,9 @@ class ReadCommittedStatement final : public RepeatableStatement {
   Task<Status> WaitForConfirmation();
   // Also true after a change of the BucketMap.
   bool HasCatalogChanged() const;
+  bool HasUsedDefinitionChanged() const;
+  // Whether no commit since the run's snapshot has written or locked their rows.
+  bool AreTablesUnused(const std::set<ObjectId>& table_ids) const;
 
   const ClusterAccess& cluster_;
   Attempt& attempt_;
@@ -40,7 +48,9 @@ class ReadCommittedStatement final : public RepeatableStatement {
   RepetitionPolicy policy_{has_earlier_locks_};
   std::optional<Status> confirmation_status_;  // Empty while a confirmation is outstanding.
   Task<> confirmation_task_;
+  std::map<ObjectId, SnapshotVersion> used_definitions_;  // Empty while `is_repeatable_`.
   bool uses_cached_snapshot_ = false;
+  bool has_kept_locks_ = false;  // Of the previous run, so the snapshot follows them.
   bool is_repeatable_ = true;
   bool is_running_ = false;
 };

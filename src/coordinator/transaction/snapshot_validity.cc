@@ -101,6 +101,7 @@ SnapshotValidity::RunSummary SnapshotValidity::EndRun() {
           .lost_lock = run.lost_lock,
           .may_miss_awaited_holder = (reads.unlocked_version || run.has_nested_unlocked_read) &&
                                      (run.has_waited || run.nested_wait_command_id),
+          .shared_read_table_ids = std::move(run.shared_read_table_ids),
           .has_missed_lock_holder = run.has_missed_lock_holder};
 }
 
@@ -162,6 +163,11 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
     return {};
   if (run_) {
     run_->has_waited |= has_waited;
+    if (request.is_shared_write && has_unlocked_read) {
+      const std::vector<ObjectId>& table_ids = request.code->scanned_table_ids;
+      run_->shared_read_table_ids.insert(table_ids.begin(), table_ids.end());
+      if (table_ids.empty()) run_->shared_read_table_ids.insert(kUnknownTableId);
+    }
     run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
     if (IsDeadlockAfterReordering(mode, response))
       run_->lost_lock = {{request.group, response.conflict_key}, response.conflict_mode};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,9 @@
 #include "txn/transaction.h"
 
 namespace snapshard::coordinator {
+
+// Stands for the tables of a fragment that does not list them.
+inline constexpr ObjectId kUnknownTableId = 0;
 
 struct AwaitedLock {
   ContendedRow row;
@@ -54,7 +58,10 @@ class SnapshotValidity {
     // It has read without a lock, and has waited for a row's holder, which may have committed. No
     // version shows that if one of them has used FOR KEY SHARE.
     bool may_miss_awaited_holder = false;
-    bool has_missed_lock_holder = false;  // Of a table lock or an advisory lock.
+    // The tables in which a routine's write has left a row unlocked, such as a missing one. Its
+    // snapshot precedes the run's locks, so it may miss a holder that has committed without a wait.
+    std::set<ObjectId> shared_read_table_ids;  // May include kUnknownTableId.
+    bool has_missed_lock_holder = false;       // Of a table lock or an advisory lock.
   };
 
   // Identifies the locks that precede a request for a new snapshot.
@@ -181,6 +188,7 @@ class SnapshotValidity {
     bool has_response = false;
     bool has_several_keys = false;
     bool has_waited = false;
+    std::set<ObjectId> shared_read_table_ids;
     bool has_missed_lock_holder = false;
     std::optional<AwaitedLock> lost_lock;
     // Only in the outermost run, for the statements of its routines.

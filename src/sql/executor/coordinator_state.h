@@ -48,6 +48,7 @@ struct CoordinatorState {
   // Replaces it in the locking requests of a resumed portal, which can follow a later savepoint.
   std::optional<CommandId> lock_command_id;
   bool uses_latest_snapshot = false;
+  bool is_shared_write = false;
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
   // Routes all requests of the execution.
   std::shared_ptr<const BucketMap> bucket_map = transaction.GetBucketMap(retained_snapshot.get());

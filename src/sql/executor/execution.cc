@@ -33,6 +33,7 @@ class StatementExecution final : public Execution, private CallingStatement {
                      .only_group = arguments.only_group,
                      .command_id = arguments.transaction.StartCommand(),
                      .uses_latest_snapshot = arguments.is_row_work,
+                     .is_shared_write = arguments.is_shared_write,
                      .retained_snapshot = arguments.retained_snapshot},
         is_row_work_(arguments.is_row_work),
         is_part_of_ddl_(arguments.is_part_of_ddl),

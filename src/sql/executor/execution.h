@@ -79,6 +79,7 @@ struct ExecutionArguments {
   std::optional<CommandId> read_command_id;
   // As in FragmentRequest. The caller has already waited for the plan's tables.
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
+  bool is_shared_write = false;  // As in FragmentRequest.
   // The first rows are locked one at a time, in the order of the result. Requires:
   // HasOnDemandVariant(), and the first read has no row limit.
   bool locks_in_order = false;

@@ -112,6 +112,7 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
        .is_broadcast = call.route.kind == RouteKind::kAllGroups,
        .is_statement_locking = coordinator.plan->acquires_locks,
        .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan),
+       .is_shared_write = coordinator.is_shared_write,
        .retained_snapshot = coordinator.retained_snapshot,
        .map_version = coordinator.bucket_map->version});
 }

@@ -265,6 +265,8 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
        .pending_checks = &session.block.GetPendingChecks(),
        .read_command_id = options.read_command_id,
        .retained_snapshot = std::move(retained_snapshot),
+       .is_shared_write =
+           plan.acquires_locks && session.block.IsInRun() && !uses_statement_snapshot,
        .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan),
        .catalog = plan.catalog.lock()});
 }

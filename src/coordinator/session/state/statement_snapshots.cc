@@ -77,6 +77,7 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
                                              Function<Task<Status>()> prepare_next_run) {
   using enum RepeatableStatement::SnapshotSource;
   const UndoState initial_state = SaveUndoState();
+  const ScopedValue run_depth(run_depth_, run_depth_ + 1);
   ++repeatable_run_count_;
   const absl::Cleanup end_runs = [this] {
     if (MayRepeatStatement()) --repeatable_run_count_;
@@ -86,10 +87,12 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
     const auto source = !is_snapshot_expired_ ? kTransaction
                         : is_input_newer      ? kUnconfirmedCache
                                               : kCache;
+    // The statements of its routines add to those of the outermost one.
+    if (run_depth_ == 1) used_definitions_.clear();
     statement->StartRun(source);
     const ScopedValue run_state(run_state_, RunState::kStarted);
     const Status outcome = co_await run();
-    if (!MayRepeatStatement()) statement->RecordIrreversibleEffect();
+    if (!MayRepeatStatement()) statement->RecordIrreversibleEffect(used_definitions_);
     CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishRun(outcome));
     if (is_valid) {
       if (source == kUnconfirmedCache) snapshot_input_position_ = connection_.GetInputEndPosition();

@@ -275,15 +275,12 @@ void TransactionBlock::RecordPrivilegeCheck(const TableAccessSet& accesses) {
 }
 
 void TransactionBlock::RecordDefinitionUse(ObjectId id) {
-  if (IsReadCommitted()) {
-    transaction_->RecordCatalogRead();
-  } else if (catalog_->IsCommitted(id)) {
-    used_definitions_.try_emplace(id, catalog_->GetVersion());
-  }
+  if (IsReadCommitted()) transaction_->RecordCatalogRead();
+  if (catalog_->IsCommitted(id)) used_definitions_.try_emplace(id, catalog_->GetVersion());
 }
 
 Status TransactionBlock::AddDefinitionsToCommit() {
-  if (!has_locking_statement_) return {};
+  if (!has_locking_statement_ || IsReadCommitted()) return {};
   for (const auto& [id, version] : used_definitions_) {
     // A call that has waited for a lock can be older than the snapshot.
     if (transaction_->GetCatalog()->HasChangedSince(id, version))

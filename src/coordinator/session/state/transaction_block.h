@@ -351,6 +351,7 @@ class TransactionBlock {
   bool is_snapshot_expired_ = false;
   bool is_snapshot_shared_ = false;
   RunState run_state_ = RunState::kNone;
+  uint32_t run_depth_ = 0;             // The calls of RunRepeatably() that are in progress.
   uint32_t repeatable_run_count_ = 0;  // The innermost runs that have no irreversible effect.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
