@@ -74,4 +74,20 @@ Status CheckIsArchiveEnd(const GroupArchive& group_archive, IndexRange missing_r
   return {};
 }
 
+Result<SnapshotVersion> ReadOverdueVersion(const GroupArchive& group_archive) {
+  const auto head = ReadObject<LogHead>(group_archive.GetStore(), group_archive.GetHeadKey());
+  if (IsDamageOrLoss(head.GetStatus())) return SnapshotVersion{0};
+  RETURN_IF_ERROR(head.GetStatus());
+  return head->version;
+}
+
+Status CheckHasOverdueVersion(SnapshotVersion overdue_version, LogIndex last_index,
+                              SnapshotVersion last_version) {
+  if (last_version >= overdue_version) return {};
+  return MakeError(sql_state::kDataCorrupted,
+                   "the archive has a gap: the log of manager lacks the commits after index {}, "
+                   "which the data groups have known for over {} s",
+                   last_index, kMaxUploadDelay.count());
+}
+
 }  // namespace snapshard::archive

@@ -1,7 +1,7 @@
 #pragma once
 
 // The groups upload independently, so their logs end at slightly different steps. A log that ends
-// much earlier than that of the managers lacks entries.
+// much earlier than another one lacks entries.
 
 #include <span>
 
@@ -22,5 +22,13 @@ std::optional<Timestamp> FindStepTime(std::span<const manager::Command> commands
 // before the group's log. Blocks.
 Status CheckIsArchiveEnd(const GroupArchive& group_archive, IndexRange missing_range,
                          IndexRange steps);
+
+// Returns the version of a commit that the archive must have by now, according to the head of a
+// data group, or 0. Blocks.
+Result<SnapshotVersion> ReadOverdueVersion(const GroupArchive& group_archive);
+// Returns XX001 if the steps up to the end of the archive, at `last_index` and `last_version`, lack
+// that commit. Requires: `overdue_version` was read before the logs were listed.
+Status CheckHasOverdueVersion(SnapshotVersion overdue_version, LogIndex last_index,
+                              SnapshotVersion last_version);
 
 }  // namespace snapshard::archive

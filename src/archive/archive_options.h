@@ -22,6 +22,8 @@ struct ArchiveOptions {
   uint32_t group_incarnation = 0;  // Exceeds that of each removed group with the same number.
   // On a data node, returns the version of its BucketMap.
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };
+  // On a data node, returns the version of the last commit of any group that its group has logged.
+  std::function<SnapshotVersion()> get_commit_version = [] { return SnapshotVersion{0}; };
   // On a data node, returns the last HistoryId that its group has logged in this term, or 0.
   std::function<HistoryId()> get_history_id;
   // The same for any term. Only LogUploader::FinishUploads() needs it.

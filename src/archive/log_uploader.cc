@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/archive_end.h"
 #include "archive/awaited_call.h"
 #include "archive/failure_reporter.h"
 #include "common/cluster_version.h"
@@ -112,6 +113,7 @@ Task<Status> LogUploader::RunRound() {
   has_known_primary_ |= log_.GetPrimaryIndex().has_value();
   const TimePoint start_time = loop_.GetTime();
   const LogIndex target_index = GetUploadableIndex(log_.GetBounds());
+  const SnapshotVersion overdue_version = UpdateOverdueVersion();
   do {
     if (loop_.GetTime() >= next_poll_time_) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
     const Result<bool> has_history = co_await CheckHistory();
@@ -133,19 +135,49 @@ Task<Status> LogUploader::RunRound() {
                           "the archive has index {}, but this primary's log ends at index {}",
                           head_->last_index, bounds.committed_index);
     }
-    if (head_->last_index < bounds.base_index) {
-      if (!is_primary) co_return Status();
-      CO_RETURN_IF_ERROR(co_await CheckArchiveIsWritable());
-      if (stalled_poll_count >= kGapPollCount) StartLog();
-      co_return Status();
-    }
+    if (head_->last_index < bounds.base_index)
+      co_return co_await SkipMissingEntries(stalled_poll_count);
     if (head_->last_index >= GetUploadableIndex(bounds)) break;
     if (!is_uploading_) co_return Status();
-    CO_RETURN_IF_ERROR(co_await UploadEntries());
+    const Status status = co_await UploadEntries();
+    // Before cluster version 5, no repair finds out that all members have lost the entry.
+    if (has_read_failed_ && GetActiveClusterVersion() < 5)
+      CO_RETURN_IF_ERROR(co_await SkipMissingEntries(stalled_poll_count));
+    CO_RETURN_IF_ERROR(status);
     if (manager_state_ != nullptr) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
   } while (head_->last_index < target_index);
   archived_time_ = start_time;
   stall_start_time_ = loop_.GetTime();
+  if (!is_uploading_ || overdue_version <= head_->version) co_return Status();
+  co_return co_await ReportOverdueVersion(overdue_version);
+}
+
+SnapshotVersion LogUploader::UpdateOverdueVersion() {
+  const TimePoint now = loop_.GetTime();
+  const SnapshotVersion version = options_.get_commit_version();
+  if (version > commit_versions_.back().first) commit_versions_.emplace_back(version, now);
+  while (commit_versions_.size() > 1 &&
+         now - commit_versions_[1].second > kMaxUploadDelay + options_.upload_interval)
+    commit_versions_.pop_front();
+  return commit_versions_.front().first;
+}
+
+Task<Status> LogUploader::ReportOverdueVersion(SnapshotVersion version) {
+  head_->version = version;
+  if (version <= archived_version_) co_return Status();
+  const auto read_head = [this] {
+    return ReadObject<LogHead>(archive_.GetStore(), archive_.GetManagerArchive().GetHeadKey());
+  };
+  const Result<LogHead> manager_head = co_await AwaitBlockingCall(loop_, *worker_, read_head);
+  if (manager_head.IsOk()) archived_version_ = manager_head->version;
+  if (version <= archived_version_) co_return Status();
+  co_return co_await SynchronizeHead();
+}
+
+Task<Status> LogUploader::SkipMissingEntries(int64_t stalled_poll_count) {
+  if (log_.GetState() != MemberState::kPrimary) co_return Status();
+  CO_RETURN_IF_ERROR(co_await CheckArchiveIsWritable());
+  if (stalled_poll_count >= kGapPollCount) StartLog();
   co_return Status();
 }
 
@@ -167,7 +199,8 @@ Task<Status> LogUploader::SynchronizeHead() {
       stored_head && stored_head_ && stored_head->last_index < stored_head_->last_index;
   stored_head_ = stored_head;
   if (head_ && (!stored_head || head_->last_index > stored_head->last_index ||
-                head_->start_index > stored_head->start_index)) {
+                head_->start_index > stored_head->start_index ||
+                (is_uploading_ && head_->version > stored_head->version))) {
     head_->member_index = member_index_;
     if (GetActiveClusterVersion() >= 5)
       head_->upload_interval_ms = options_.upload_interval / std::chrono::milliseconds(1);
@@ -243,6 +276,11 @@ Task<Status> LogUploader::UploadEntries() {
                            ? log_.PrepareRead(head_->last_index, UINT64_MAX, 1)
                            : nullptr;
   auto read_entries = log_.PrepareRead(head_->last_index + 1, UINT64_MAX, options_.object_size);
+  has_read_failed_ = false;
+  const auto record_failure = [this](Result<std::vector<LogEntry>> entries) {
+    has_read_failed_ = !entries.IsOk();
+    return entries;
+  };
   LogHead head = *head_;
   head.history_id = archived_history_id_;
   if (manager_state_ != nullptr) {
@@ -251,7 +289,7 @@ Task<Status> LogUploader::UploadEntries() {
   }
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [&]() -> Status {
     if (read_previous && head.last_checksum != 0) {
-      ASSIGN_OR_RETURN(const auto previous, read_previous());
+      ASSIGN_OR_RETURN(const auto previous, record_failure(read_previous()));
       if (ComputeEntryChecksum(previous.front()) != head.last_checksum) {
         return MakeError(
             sql_state::kDataCorrupted,
@@ -260,7 +298,7 @@ Task<Status> LogUploader::UploadEntries() {
       }
     }
     LogObject object{.previous_checksum = head.last_checksum, .history_id = head.history_id};
-    ASSIGN_OR_RETURN(object.entries, read_entries());
+    ASSIGN_OR_RETURN(object.entries, record_failure(read_entries()));
     object.entries.resize(std::min(object.entries.size(), max_entry_count));
     const IndexRange range{head.last_index + 1, head.last_index + object.entries.size()};
     head.last_index = range.last_index;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "archive/archive_options.h"
 #include "archive/layout.h"
@@ -46,6 +48,12 @@ class LogUploader {
   Task<Status> SynchronizeHead();
   // Returns whether this member is known to have the history of the managers that is archived.
   Task<Result<bool>> CheckHistory();
+  // On a data node, returns the version of the last commit that the managers should have archived.
+  SnapshotVersion UpdateOverdueVersion();
+  // Adds it to the head, which is stored at once if the managers' head lacks it.
+  Task<Status> ReportOverdueVersion(SnapshotVersion version);
+  // The primary cannot upload the next entry. Leaves a gap once no standby has done so either.
+  Task<Status> SkipMissingEntries(int64_t stalled_poll_count);
   // No standby can supply missing entries to a full archive, so that time is no stall.
   Task<Status> CheckArchiveIsWritable();
   void AdoptHead(const LogHead& stored_head);
@@ -64,9 +72,14 @@ class LogUploader {
   std::optional<LogHead> stored_head_;  // As last read or written.
   uint64_t verified_checksum_ = 0;      // Of the last entry that this process has uploaded.
   HistoryId archived_history_id_ = 0;   // On a data node, the last own one in the managers' log.
+  // On a data node, each commit version with the time since which it is known. Only the first may
+  // be overdue.
+  std::deque<std::pair<SnapshotVersion, TimePoint>> commit_versions_{{0, loop_.GetTime()}};
+  SnapshotVersion archived_version_ = 0;  // Of the managers' head, as last read.
   bool is_uploading_ = false;
   bool has_head_regressed_ = false;
   bool has_known_primary_ = false;
+  bool has_read_failed_ = false;  // Of the own log, in the last UploadEntries().
   bool is_in_round_ = false;
   bool is_finishing_ = false;
   bool has_finished_ = false;

@@ -78,6 +78,27 @@ Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, LogIndex jump_in
                    FormatTimestamp(target_time), FormatTimestamp(*last_earlier_time));
 }
 
+// Returns the number of the base backup that precedes the first step after `target_time`, if that
+// step precedes base backup `end_number`.
+Result<std::optional<BackupNumber>> FindBackupBeforeRegression(const GroupArchive& archive,
+                                                               BackupNumber end_number,
+                                                               Timestamp target_time) {
+  ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive.ListManifests());
+  for (size_t index = 0; index + 1 < backups.size() && backups[index].number < end_number;
+       ++index) {
+    const std::optional<BackupNumber> number = backups[index].number;
+    if (backups[index].time > target_time) return number;
+    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, backups[index].index));
+    while (reader.GetIndex() < backups[index + 1].index) {
+      const Result<std::string_view> payload = reader.ReadEntry();
+      if (IsDamageOrLoss(payload.GetStatus())) break;  // It must not prevent a later restore.
+      RETURN_IF_ERROR(payload.GetStatus());
+      if (FindStepTime(manager::DecodeStep(*payload)) > target_time) return number;
+    }
+  }
+  return std::optional<BackupNumber>();
+}
+
 class Planner {
  public:
   Planner(const GroupArchive& archive, const RestoreTarget& target)
@@ -86,6 +107,12 @@ class Planner {
   Result<RestorePlan> BuildPlan() {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader, reader.GetEndIndex()));
+    // The jump may be the correction of a clock that had passed the target before it was set back.
+    if (has_jumped_across_target_ && !plan_.target.backup_number) {
+      ASSIGN_OR_RETURN(const auto number, FindBackupBeforeRegression(archive_, plan_.backup_number,
+                                                                     *plan_.target.time));
+      if (number) return BuildPlanFrom(*number);
+    }
     if (is_cut_before_switch_) return MakeSwitchError();
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
     if (plan_.target.is_standby && is_source_standby_) {
@@ -93,8 +120,11 @@ class Planner {
                        "a standby cannot follow cluster {:016x}, which is a standby itself",
                        plan_.source_cluster_id);
     }
-    if (has_reached_target || (!plan_.target.time && !plan_.target.before_transaction_id))
+    if (has_reached_target) return plan_;
+    if (!plan_.target.time && !plan_.target.before_transaction_id) {
+      RETURN_IF_ERROR(CheckReachesOverdueVersion());
       return plan_;
+    }
     return MakeError(sql_state::kInvalidParameterValue, "the archive ends at {}, before {}",
                      FormatTimestamp(plan_.time), FormatTarget(plan_.target));
   }
@@ -104,7 +134,9 @@ class Planner {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
     const Status status = ReplaySteps(reader, last_index).GetStatus();
-    return HasSwitchedBuckets() ? Status() : status;
+    if (HasSwitchedBuckets()) return {};
+    RETURN_IF_ERROR(status);
+    return last_index == UINT64_MAX ? CheckReachesOverdueVersion() : Status();
   }
 
  private:
@@ -114,6 +146,19 @@ class Planner {
     LogIndex late_checkpoint_index = 0;
   };
 
+  Result<RestorePlan> BuildPlanFrom(BackupNumber number) const {
+    RestoreTarget target = plan_.target;
+    target.backup_number = number;
+    ASSIGN_OR_RETURN(RestorePlan plan, Planner(archive_, target).BuildPlan());
+    plan.target = plan_.target;
+    return plan;
+  }
+
+  Status CheckReachesOverdueVersion() const {
+    return DescribeGap(
+        CheckHasOverdueVersion(overdue_version_, plan_.manager_cut.last_index, cut_version_));
+  }
+
   // Returns the reader of the managers' log.
   Result<LogReader> OpenBackup() {
     ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
@@ -121,6 +166,12 @@ class Planner {
     plan_.time = backup.time;
     plan_.group_incarnations = backup.group_incarnations;
     map_version_ = backup.map_version;
+    for (GroupId group = 0; group < backup.group_count; ++group) {
+      ASSIGN_OR_RETURN(
+          const SnapshotVersion version,
+          ReadOverdueVersion(archive_.GetDataArchive(group, backup.group_incarnations[group])));
+      overdue_version_ = std::max(overdue_version_, version);
+    }
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
     for (GroupId group = 0; group < backup.group_count; ++group)
       RETURN_IF_ERROR(OpenGroup(group).GetStatus());
@@ -158,6 +209,7 @@ class Planner {
       if (is_later && target_index == 0 && *time - plan_.time > kMaxStepIntervalUs) {
         ASSIGN_OR_RETURN(target_index,
                          FindStepAfterTime(archive_, reader.GetIndex(), *target.time));
+        has_jumped_across_target_ = target_index == reader.GetIndex();
       }
       if (is_later && reader.GetIndex() >= target_index) {
         if (is_time_known) return true;
@@ -206,6 +258,7 @@ class Planner {
     }
     plan_.manager_cut.last_index = manager_reader.GetIndex();
     plan_.first_id = state_.GetXmax();
+    cut_version_ = state_.GetVersion();
     is_source_standby_ = IsStandby(state_.GetCatalog().GetImage());
     return true;
   }
@@ -284,6 +337,9 @@ class Planner {
   RestorePlan plan_;
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
+  SnapshotVersion cut_version_ = 0;
+  SnapshotVersion overdue_version_ = 0;
+  bool has_jumped_across_target_ = false;
   bool follows_switch_ = !plan_.target.is_standby;  // A standby keeps the map of its base backup.
   bool is_cut_before_switch_ = false;
   bool is_source_standby_ = false;  // At the cut.

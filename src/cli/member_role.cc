@@ -86,6 +86,7 @@ class MemberRole final : public Role {
       options.group_incarnation = config.nodes.at(environment_.node_id).group_incarnation;
       options.get_history_id = [this] { return data_node_->GetHistoryId(); };
       options.get_last_history_id = [this] { return data_node_->GetLastHistoryId(); };
+      options.get_commit_version = [this] { return data_node_->GetCommitVersion(); };
       options.get_map_version = [this] {
         return data_node_->GetReplicaReader().GetBucketMap().version;
       };

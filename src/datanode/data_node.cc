@@ -60,6 +60,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     return state_->GetLoggedTerm() == log_->GetEpoch().term ? state_->GetHistoryId() : 0;
   }
   HistoryId GetLastHistoryId() const override { return state_->GetHistoryId(); }
+  SnapshotVersion GetCommitVersion() const override { return state_->GetKnownVersion(); }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:

@@ -32,6 +32,8 @@ class DataNode {
   // The last one that the group has logged in the current term, or 0.
   virtual HistoryId GetHistoryId() const = 0;
   virtual HistoryId GetLastHistoryId() const = 0;  // The same for any term.
+  // Of the last commit of any group that this group has logged.
+  virtual SnapshotVersion GetCommitVersion() const = 0;
   virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 

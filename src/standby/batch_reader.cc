@@ -1,5 +1,6 @@
 #include "standby/batch_reader.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "archive/archive_end.h"
@@ -7,6 +8,8 @@
 
 namespace snapshard::standby {
 namespace {
+
+constexpr Duration kHeadReadInterval = std::chrono::milliseconds(500);
 
 // Returns an index of the group's log that precedes each record of transaction `id`.
 Result<LogIndex> FindIndexBefore(const archive::GroupArchive& group, TransactionId id) {
@@ -55,6 +58,15 @@ Task<Result<Batch>> BatchReader::ReadBatch(Progress& progress) {
   if (!step_reader_)
     CO_RETURN_IF_ERROR(co_await RunInParallel(1, [&](size_t) { return Open(progress); }));
   const size_t group_count = write_readers_.size();
+  if (loop_.GetTime() >= next_head_read_time_) {
+    overdue_versions_.resize(group_count);
+    CO_RETURN_IF_ERROR(co_await RunInParallel(group_count, [&](size_t group) -> Status {
+      ASSIGN_OR_RETURN(overdue_versions_[group],
+                       ReadOverdueVersion(write_readers_[group].GetArchive()));
+      return {};
+    }));
+    next_head_read_time_ = loop_.GetTime() + kHeadReadInterval;
+  }
   CO_RETURN_IF_ERROR(co_await RunInParallel(group_count + 1, [&](size_t index) {
     return index < group_count
                ? write_readers_[index].FindNewObjects()
@@ -100,6 +112,13 @@ Status BatchReader::TakeSteps(Progress& progress, Batch& batch) {
   if (missing && !write_readers_[missing->group].HasUnreadEntries()) {
     status = CheckAwaitsUpload(*missing, batch);
     progress.is_caught_up = status.IsOk() && !write_readers_[missing->group].MayHaveGap();
+  }
+  if (progress.is_caught_up) {
+    const SnapshotVersion version =
+        steps_.empty() ? step_reader_->GetState().GetVersion() : steps_.front().previous_version;
+    status = archive::CheckHasOverdueVersion(std::ranges::max(overdue_versions_),
+                                             progress.manager_index, version);
+    progress.is_caught_up = status.IsOk();
   }
   if (!batch.has_steps) RETURN_IF_ERROR(status);
   std::ranges::transform(write_readers_, progress.restart_indexes.begin(),

@@ -67,6 +67,8 @@ class BatchReader {
   std::deque<SourceStep> steps_;
   std::vector<WriteReader> write_readers_;  // By group.
   bool has_started_groups_ = false;
+  std::vector<SnapshotVersion> overdue_versions_;  // By group.
+  TimePoint next_head_read_time_ = TimePoint::min();
 };
 
 }  // namespace snapshard::standby

@@ -7,6 +7,6 @@ Result: after an outage of the archive, no member uploaded the backlog, although
 Cause: a read of the log failed as a whole at a damaged extent, so no member uploaded the entries before its own damage. At cluster version 4 a repair neither fetches nor discards an entry that the archive holds.
 
 Fix: `PrepareLogRead()` returns the entries before the damaged extent, so the members upload in turn. It has no cost.
-[The same entry lost on all three](lost_entry_stalls_archive_before_raise.md) is still open.
+[The same entry lost on all three](lost_entry_stalls_archive_before_raise.md) has its own fix.
 
 Test: `tests/regressions/archive/damaged_logs_stall_archive_before_raise.py`.

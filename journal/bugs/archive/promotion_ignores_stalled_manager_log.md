@@ -7,6 +7,14 @@ and `pg_promote()` succeeded without those commits. The same fault on the data g
 
 Cause: `CheckIsArchiveEnd()` runs only if a step of the managers lacks a group's entries. Nothing compares the end of the managers' log with the later objects of the data groups.
 
-Fix: none yet.
+Fix: every data group logs the version of the cluster's last commit. Its uploader puts into its head the version that it has known for 5 s and one upload interval, on its steady clock.
+`--latest`, `archive list`, `archive check` and a standby fail if their last step precedes that version (invariant 12 of src/archive/README.md). The field existed, and was 0 in a data group's head,
+so this also works at cluster version 4, where earlier builds ignore it.
 
-Test: `tests/regressions/archive/promotion_ignores_stalled_manager_log.py`.
+Rejected: any later commit in a group's log, because the loss of a site usually leaves one. Wall times of the data nodes, because a skewed clock would then refuse a promotion.
+
+Cost: under load, each group reads the managers' head about every 5 s. A standby reads each group's head twice a second. If the managers also fail over, the groups stop uploading, and that time looks like the end of the archive.
+
+Test: `tests/regressions/archive/promotion_ignores_stalled_manager_log.py`, and `StandbyTest.IsNotPromotedIfTheManagersEndLongBeforeTheGroups`.
+
+Of seeds 100 to 230 of `RandomStandbyTest`, seed 133 aborts in the test's setup. It creates its standby while faults have stopped the uploads of data-0 for over 5 s, which the earlier rule for data groups refuses.

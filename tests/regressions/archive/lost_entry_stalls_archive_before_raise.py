@@ -1,6 +1,5 @@
 """Before `raise-version`, a log entry that is damaged on all three members before its upload stops the archive.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R7 and O35.

@@ -1,6 +1,5 @@
 """If only the managers cannot write to the archive, pg_promote() and `--latest` succeed without all later commits, and `archive check` reports nothing.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: ordinary fault
 Promise: R7, R10, R13; standby.md: the promotion fails with 55000 for "an archive in which one group's log ends over 5 s and one

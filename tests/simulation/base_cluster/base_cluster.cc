@@ -95,6 +95,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     ClusterOptions node_options = options_;
     node_options.archive.get_history_id =
         std::bind_front(&DataNode::GetHistoryId, application->node.get());
+    node_options.archive.get_commit_version =
+        std::bind_front(&DataNode::GetCommitVersion, application->node.get());
     node_options.archive.get_map_version = [node = application->node.get()] {
       return node->GetReplicaReader().GetBucketMap().version;
     };

@@ -74,6 +74,8 @@ TEST(BaseBackupTest, FailedAttemptsLeaveNoChunks) {
 }
 
 TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
+  const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
+  if (GetActiveClusterVersion() < 5) GTEST_SKIP();
   MemoryObjectStore store;
   const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
   const archive::Manifest revoked{.number = 1, .attempt_id = 1};

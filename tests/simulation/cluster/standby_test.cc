@@ -357,6 +357,56 @@ TEST(StandbyTest, IsNotPromotedIfAGroupEndsLongBeforeTheManagers) {
   ExpectPromotionIsRefused(standby, "data-1 lacks indexes");
 }
 
+TEST(StandbyTest, IsNotPromotedIfTheManagersEndLongBeforeTheGroups) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
+    CHECK_OK(cluster.Run(
+        0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), cluster.GetGroupCount())));
+    cluster.simulation.RunFor(4s);
+    EXPECT_EQ(source.ListDefects(), "");
+    cluster.simulation.RunFor(3s);
+  }
+  EXPECT_THAT(source.ListDefects(), HasSubstr("the log of manager lacks"));
+  EXPECT_THAT(PlanRestore(source.archive, {}).GetStatus().ToString(),
+              HasSubstr("last restorable time"));
+  StandbyRun standby(source, upload_count, 1 << 20);
+  ExpectPromotionIsRefused(standby, "the log of manager lacks");
+}
+
+TEST(StandbyTest, ReadsACommitThatItsBaseBackupHasDeferred) {
+  manager::ManagerState state;
+  const auto apply_command = [&](const manager::Command& command) {
+    return state.ApplyStep({&command, 1});
+  };
+  const manager::SessionId session_id = apply_command(manager::OpenSession{}).opened_session_ids[0];
+  const TransactionId first_id = state.GetXmax();
+  apply_command(manager::Batch{.session_id = session_id, .sequence = 1, .begin_count = 2});
+  apply_command(
+      manager::Batch{.session_id = session_id,
+                     .sequence = 2,
+                     .commits = {{.transaction_id = first_id + 1, .predecessor_ids = {first_id}}}});
+  const manager::Command last_command = manager::Batch{
+      .session_id = session_id, .sequence = 3, .commits = {{.transaction_id = first_id}}};
+
+  MemoryObjectStore store;
+  const archive::GroupArchive managers(store, 1, GetManagerId(0));
+  const archive::Manifest backup{.number = 1, .index = 3};
+  CHECK_OK(WriteObject(store, managers.GetManifestKey(1), backup));
+  CHECK_OK(WriteObject(store, managers.GetChunkKey(backup, 0), state));
+  CHECK_OK(WriteObject(store, managers.GetLogKey({4, 4}),
+                       archive::LogObject{.entries = {{1, Encode(last_command)}}}));
+  auto reader = standby::StepReader::Open(managers, {.backup_number = 1}, "source-state", 3);
+  std::deque<standby::SourceStep> steps;
+  CHECK_OK(reader->ReadSteps(3, 1 << 20, steps));
+  ASSERT_EQ(steps.size(), 1);
+  EXPECT_EQ(steps[0].commits.size(), 2);
+}
+
 TEST(StandbyTest, FollowsWhileItCannotWriteToTheArchive) {
   ArchivedRun source({});
   size_t upload_count = 0;
