@@ -548,7 +548,8 @@ void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange
                           .change = {.kind = RowChange::Kind::kTransientRow,
                                      .old_row = *addition.value,
                                      .is_removed_by_update = removal.is_removed_by_update,
-                                     .is_added_by_update = addition.change.is_added_by_update}},
+                                     .is_added_by_update = addition.change.is_added_by_update,
+                                     .is_late = addition.change.is_late}},
                          request_.GetMessage().command_id);
 }
 

@@ -105,6 +105,7 @@ void ChangeLogState::AddCatalogUndo(CatalogDelta undo, const CatalogChange& chan
   for (const auto& [id, definition] : undo.definitions)
     size += kDefinitionOverhead + (definition == nullptr ? 0 : definition->bytes.size());
   for (const auto& [id, bytes] : change.definitions) size += bytes ? bytes->size() : 0;
+  for (const auto& catalog : change.intermediate_catalogs) size += catalog->ComputeSize();
   catalog_undos_.push_back({end_lsn_, size, std::move(undo)});
   catalog_undo_size_ += size;
   while (catalog_undo_size_ > kMaxCatalogUndoSize) {

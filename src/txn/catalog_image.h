@@ -14,6 +14,32 @@
 
 namespace snapshard {
 
+// A transaction's catalog before a statement that truncates a published table, or ends the
+// publication of one that the transaction has written.
+struct IntermediateCatalog {
+  struct Table {
+    ObjectId id = 0;
+    bool is_truncated = false;
+    bool has_late_writes = false;  // It precedes writes with RowChange::is_late.
+
+    SNAPSHARD_FIELDS(id, is_truncated, has_late_writes)
+  };
+
+  // With an upper bound on the overhead of the encoding.
+  size_t ComputeSize() const {
+    size_t size = 16 * (1 + definitions.size() + tables.size());
+    for (const auto& [id, bytes] : definitions) size += bytes ? bytes->size() : 0;
+    return size;
+  }
+
+  // What differs from the previous one, or from the committed catalog. A partitioned table lacks
+  // the copies of its partitions.
+  std::map<ObjectId, std::optional<std::string>> definitions;
+  std::vector<Table> tables;  // Those that the statement affects.
+
+  SNAPSHARD_FIELDS(definitions, tables)
+};
+
 // The DDL of one transaction, which takes effect in its commit step. CatalogState has the rule by
 // which the manager rejects it.
 struct CatalogChange {
@@ -33,12 +59,15 @@ struct CatalogChange {
   // replaced definition may still commit.
   std::vector<ObjectId> compatible_table_ids;
 
+  // For the change feed, in the order of the statements.
+  std::vector<std::shared_ptr<const IntermediateCatalog>> intermediate_catalogs;
+
   bool IsCompatible(ObjectId id) const {
     return std::ranges::binary_search(compatible_table_ids, id);
   }
 
   SNAPSHARD_FIELDS(definitions, dropped_storage_ids, consumed_table_ids)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(compatible_table_ids))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(compatible_table_ids), AddedIn<5>(intermediate_catalogs))
 };
 
 struct StoredDefinition {

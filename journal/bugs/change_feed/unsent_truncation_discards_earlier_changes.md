@@ -6,6 +6,7 @@ Symptom: a row that is moved out of a partition which is then truncated exists t
 
 Cause: ChangeDecoder::ApplyCatalogChange() (src/coordinator/session/replication/change_decoder.cc:130) omits the truncation, but LoadCatalog() has removed the old storage from `tables_` all the same, so DecodePart() skips its writes.
 
-Fix: none yet.
+Fix: that of [table_that_leaves_stream_loses_changes.md](table_that_leaves_stream_loses_changes.md). A commit below cluster version 5 has no intermediate catalog. The decoder then sends the writes to
+the table's committed storage, if the commit has kept the column count, the types and the replica identity. It omits the others as before, because their format is unknown.
 
 Test: `tests/regressions/change_feed/unsent_truncation_discards_earlier_changes.py`.

@@ -173,6 +173,9 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   catalog->committed_parent_ids_ = {};
   catalog->stored_partition_ids_ = {};
   catalog->logged_write_states_ = {};
+  catalog->intermediate_catalogs_ = {};
+  catalog->intermediate_size_ = catalog->intermediate_count_ = 0;
+  catalog->intermediate_definitions_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
   for (const ObjectId id : ids) catalog->RemoveEntry(id);
@@ -232,6 +235,27 @@ void Catalog::RecordCommittedPartitions(ObjectId id) {
     committed_parent_ids_.Set(partition.id, id);
 }
 
+void Catalog::AddIntermediateCatalog(const Catalog& earlier,
+                                     std::vector<IntermediateCatalog::Table> tables) {
+  auto intermediate = std::make_shared<IntermediateCatalog>();
+  intermediate->tables = std::move(tables);
+  for (const ObjectId id :
+       earlier.changed_definitions_.ListDifferences(intermediate_definitions_)) {
+    const auto* table = earlier.Find<TableDefinition>(id);
+    if (table == nullptr || table->partitions.empty()) {
+      intermediate->definitions[id] = **earlier.changed_definitions_.Find(id);
+      continue;
+    }
+    TableDefinition parent = *table;
+    parent.partitions.clear();
+    intermediate->definitions[id] =
+        AddDatabaseTag(database_id_, Encode(CatalogObject(std::move(parent))));
+  }
+  intermediate_definitions_ = earlier.changed_definitions_;
+  intermediate_size_ += intermediate->ComputeSize();
+  intermediate_catalogs_.Set(intermediate_count_++, std::move(intermediate));
+}
+
 bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpty(); }
 
 size_t Catalog::ComputeUnsharedSize(const Catalog* base) const {
@@ -285,6 +309,9 @@ CatalogChange Catalog::GetUncommittedChange() const {
   std::ranges::sort(change.compatible_table_ids);
   changed_definitions_.VisitAll(
       [&](ObjectId id, const auto& bytes) { change.definitions.emplace(id, *bytes); });
+  intermediate_catalogs_.VisitAll([&](uint32_t /*index*/, const auto& intermediate) {
+    change.intermediate_catalogs.push_back(intermediate);
+  });
   committed_parent_ids_.VisitAll([&](ObjectId partition_id, ObjectId parent_id) {
     change.related_table_ids[partition_id].push_back(parent_id);
     change.related_table_ids[parent_id].push_back(partition_id);

@@ -85,7 +85,13 @@ void VisitConstraints(Table& table, Visitor visit) {
   });
 }
 
-// How a transaction's DDL has affected its logged writes to a committed table.
+// How a publication, or a stream of several, sends the changes of a table.
+struct PublishedRoute {
+  ObjectId target_id = 0;  // The table itself, its parent, or 0 if it is unpublished.
+  uint8_t actions = 0;
+};
+
+// How a transaction's DDL has affected its logged writes to a table.
 struct LoggedWriteState {
   bool is_logged = false;  // The table has been published at some time in the transaction.
   bool is_written = false;
@@ -93,6 +99,8 @@ struct LoggedWriteState {
   bool is_rewritten = false;
   bool has_other_identity = false;
   bool may_lack_identity = false;  // An update or a deletion may have had no replica identity.
+  // By publication: the routes that have ended after a write, and have not resumed.
+  std::map<ObjectId, PublishedRoute> ended_routes;
 };
 
 // The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted
@@ -121,8 +129,9 @@ class Catalog {
   // The encoded size of the uncommitted definitions that it does not share with `base`, which may
   // be null.
   size_t ComputeUnsharedSize(const Catalog* base) const;
-  // The bytes of all definitions, with an upper bound on their overhead in a message.
-  size_t GetEncodedSize() const { return encoded_size_; }
+  // The bytes of all definitions and intermediate catalogs, with an upper bound on their overhead
+  // in a message.
+  size_t GetEncodedSize() const { return encoded_size_ + intermediate_size_; }
   // Whether the object existed before the uncommitted change.
   bool IsCommitted(ObjectId id) const { return image_.GetDefinitionVersion(id) != 0; }
   // For Transaction::SetCatalogChange(). To roll DDL back to a savepoint, keep the earlier Catalog.
@@ -132,8 +141,16 @@ class Catalog {
     return logged_write_states_.FindOrDefault(table_id);
   }
   void SetLoggedWriteState(ObjectId table_id, LoggedWriteState state) {
-    logged_write_states_.Set(table_id, state);
+    logged_write_states_.Set(table_id, std::move(state));
   }
+  // The objects whose uncommitted definitions differ from those in `earlier`, of which this catalog
+  // is an edited copy.
+  std::vector<ObjectId> ListChangesSince(const Catalog& earlier) const {
+    return changed_definitions_.ListDifferences(earlier.changed_definitions_);
+  }
+  // Adds `earlier` to the `intermediate_catalogs` of the uncommitted change.
+  void AddIntermediateCatalog(const Catalog& earlier,
+                              std::vector<IntermediateCatalog::Table> tables);
   // Returns the change that gives this catalog the roles, owners and grants of `newer`. It omits
   // the objects of the uncommitted change.
   CatalogChange ComputePrivilegeChange(const Catalog& newer) const;
@@ -211,6 +228,10 @@ class Catalog {
   PersistentMap<ObjectId, ObjectId> committed_parent_ids_;
   PersistentSet<std::pair<ObjectId, ObjectId>> stored_partition_ids_;  // Parent, then partition.
   PersistentMap<ObjectId, LoggedWriteState> logged_write_states_;
+  PersistentMap<uint32_t, std::shared_ptr<const IntermediateCatalog>> intermediate_catalogs_;
+  uint32_t intermediate_count_ = 0;
+  size_t intermediate_size_ = 0;
+  decltype(changed_definitions_) intermediate_definitions_;  // Of the last intermediate catalog.
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;  // Omits other databases.
   size_t encoded_size_ = 0;

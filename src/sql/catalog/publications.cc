@@ -22,6 +22,17 @@ const TableDefinition* FindPublishedTable(const Catalog& catalog,
   return IsPublicationMember(publication, table) ? &table : nullptr;
 }
 
+PublishedRoute FindPublishedRoute(const Catalog& catalog, const PublicationDefinition& publication,
+                                  const TableDefinition& table) {
+  const TableDefinition* target = FindPublishedTable(catalog, publication, table);
+  return target == nullptr ? PublishedRoute() : PublishedRoute{target->id, publication.actions};
+}
+
+bool ContinuesRoute(const TableDefinition& table, PublishedRoute later, PublishedRoute earlier) {
+  return later.target_id != 0 && (earlier.actions & ~later.actions) == 0 &&
+         (earlier.target_id == table.id || earlier.target_id == table.parent_id);
+}
+
 uint8_t ComputePublishedActions(const Catalog& catalog, const TableDefinition& table) {
   uint8_t actions = 0;
   for (const PublicationDefinition* publication : catalog.ListPublications()) {
@@ -35,10 +46,11 @@ TableDefinition MarkLoggedTables(const Catalog& catalog, TableDefinition table) 
   const auto mark_table = [&](TableDefinition& definition) {
     if (definition.published_actions == kCopiesSentRows || !IsPublishable(definition)) {
       definition.published_actions = 0;
-    } else if (catalog.HasUncommittedChange() &&
-               (!catalog.IsCommitted(definition.id) ||
-                catalog.GetLoggedWriteState(definition.id).is_logged)) {
-      definition.published_actions |= kLogsWrites;
+    } else if (catalog.HasUncommittedChange()) {
+      const LoggedWriteState state = catalog.GetLoggedWriteState(definition.id);
+      if (!catalog.IsCommitted(definition.id) || state.is_logged)
+        definition.published_actions |= kLogsWrites;
+      if (!state.ended_routes.empty()) definition.published_actions |= kHasLateWrites;
     }
   };
   mark_table(table);

@@ -10,7 +10,8 @@ namespace snapshard::sql {
 inline constexpr uint8_t kLogsWrites =
     1 << 4;  // In a plan: the table may be published at the commit.
 inline constexpr uint8_t kCopiesSentRows = 1
-                                           << 5;  // In a statement: the feed must omit its writes.
+                                           << 5;   // In a statement: the feed must omit its writes.
+inline constexpr uint8_t kHasLateWrites = 1 << 6;  // In a plan: see RowChange::is_late.
 
 bool IsPublishable(const TableDefinition& table);
 // Whether `publication` names the table or its schema, or is for all tables.
@@ -20,6 +21,11 @@ bool IsPublicationMember(const PublicationDefinition& publication, const TableDe
 const TableDefinition* FindPublishedTable(const Catalog& catalog,
                                           const PublicationDefinition& publication,
                                           const TableDefinition& table);
+
+PublishedRoute FindPublishedRoute(const Catalog& catalog, const PublicationDefinition& publication,
+                                  const TableDefinition& table);
+// Whether `later`, a route of `table`, also sends the writes that were made under `earlier`.
+bool ContinuesRoute(const TableDefinition& table, PublishedRoute later, PublishedRoute earlier);
 
 // For TableDefinition::published_actions.
 uint8_t ComputePublishedActions(const Catalog& catalog, const TableDefinition& table);

@@ -54,6 +54,7 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   RETURN_IF_ERROR(CheckPartitionedTables(old_catalog));
   RETURN_IF_ERROR(FinishChange());
   RETURN_IF_ERROR(CheckPublishedWrites(old_catalog));
+  RecordEndedRoutes(old_catalog);
   if (catalog_->GetEncodedSize() <= max_size) return {};
   return MakeError(
       sql_state::kProgramLimitExceeded,

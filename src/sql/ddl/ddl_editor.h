@@ -338,6 +338,9 @@ class DdlEditor {
   Status SetReplicaIdentity(TableDefinition table, const ast::AlterTableAction& action);
   // Fails if the feed could not decode the transaction's earlier writes under the new catalog.
   Status CheckPublishedWrites(const Catalog& old_catalog);
+  // Keeps `old_catalog` for the feed if the new one no longer sends the transaction's earlier
+  // changes.
+  void RecordEndedRoutes(const Catalog& old_catalog);
 
   // extensions.cc
   Status Apply(const ast::ExtensionCommand& statement);

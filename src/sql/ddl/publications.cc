@@ -6,7 +6,10 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
+#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -77,6 +80,30 @@ LoggedWriteState UpdateLoggedWriteState(LoggedWriteState state, const TableDefin
   if (had_identity != HasReplicaIdentity(table))
     state.may_lack_identity = had_identity || state.is_written;
   return state;
+}
+
+// Returns the tables of `old_catalog` whose routes may differ in `catalog`.
+std::set<ObjectId> ListReroutedTables(const Catalog& old_catalog, const Catalog& catalog) {
+  std::set<ObjectId> ids;
+  for (const ObjectId id : catalog.ListChangesSince(old_catalog)) {
+    if (old_catalog.Find<PublicationDefinition>(id) != nullptr) {
+      for (const auto* table : old_catalog.List<TableDefinition>()) ids.insert(table->id);
+      break;
+    }
+    if (const auto* table = old_catalog.Find<TableDefinition>(id)) {
+      ids.insert(id);
+      for (const TableDefinition& partition : table->partitions) ids.insert(partition.id);
+    }
+  }
+  return ids;
+}
+
+bool HasRoute(const Catalog& catalog, ObjectId table_id, ObjectId publication_id,
+              PublishedRoute route) {
+  const auto* table = catalog.Find<TableDefinition>(table_id);
+  const auto* publication = catalog.Find<PublicationDefinition>(publication_id);
+  return table != nullptr && publication != nullptr &&
+         ContinuesRoute(*table, FindPublishedRoute(catalog, *publication, *table), route);
 }
 
 }  // namespace
@@ -246,6 +273,38 @@ Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) {
         .hint = "Commit the changes of the rows first."};
   }
   return {};
+}
+
+void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
+  const Transaction* transaction = options_.transaction;
+  const auto publications = old_catalog.ListPublications();
+  if (transaction == nullptr || publications.empty() || GetActiveClusterVersion() < 5) return;
+  std::vector<IntermediateCatalog::Table> tables;
+  for (const ObjectId id : ListReroutedTables(old_catalog, *catalog_)) {
+    const auto* old_table = old_catalog.Find<TableDefinition>(id);
+    const auto* table = catalog_->Find<TableDefinition>(id);
+    LoggedWriteState state = catalog_->GetLoggedWriteState(id);
+    const bool had_ended_routes = !state.ended_routes.empty();
+    std::erase_if(state.ended_routes, [&](const auto& entry) {
+      return HasRoute(*catalog_, id, entry.first, entry.second);
+    });
+    const bool is_written = state.is_written || transaction->HasWrittenTable(id) ||
+                            transaction->HasWrittenTable(old_table->parent_id);
+    bool ends_route = false;
+    for (const PublicationDefinition* publication : publications) {
+      const PublishedRoute route = FindPublishedRoute(old_catalog, *publication, *old_table);
+      if (!is_written || old_table->IsPartitioned() || route.target_id == 0 ||
+          HasRoute(*catalog_, id, publication->id, route))
+        continue;
+      state.ended_routes.emplace(publication->id, route);
+      ends_route = true;
+    }
+    if (had_ended_routes || ends_route) catalog_->SetLoggedWriteState(id, std::move(state));
+    const bool is_truncated = table != nullptr && old_table->published_actions != 0 &&
+                              table->truncation_id != old_table->truncation_id;
+    if (ends_route || is_truncated) tables.push_back({id, is_truncated, had_ended_routes});
+  }
+  if (!tables.empty()) catalog_->AddIntermediateCatalog(old_catalog, std::move(tables));
 }
 
 }  // namespace snapshard::sql

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/executor/coordinator_state.h"
 #include "sql/executor/operator_factories.h"
@@ -313,6 +314,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
 
     BucketId old_bucket = 0;
     const bool is_published = definition.published_actions != 0;
+    const bool is_late = (definition.published_actions & kHasLateWrites) != 0;
     RowChange change;
     if (has_old_row) {
       const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
@@ -323,6 +325,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (is_published) {
         CO_ASSIGN_OR_RETURN(change, DescribePublishedChange(locked));
+        change.is_late = is_late;
       }
       CO_RETURN_IF_ERROR(has_new_row || has_entries
                              ? table.DecodeRow(*locked.value, row_)
@@ -348,7 +351,9 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (has_old_row) CO_RETURN_IF_ERROR(shard.Write(old_key, std::nullopt, old_bucket, change));
       if (has_new_row) {
         if (is_published)
-          change = {.kind = RowChange::Kind::kNewRow, .is_added_by_update = operation_.moves_rows};
+          change = {.kind = RowChange::Kind::kNewRow,
+                    .is_added_by_update = operation_.moves_rows,
+                    .is_late = is_late};
         CO_ASSIGN_OR_RETURN(const bool is_inserted,
                             co_await shard.Insert(key_, value_, table.ComputeBucket(row_), change));
         if (!is_inserted) co_return MakeDuplicateRowError();

@@ -1,6 +1,5 @@
 """A transaction's changes of a table are omitted if it then truncates that table and the truncation is not sent, so a subscriber keeps deleted rows or lacks inserted ones.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: R1, R3; change-feed.md: a truncation replaces the transaction's earlier changes of that table. Here nothing replaces them.

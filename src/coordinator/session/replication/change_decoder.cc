@@ -60,30 +60,32 @@ ChangeDecoder::KeyHash ChangeDecoder::HashRowKey(std::string_view key) {
   return std::bit_cast<KeyHash>(XXH3_128bits(key.data(), key.size()));
 }
 
-ChangeDecoder::Route ChangeDecoder::FindRoute(const sql::TableDefinition& table) const {
-  Route route;
-  for (size_t index = 0; index < filter_.names.size(); ++index) {
-    const sql::PublicationDefinition* publication = catalog_->FindPublication(filter_.names[index]);
-    if (publication == nullptr)
-      publication = catalog_->Find<sql::PublicationDefinition>(filter_.ids[index]);
-    if (publication == nullptr) continue;
-    const sql::TableDefinition* target = FindPublishedTable(*catalog_, *publication, table);
-    if (target == nullptr) continue;
-    route.actions |= publication->actions;
-    if (route.target == nullptr || target != &table) route.target = target;
-  }
-  return route;
-}
-
-void ChangeDecoder::AddTable(const sql::TableDefinition& definition) {
-  Route route = FindRoute(definition);
-  if (route.target == nullptr || definition.IsPartitioned()) return;
+ChangeDecoder::Table ChangeDecoder::MakeTable(const sql::TableDefinition& definition,
+                                              StreamRoute route) {
   if (!HasReplicaIdentity(definition)) route.actions &= sql::kPublishInsert;
-  Table& table = tables_[definition.storage_id] = {route, sql::StoredTable(definition)};
+  Table table = {std::move(route), sql::StoredTable(definition)};
   table.is_identity_column.assign(definition.columns.size(),
                                   definition.replica_identity == sql::ReplicaIdentity::kFull);
   for (const sql::ColumnPosition position : ListIdentityKeyColumns(definition))
     table.is_identity_column[position] = true;
+  return table;
+}
+
+void ChangeDecoder::AddTable(const sql::TableDefinition& definition) {
+  StreamRoute route = FindStreamRoute(filter_, *catalog_, definition);
+  if (route.target == nullptr || definition.IsPartitioned()) return;
+  tables_[definition.storage_id] = MakeTable(definition, std::move(route));
+}
+
+const ChangeDecoder::Table* ChangeDecoder::FindTable(StorageId storage_id,
+                                                     const RowChange& change) const {
+  if (const auto former = former_tables_.find(storage_id); former != former_tables_.end()) {
+    for (const Table& table : former->second) {
+      if (table.has_late_writes || !change.is_late) return &table;
+    }
+  }
+  const auto table = tables_.find(storage_id);
+  return table == tables_.end() ? nullptr : &table->second;
 }
 
 Status ChangeDecoder::LoadCatalog(CatalogImage image) {
@@ -115,24 +117,35 @@ Status ChangeDecoder::LoadCatalog(CatalogImage image) {
 
 Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version) {
   const std::shared_ptr<const sql::Catalog> old_catalog = catalog_;
+  const CatalogImage old_image = image_;
   CatalogImage image = image_;
   image.ApplyChange(change, version);
   RETURN_IF_ERROR(LoadCatalog(std::move(image)));
 
-  std::vector<const sql::TableDefinition*> truncated_tables;
   for (const auto& [id, bytes] : change.definitions) {
     const auto* old_table = old_catalog->Find<sql::TableDefinition>(id);
     const auto* table = catalog_->Find<sql::TableDefinition>(id);
-    if (old_table == nullptr || table == nullptr) continue;
-    const Route route = FindRoute(*table);
-    if (route.target == nullptr) continue;
-    if (old_table->truncation_id != table->truncation_id) {
-      if (route.target == table && (route.actions & sql::kPublishTruncate) != 0)
-        truncated_tables.push_back(table);
-    } else if (old_table->storage_id != table->storage_id ||
-               (HasReplicaIdentity(*old_table) && !HasReplicaIdentity(*table))) {
+    if (old_table == nullptr || table == nullptr ||
+        old_table->truncation_id != table->truncation_id)
+      continue;
+    if ((old_table->storage_id != table->storage_id ||
+         (HasReplicaIdentity(*old_table) && !HasReplicaIdentity(*table))) &&
+        FindStreamRoute(filter_, *catalog_, *table).target != nullptr)
       undecodable_tables_[old_table->storage_id] = table;
-    }
+  }
+
+  ASSIGN_OR_RETURN(const CommitRoutes routes,
+                   ComputeCommitRoutes(filter_, old_image, old_catalog, change, catalog_));
+  for (const EndedRoute& ended : routes.ended_routes) {
+    writer_.AddFormerTable(*ended.route.target, ended.catalog);
+    Table& table =
+        former_tables_[ended.storage_id].emplace_back(MakeTable(*ended.table, ended.route));
+    table.has_late_writes = ended.has_late_writes;
+  }
+  std::vector<const sql::TableDefinition*> truncated_tables;
+  for (const auto& [id, catalog] : routes.truncations) {
+    truncated_tables.push_back(catalog->Find<sql::TableDefinition>(id));
+    writer_.AddFormerTable(*truncated_tables.back(), catalog);
   }
   if (!truncated_tables.empty()) writer_.WriteTruncate(truncated_tables);
   return {};
@@ -164,6 +177,7 @@ void ChangeDecoder::FinishPass() {
   ResetContainer(transient_key_hashes_);
   ResetContainer(key_update_table_ids_);
   ResetContainer(undecodable_tables_);
+  ResetContainer(former_tables_);
 }
 
 Status ChangeDecoder::DecodeBatch(const changelog::CommitBatch& batch) {
@@ -205,12 +219,13 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     const StorageId storage_id =
         boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(write.key.data()));
     if (!undecodable_tables_.empty()) RETURN_IF_ERROR(CheckIsDecodable(storage_id, write));
-    const auto table = tables_.find(storage_id);
-    // It is of another publication, truncated or dropped since, or a new table's earlier storage.
-    if (table == tables_.end()) continue;
-    RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(table->second, write)
-                    : is_spilled              ? DecodeSpilledWrite(table->second, write)
-                                              : DecodeWrite(table->second, write));
+    const Table* table = FindTable(storage_id, write.change);
+    // It is of another publication, precedes a sent truncation, or is in a new table's earlier
+    // storage.
+    if (table == nullptr) continue;
+    RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(*table, write)
+                    : is_spilled              ? DecodeSpilledWrite(*table, write)
+                                              : DecodeWrite(*table, write));
   }
   return {};
 }
@@ -223,7 +238,7 @@ Status ChangeDecoder::CheckIsDecodable(StorageId storage_id, const RowWrite& wri
   const uint8_t action = write.value ? uint8_t{sql::kPublishUpdate}
                                      : GetRemovalAction(write.change.is_removed_by_update);
   if (!is_rewritten && (write.change.kind != RowChange::Kind::kCommittedRow ||
-                        (FindRoute(table).actions & action) == 0))
+                        (FindStreamRoute(filter_, *catalog_, table).actions & action) == 0))
     return {};
   return Error{
       .code = sql_state::kObjectNotInPrerequisiteState,

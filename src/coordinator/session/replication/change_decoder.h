@@ -8,16 +8,11 @@
 #include "changelog/write_reader.h"
 #include "common/hash_map.h"
 #include "coordinator/session/replication/pgoutput_writer.h"
+#include "coordinator/session/replication/stream_routes.h"
 #include "sql/executor/stored_table.h"
 #include "storage/write_set.h"
 
 namespace snapshard {
-
-// The publications of a stream. `ids[index]` counts only in a catalog that lacks `names[index]`.
-struct PublicationFilter {
-  std::vector<std::string> names;
-  std::vector<ObjectId> ids;
-};
 
 // Turns the logged writes of consecutive commits into pgoutput messages. No I/O.
 //
@@ -58,15 +53,11 @@ class ChangeDecoder {
     kFinished
   };
 
-  // What the stream sends of one table.
-  struct Route {
-    const sql::TableDefinition* target = nullptr;  // The table itself, its parent, or null.
-    uint8_t actions = 0;
-  };
   struct Table {
-    Route route;
+    StreamRoute route;
     sql::StoredTable stored;
     std::vector<bool> is_identity_column;
+    bool has_late_writes = true;  // Whether the route applies to those with RowChange::is_late.
   };
   // A spilled row that a later write of its transaction replaces.
   struct ReplacedSpill {
@@ -83,7 +74,10 @@ class ChangeDecoder {
 
   static KeyHash HashRowKey(std::string_view key);
 
-  Route FindRoute(const sql::TableDefinition& table) const;
+  static Table MakeTable(const sql::TableDefinition& definition, StreamRoute route);
+
+  // Returns null if the stream omits the write.
+  const Table* FindTable(StorageId storage_id, const RowChange& change) const;
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
@@ -111,6 +105,8 @@ class ChangeDecoder {
   CatalogImage image_;
   std::shared_ptr<const sql::Catalog> catalog_;
   HashMap<StorageId, Table> tables_;
+  // The routes that the commit has ended, in that order. They precede those of `tables_`.
+  HashMap<StorageId, std::vector<Table>> former_tables_;
 
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;

@@ -1,5 +1,7 @@
 #include "coordinator/session/replication/pgoutput_writer.h"
 
+#include <utility>
+
 #include "common/metrics.h"
 #include "coordinator/session/query/value_formats.h"
 #include "pgwire/backend_messages.h"
@@ -42,9 +44,15 @@ void PgoutputWriter::SetCatalog(std::shared_ptr<const sql::Catalog> catalog,
                                 std::span<const ObjectId> changed_ids) {
   catalog_ = std::move(catalog);
   for (const ObjectId id : changed_ids) {
-    described_ids_.erase(id);
-    if (catalog_->Find<sql::SchemaDefinition>(id) != nullptr) described_ids_.clear();
+    described_tables_.erase(id);
+    if (catalog_->Find<sql::SchemaDefinition>(id) != nullptr) described_tables_.clear();
   }
+}
+
+void PgoutputWriter::AddFormerTable(const sql::TableDefinition& table,
+                                    std::shared_ptr<const sql::Catalog> catalog) {
+  if (catalog_->Find<sql::TableDefinition>(table.id) != &table)
+    former_catalogs_[&table] = std::move(catalog);
 }
 
 void PgoutputWriter::StartTransaction(const change_log_protocol::CommitEntry& commit) {
@@ -68,6 +76,8 @@ Lsn PgoutputWriter::StartChange(const sql::TableDefinition& table) {
 }
 
 void PgoutputWriter::FinishTransaction() {
+  for (const auto& [table, catalog] : former_catalogs_) described_tables_.erase(table->id);
+  former_catalogs_.clear();
   if (change_count_ == 0) return;
   DataMessage(*this, 'C', commit_->end_lsn)
       .WriteInteger<uint8_t>(0)
@@ -79,28 +89,30 @@ void PgoutputWriter::FinishTransaction() {
 }
 
 // The name is that of the base type.
-void PgoutputWriter::WriteType(const sql::ColumnDefinition& column) {
+void PgoutputWriter::WriteType(const sql::Catalog& catalog, const sql::ColumnDefinition& column) {
   sql::Type element_type = column.type;
   element_type.is_array = false;
-  const auto* user_type = catalog_->Find<sql::UserTypeDefinition>(element_type.GetOid());
+  const auto* user_type = catalog.Find<sql::UserTypeDefinition>(element_type.GetOid());
   DataMessage(*this, 'Y', 0)
       .WriteInteger<uint32_t>(GetTypeId(column))
       .WriteString(user_type == nullptr
                        ? ""
-                       : catalog_->Find<sql::SchemaDefinition>(user_type->schema_id)->name)
+                       : catalog.Find<sql::SchemaDefinition>(user_type->schema_id)->name)
       .WriteString(fmt::format(
           "{}{}", column.type.is_array ? "_" : "",
           user_type == nullptr ? std::string(column.type.GetDefinition().name) : user_type->name));
 }
 
 void PgoutputWriter::WriteRelation(const sql::TableDefinition& table) {
-  if (!described_ids_.insert(table.id).second) return;
+  if (std::exchange(described_tables_[table.id], &table) == &table) return;
+  const auto former = former_catalogs_.find(&table);
+  const sql::Catalog& catalog = former == former_catalogs_.end() ? *catalog_ : *former->second;
   for (const sql::ColumnDefinition& column : table.columns) {
-    if (IsSent(column) && GetTypeId(column) >= sql::kFirstUserObjectId) WriteType(column);
+    if (IsSent(column) && GetTypeId(column) >= sql::kFirstUserObjectId) WriteType(catalog, column);
   }
   DataMessage message(*this, 'R', 0);
   message.WriteInteger<uint32_t>(table.id)
-      .WriteString(catalog_->Find<sql::SchemaDefinition>(table.schema_id)->name)
+      .WriteString(catalog.Find<sql::SchemaDefinition>(table.schema_id)->name)
       .WriteString(table.name)
       .WriteInteger<uint8_t>(static_cast<uint8_t>(table.replica_identity))
       .WriteInteger<uint16_t>(std::ranges::count_if(table.columns, IsSent));

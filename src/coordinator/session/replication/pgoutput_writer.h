@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <map>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -21,6 +22,10 @@ class PgoutputWriter {
   // Each of `changed_ids` is described again before its next change.
   void SetCatalog(std::shared_ptr<const sql::Catalog> catalog,
                   std::span<const ObjectId> changed_ids);
+  // Until FinishTransaction(), `table` is described with the schemas and types of `catalog`, unless
+  // the current catalog has the same definition.
+  void AddFormerTable(const sql::TableDefinition& table,
+                      std::shared_ptr<const sql::Catalog> catalog);
   // A timestamptz value.
   void SetSendTime(int64_t timestamp) { send_timestamp_ = timestamp; }
 
@@ -41,14 +46,16 @@ class PgoutputWriter {
   // Returns the position of the change.
   Lsn StartChange(const sql::TableDefinition& table);
   void WriteRelation(const sql::TableDefinition& table);
-  void WriteType(const sql::ColumnDefinition& column);
+  void WriteType(const sql::Catalog& catalog, const sql::ColumnDefinition& column);
   void AppendOldTuple(const sql::TableDefinition& table, sql::RowView row);
   void AppendTuple(char kind, const sql::TableDefinition& table, sql::RowView row);
 
   const pgwire::Format format_;
   const sql::SessionSettings settings_;
   std::shared_ptr<const sql::Catalog> catalog_;
-  std::set<ObjectId> described_ids_;
+  // By ID: the definition of the last Relation message. The pointers are only compared.
+  std::map<ObjectId, const sql::TableDefinition*> described_tables_;
+  std::map<const sql::TableDefinition*, std::shared_ptr<const sql::Catalog>> former_catalogs_;
   int64_t send_timestamp_ = 0;
   const change_log_protocol::CommitEntry* commit_ = nullptr;
   uint64_t change_count_ = 0;  // Of the transaction.
