@@ -87,6 +87,20 @@ void WriteResultDescription(const ResultDescription* result,
   pgwire::WriteRowDescription(output, result->fields, formats);
 }
 
+// PostgreSQL reports a changed result type at the Bind, and a client may repeat only a statement
+// that was not bound. A portal that starts at its Execute therefore withdraws the replies to the
+// Bind and the Describe that directly precede it.
+void RetractBindReplies(const Portal& portal, const Status& status, ClientConnection& connection) {
+  if (status.GetError().message != pgwire::kChangedResultTypeMessage ||
+      portal.prepared->statement->GetNode().GetIf<sql::ast::Query>() == nullptr)
+    return;
+  std::string replies;
+  pgwire::WriteEmptyMessage(replies, backend::kBindComplete);
+  if (!connection.GetOutput().ends_with(replies))
+    WriteResultDescription(portal.result.get(), portal.result_formats, replies);
+  connection.RetractOutput(replies);
+}
+
 // An execution that starts before its portal runs ignores the row limit, and locks all rows.
 bool CanIgnoreRowLimit(const PreparedStatement& prepared, int64_t row_limit) {
   return row_limit == 0 || prepared.plan == nullptr ||
@@ -283,12 +297,16 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
                               ? Lookahead(state_, messages_).IsCommitUnconditional()
                               : Lookahead(state_, messages_).IsCommitNext());
     const bool can_start_early = CanIgnoreRowLimit(prepared, message.row_limit);
-    CO_RETURN_IF_ERROR(co_await StartPortal(
+    const Status status = co_await StartPortal(
         state_, *portal,
         {.is_last = is_last,
          .has_other_statements = executed_statement_count_ > 0,
          .is_awaited = can_start_early && IsSyncNext(state_.connection),
-         .has_row_limit = message.row_limit != 0 && portal->result != nullptr}));
+         .has_row_limit = message.row_limit != 0 && portal->result != nullptr});
+    if (!status.IsOk()) {
+      RetractBindReplies(*portal, status, state_.connection);
+      co_return status;
+    }
     if (can_start_early && !is_last && !IsSyncNext(state_.connection) &&
         StartRequests(state_, *portal))
       StartExecutesEarly();

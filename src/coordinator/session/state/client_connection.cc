@@ -109,6 +109,12 @@ void ClientConnection::RewindOutput() {
   output_.resize(checkpoint_output_size_);
 }
 
+void ClientConnection::RetractOutput(std::string_view suffix) {
+  const size_t kept_size = std::max(flushed_size_, has_checkpoint_ ? checkpoint_output_size_ : 0);
+  if (output_.ends_with(suffix) && output_.size() - suffix.size() >= kept_size)
+    output_.resize(output_.size() - suffix.size());
+}
+
 void ClientConnection::HandleInput(std::string_view bytes) {
   new_input_.append(bytes);
   if (new_input_.size() >= kInputWindowSize && !std::exchange(is_input_paused_, true)) {

@@ -59,6 +59,9 @@ class ClientConnection final : private ByteStreamHandler {
   void DiscardOutput() {
     if (flushed_size_ == 0) output_.clear();
   }
+  // Removes `suffix` from the end of the output, unless it is not there, or a part of it was
+  // flushed or precedes the checkpoint.
+  void RetractOutput(std::string_view suffix);
   // The output before the checkpoint belongs to earlier transactions, and does not count.
   bool IsOutputFull() const {
     return output_.size() >=
