@@ -117,7 +117,7 @@ void WriteCopyResponse(std::string& output, char type, Format format, size_t col
 }
 
 void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
-                     std::string_view statement_text) {
+                     std::string_view statement_text, std::string_view schema_name) {
   constexpr std::array<std::string_view, 7> kNames = {"DEBUG",   "LOG",   "INFO", "NOTICE",
                                                       "WARNING", "ERROR", "FATAL"};
   MessageWriter writer(output, severity >= Severity::kError ? 'E' : 'N');
@@ -136,6 +136,7 @@ void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
     write_field('P', fmt::to_string(preceding_count + 1));
   }
   write_field('W', error.context);
+  write_field('s', schema_name);
   write_field('t', error.table_name);
   write_field('c', error.column_name);
   write_field('n', error.constraint_name);

@@ -71,8 +71,9 @@ void WriteRowDescription(std::string& output, std::span<const FieldDescription> 
 // `type` is kCopyInResponse or kCopyOutResponse.
 void WriteCopyResponse(std::string& output, char type, Format format, size_t column_count);
 // Writes an ErrorResponse or a NoticeResponse. `statement_text` converts the error's byte position
-// into the character position of the protocol; without it no position is sent.
+// into the character position of the protocol; without it no position is sent. `schema_name` is
+// that of the error's table.
 void WriteDiagnostic(std::string& output, Severity severity, const Error& error,
-                     std::string_view statement_text = {});
+                     std::string_view statement_text = {}, std::string_view schema_name = {});
 
 }  // namespace snapshard::pgwire

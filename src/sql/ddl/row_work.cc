@@ -53,6 +53,7 @@ void PlanCheck(const TableReference& table, const CheckDefinition& check, RowWor
              .table_name = table.alias,
              .column_name = column};
   }
+  error.row_table_id = table.table->id;
   work.make_error = [error](RowView, const SessionSettings&) { return error; };
 }
 
@@ -117,7 +118,8 @@ RowWork PlanDuplicateSearch(std::shared_ptr<const Catalog> catalog, ObjectId tab
   Error error{.code = sql_state::kUniqueViolation,
               .message = fmt::format("could not create unique index \"{}\"", index.name),
               .table_name = scan.alias,
-              .constraint_name = index.name};
+              .constraint_name = index.name,
+              .row_table_id = scan.table->id};
   work.make_error = [error](RowView, const SessionSettings&) { return error; };
   return work;
 }
