@@ -449,12 +449,13 @@ struct ViewDefinition : OwnedObject {
   std::vector<ViewReference> references;
   bool has_legacy_nullif = true;  // Format 1 or 2 stored the text.
   bool is_security_barrier = false;
+  std::map<ColumnPosition, std::string> column_comments;
 
   // If it is true, `query` has only its dependencies.
   bool IsText() const { return query.tree.empty(); }
 
   SNAPSHARD_OBJECT_FIELDS(columns, query_text, references)
-  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query, is_security_barrier)
+  SNAPSHARD_ADDED_FIELDS(has_legacy_nullif, query, is_security_barrier, AddedIn<5>(column_comments))
 };
 
 struct SequenceDefinition : OwnedObject {

@@ -262,6 +262,8 @@ class DdlEditor {
 
   // views.cc
   Status Apply(const ast::CreateView& statement);
+  Status SetViewColumnComment(ViewDefinition view, const std::string& name,
+                              const std::string& text);
   // Also applies the statement's column names.
   Result<BoundView> BindNewView(const ast::CreateView& statement) const;
 

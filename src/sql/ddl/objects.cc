@@ -197,8 +197,14 @@ Status DdlEditor::Apply(const ast::Comment& statement) {
   }
   const bool is_member =
       object.kind == ObjectKind::kColumn || object.kind == ObjectKind::kConstraint;
-  ASSIGN_OR_RETURN(const Relation relation,
-                   OpenRelation(object.relation, is_member ? ObjectKind::kTable : object.kind));
+  ObjectKind kind = is_member ? ObjectKind::kTable : object.kind;
+  if (object.kind == ObjectKind::kColumn) {
+    ASSIGN_OR_RETURN(const Relation owner, OpenRelation(object.relation, std::nullopt));
+    if (owner.view != nullptr)
+      return SetViewColumnComment(*owner.view, object.member, statement.text);
+    if (owner.IsMaterializedView()) kind = ObjectKind::kMaterializedView;
+  }
+  ASSIGN_OR_RETURN(const Relation relation, OpenRelation(object.relation, kind));
   if (!is_member && relation.index == nullptr) {
     OwnedObject header = relation.GetOwnedObject();
     header.comment = statement.text;

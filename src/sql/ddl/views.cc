@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "sql/binder/stored_views.h"
 #include "sql/ddl/restorable_definition.h"
@@ -100,12 +101,34 @@ Status DdlEditor::Apply(const ast::CreateView& statement) {
   }
   ViewDefinition view{*header, std::move(bound.columns), std::move(bound.query)};
   view.is_security_barrier = statement.is_security_barrier;
+  if (const auto* replaced = catalog_->Find<ViewDefinition>(view.id))
+    view.column_comments = replaced->column_comments;
   RETURN_IF_ERROR(CheckViewIsRestorable(view, GetBindContext()));
   Store(view.id, view);
   if (!bound.warning.empty())
     AddNotice(sql_state::kWarning, fmt::format("view \"{}\" {}", view.name, bound.warning));
   if (!may_change_collation) return {};
   for (const ViewDefinition& updated : UpdateViewCollations(*catalog_)) Store(updated.id, updated);
+  return {};
+}
+
+Status DdlEditor::SetViewColumnComment(ViewDefinition view, const std::string& name,
+                                       const std::string& text) {
+  const auto column = std::ranges::find(view.columns, name, &NamedColumn::name);
+  if (column == view.columns.end()) {
+    return MakeError(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                     name, view.name);
+  }
+  const auto position = static_cast<ColumnPosition>(column - view.columns.begin());
+  if (text.empty()) {
+    view.column_comments.erase(position);
+  } else if (GetActiveClusterVersion() >= 5) {
+    view.column_comments[position] = text;
+  } else {
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "a comment on the column of a view requires cluster version 5");
+  }
+  Store(view.id, view);
   return {};
 }
 

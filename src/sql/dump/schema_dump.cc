@@ -240,6 +240,8 @@ class SchemaDumper {
                                   view.is_security_barrier ? " WITH (security_barrier)" : "",
                                   query));
     AddAttributes("VIEW", FormatName(view), view);
+    for (const auto& [position, comment] : view.column_comments)
+      AddComment("COLUMN", FormatName(view) + "." + names[position], comment, after_);
   }
 
   // A role that is not in the catalog is the administrator, who runs the statements.

@@ -146,6 +146,10 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
 
 OptionalText GetColumnComment(int64_t id, int64_t number, const FunctionCall& call) {
   const Relation relation = FindRelation(call, id);
+  if (relation.view != nullptr && number >= 1 && number <= std::ssize(relation.view->columns)) {
+    const auto entry = relation.view->column_comments.find(number - 1);
+    if (entry != relation.view->column_comments.end()) return entry->second;
+  }
   if (!relation.IsTable() || number < 1 || number > std::ssize(relation.table->columns))
     return std::nullopt;
   return OmitEmpty(relation.table->columns[number - 1].comment);

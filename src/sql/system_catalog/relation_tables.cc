@@ -424,6 +424,10 @@ void WriteDescriptions(RowWriter& writer) {
     add_comment(
         kClassTableId, relation.GetId(), 0,
         relation.index != nullptr ? relation.index->comment : relation.GetOwnedObject().comment);
+    if (relation.view != nullptr) {
+      for (const auto& [position, comment] : relation.view->column_comments)
+        add_comment(kClassTableId, relation.GetId(), position + 1, comment);
+    }
     if (!relation.IsTable()) continue;
     const TableDefinition& table = *relation.table;
     for (size_t index = 0; index < table.columns.size(); ++index)
