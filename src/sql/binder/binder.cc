@@ -73,6 +73,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
                     .uses_time_zone = resolver_.UsesTimeZone(),
                     .view_ids = view_ids_,
                     .domain_ids = cast_domain_ids_,
+                    .extension_schema_ids = extension_schema_ids_,
                     .relation_uses = relation_uses_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;

@@ -34,9 +34,10 @@ struct BindResult {
   bool returns_rows = false;  // A SELECT, even of no columns, or a statement with RETURNING.
   // One per statement.output_columns. For COPY FROM, the columns that the RowSource supplies.
   std::vector<ResultColumn> columns;
-  bool uses_time_zone = false;             // It depends on BindContext::time_zone.
-  std::vector<ObjectId> view_ids;          // Of the views that it reads, other than system views.
-  std::vector<ObjectId> domain_ids;        // Of the domains to which it casts.
+  bool uses_time_zone = false;       // It depends on BindContext::time_zone.
+  std::vector<ObjectId> view_ids;    // Of the views that it reads, other than system views.
+  std::vector<ObjectId> domain_ids;  // Of the domains to which it casts.
+  std::vector<ObjectId> extension_schema_ids;  // They have the grants of functions that it calls.
   std::vector<RelationUse> relation_uses;  // Of its tables and of those views, in order of binding.
   // For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
   std::vector<size_t> output_argument_indexes;

@@ -287,10 +287,14 @@ CatalogChange Catalog::ComputePrivilegeChange(const Catalog& newer) const {
         if (entry == nullptr) return;
         CatalogObject object = (*entry)->object;
         auto* definition = std::get_if<Definition>(&object);
-        if (definition == nullptr || (definition->owner == new_definition.owner &&
-                                      definition->grants == new_definition.grants)) {
-          return;
+        if (definition == nullptr) return;
+        bool is_changed = definition->owner != new_definition.owner ||
+                          definition->grants != new_definition.grants;
+        if constexpr (std::is_same_v<Definition, SchemaDefinition>) {
+          is_changed |= definition->function_grants != new_definition.function_grants;
+          definition->function_grants = new_definition.function_grants;
         }
+        if (!is_changed) return;
         definition->owner = new_definition.owner;
         definition->grants = new_definition.grants;
         change.definitions[id] = Encode(object);

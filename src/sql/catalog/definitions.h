@@ -68,7 +68,10 @@ struct OwnedObject {
 
 struct SchemaDefinition : OwnedObject {
   std::map<std::string, ObjectId> extension_ids;  // By name.
-  SNAPSHARD_ADDED_FIELDS(extension_ids)
+  // The grants on those extensions' functions, by function name. Without an entry, PUBLIC has
+  // EXECUTE.
+  std::map<std::string, std::map<std::string, PrivilegeMask>> function_grants;
+  SNAPSHARD_ADDED_FIELDS(extension_ids, AddedIn<5>(function_grants))
 };
 
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };

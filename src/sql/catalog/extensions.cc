@@ -1,5 +1,6 @@
 #include "sql/catalog/extensions.h"
 
+#include "sql/catalog/access.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
 
@@ -43,6 +44,32 @@ const Extension* FindFunctionExtension(std::string_view name) {
   const auto* extension = std::ranges::find_if(
       kExtensions, [&](const Extension& candidate) { return HasFunction(candidate, name); });
   return extension == std::end(kExtensions) ? nullptr : extension;
+}
+
+std::vector<std::string> ListExtensionFunctions(const SchemaDefinition& schema) {
+  std::vector<std::string> names;
+  for (const Extension& extension : kExtensions) {
+    if (!schema.extension_ids.contains(std::string(extension.name))) continue;
+    for (const auto name : SplitText(extension.function_names, " ")) {
+      if (!name.empty() && FindFunctionExtension(name) == &extension) names.emplace_back(name);
+    }
+  }
+  return names;
+}
+
+OwnedObject DescribeExtensionFunction(const SchemaDefinition& schema, const std::string& name) {
+  const auto entry = schema.function_grants.find(name);
+  if (entry != schema.function_grants.end()) return {.name = name, .grants = entry->second};
+  return {.name = name, .grants = {{std::string(kPublicRole), kExecutePrivilege}}};
+}
+
+void UpdateFunctionGrants(SchemaDefinition& schema, const std::string& name,
+                          const std::string& grantee, bool is_grant) {
+  OwnedObject function = DescribeExtensionFunction(schema, name);
+  UpdateGrants(function, grantee, kExecutePrivilege, is_grant);
+  schema.function_grants.erase(name);
+  if (function.grants != DescribeExtensionFunction(schema, name).grants)
+    schema.function_grants[name] = std::move(function.grants);
 }
 
 std::string GetBuiltInName(const std::string& name) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "sql/catalog/catalog.h"
 #include "sql/parser/ast_expression.h"
 
@@ -29,6 +32,12 @@ ast::QualifiedName QualifyBuiltInFunction(const Catalog& catalog,
                                           const ast::QualifiedName& written);
 // Returns null unless the extension has been created.
 const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
+// Those that FindFunctionExtension() maps to an extension of `schema`.
+std::vector<std::string> ListExtensionFunctions(const SchemaDefinition& schema);
+// Returns the name and the grants of such a function. They apply to all of its overloads.
+OwnedObject DescribeExtensionFunction(const SchemaDefinition& schema, const std::string& name);
+void UpdateFunctionGrants(SchemaDefinition& schema, const std::string& name,
+                          const std::string& grantee, bool is_grant);
 
 // Such a type is built in, and counts as a member of every schema that has no type of its name.
 inline bool IsExtensionType(std::string_view name) { return name == "citext"; }

@@ -369,6 +369,9 @@ class DdlEditor {
   Status Apply(const ast::CreateRoutine& statement);
   Status Apply(const ast::AlterRoutine& statement);
   Status Apply(const ast::GrantExecution& statement);
+  // Only the owner of `schema` can change the grants. Another role gets a warning.
+  Status GrantExtensionFunctions(const ast::GrantExecution& statement, SchemaDefinition schema,
+                                 const std::vector<std::string>& function_names);
   Status Apply(const ast::DropRoutines& statement);
   Status AddParameter(const ast::RoutineParameter& node, RoutineDefinition& routine) const;
   Status SetResultType(const ast::CreateRoutine& statement, RoutineDefinition& routine) const;

@@ -29,6 +29,9 @@ Status DdlEditor::Apply(const ast::ExtensionCommand& statement) {
     }
     SchemaDefinition schema = *location;
     if (schema.extension_ids.erase(name) == 0) schema.extension_ids[name] = AllocateId();
+    std::erase_if(schema.function_grants, [&](const auto& entry) {
+      return FindFunctionExtension(entry.first) == FindExtension(name);
+    });
     Store(schema.id, schema);
   }
   return {};

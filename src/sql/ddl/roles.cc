@@ -49,13 +49,20 @@ Status CheckRoleIsUnused(const Catalog& catalog, const std::string& name) {
                      R"(role "{}" cannot be dropped because it owns database "{}")", name,
                      database.name);
   }
-  for (const OwnedObject* object : ListOwnedObjects(catalog)) {
-    if (object->owner != name && !object->grants.contains(name)) continue;
+  const auto make_error = [&](std::string_view dependency, std::string_view object_name) {
     return Error{.code = sql_state::kDependentObjectsStillExist,
                  .message = fmt::format(
                      "role \"{}\" cannot be dropped because some objects depend on it", name),
-                 .detail = fmt::format(
-                     "{} {}", object->owner == name ? "owner of" : "privileges for", object->name)};
+                 .detail = fmt::format("{} {}", dependency, object_name)};
+  };
+  for (const OwnedObject* object : ListOwnedObjects(catalog)) {
+    if (object->owner != name && !object->grants.contains(name)) continue;
+    return make_error(object->owner == name ? "owner of" : "privileges for", object->name);
+  }
+  for (const SchemaDefinition* schema : catalog.List<SchemaDefinition>()) {
+    for (const auto& [function_name, grants] : schema->function_grants) {
+      if (grants.contains(name)) return make_error("privileges for", function_name);
+    }
   }
   for (const TableDefinition* table : catalog.List<TableDefinition>()) {
     for (const PolicyDefinition& policy : table->policies) {
@@ -265,7 +272,7 @@ Status DdlEditor::Apply(const ast::GrantPrivileges& statement) {
       UpdateGrants(header, grantee, privileges, statement.is_grant);
     }
     if (schema != nullptr) {
-      Store(id, SchemaDefinition{header, schema->extension_ids});
+      Store(id, SchemaDefinition{header, schema->extension_ids, schema->function_grants});
     } else {
       StoreObject(relation, header);
     }

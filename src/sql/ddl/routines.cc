@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/cluster_version.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
@@ -87,13 +88,18 @@ Status ApplySetting(const ast::SetVariable& change, std::vector<StoredSetting>& 
   return {};
 }
 
-// Those have no stored grants: every role that may use their schema may execute them.
-bool HasBuiltInFunctions(const SchemaDefinition& schema) {
-  return schema.id == kSystemSchemaId || schema.id == kInformationSchemaId ||
-         std::ranges::any_of(schema.extension_ids, [](const auto& entry) {
-           const Extension* extension = FindExtension(entry.first);
-           return extension != nullptr && !extension->function_names.empty();
-         });
+bool RevokesFromPublic(const ast::GrantExecution& statement) {
+  return !statement.is_grant && std::ranges::count(statement.grantees, kPublicRole) > 0;
+}
+
+// Returns the schema of the created extension that has the function `name`, or null.
+const SchemaDefinition* FindFunctionSchema(const Catalog& catalog, const ast::RoutineName& name) {
+  const Extension* extension = FindFunctionExtension(name.name.name);
+  if (extension == nullptr || name.kind == "procedure") return nullptr;
+  const SchemaDefinition* schema = FindExtensionSchema(catalog, extension->name);
+  return schema != nullptr && (name.name.schema.empty() || name.name.schema == schema->name)
+             ? schema
+             : nullptr;
 }
 
 }  // namespace
@@ -270,26 +276,33 @@ Status DdlEditor::Apply(const ast::GrantExecution& statement) {
   std::vector<const RoutineDefinition*> routines;
   for (const ast::RoutineName& name : statement.routines) {
     if (!statement.is_all_in_schemas) {
-      ASSIGN_OR_RETURN(routines.emplace_back(), ResolveRoutine(*catalog_, options_.access, name));
+      const auto routine = ResolveRoutine(*catalog_, options_.access, name);
+      const SchemaDefinition* location = FindFunctionSchema(*catalog_, name);
+      // A backup names each routine of the catalog with its parameters.
+      if (location != nullptr && (routine.GetStatus().HasCode(sql_state::kUndefinedFunction) ||
+                                  (options_.access.is_restoring && !name.parameters))) {
+        RETURN_IF_ERROR(GrantExtensionFunctions(statement, *location, {name.name.name}));
+        continue;
+      }
+      RETURN_IF_ERROR(routine.GetStatus());
+      routines.push_back(*routine);
       continue;
     }
     ASSIGN_OR_RETURN(const SchemaDefinition* schema, ResolveSchema(name.name.name));
-    if (!statement.is_grant && name.kind != "procedure" &&
-        std::ranges::count(statement.grantees, kPublicRole) > 0 && HasBuiltInFunctions(*schema)) {
-      return Error{
-          .code = sql_state::kFeatureNotSupported,
-          .message = fmt::format(
-              R"(revoking EXECUTE on the built-in functions of schema "{}" from PUBLIC is not supported)",
-              schema->name),
-          .hint =
-              "Name your own functions in the REVOKE. To restrict an extension, create it in its "
-              "own schema without granting USAGE."};
-    }
     for (const RoutineDefinition* routine : catalog_->List<RoutineDefinition>()) {
       if (routine->schema_id == schema->id &&
           (name.kind == "routine" || name.kind == routine->GetKindName()))
         routines.push_back(routine);
     }
+    if (name.kind == "procedure") continue;
+    if ((schema->id == kSystemSchemaId || schema->id == kInformationSchemaId) &&
+        RevokesFromPublic(statement)) {
+      return MakeError(
+          sql_state::kFeatureNotSupported,
+          R"(revoking EXECUTE on the built-in functions of schema "{}" from PUBLIC is not supported)",
+          schema->name);
+    }
+    RETURN_IF_ERROR(GrantExtensionFunctions(statement, *schema, ListExtensionFunctions(*schema)));
   }
   for (const std::string& name : statement.grantees) {
     ASSIGN_OR_RETURN(const std::string grantee, name == kPublicRole ? name : ResolveRole(name));
@@ -300,6 +313,34 @@ Status DdlEditor::Apply(const ast::GrantExecution& statement) {
       Store(routine.id, routine);
     }
   }
+  return {};
+}
+
+Status DdlEditor::GrantExtensionFunctions(const ast::GrantExecution& statement,
+                                          SchemaDefinition schema,
+                                          const std::vector<std::string>& function_names) {
+  if (function_names.empty()) return {};
+  // PUBLIC then has the privilege, so no other change has an effect.
+  if (GetActiveClusterVersion() < 5) {
+    if (!RevokesFromPublic(statement)) return {};
+    return MakeError(
+        sql_state::kFeatureNotSupported,
+        R"(revoking EXECUTE on the functions of an extension in schema "{}" requires cluster version 5)",
+        schema.name);
+  }
+  if (!CheckOwner(schema, "schema").IsOk()) {
+    AddNotice(sql_state::kWarning,
+              fmt::format(R"(no privileges could be {} for the extensions of schema "{}")",
+                          statement.is_grant ? "granted" : "revoked", schema.name));
+    return {};
+  }
+  const auto old_grants = schema.function_grants;
+  for (const std::string& name : statement.grantees) {
+    ASSIGN_OR_RETURN(const std::string grantee, name == kPublicRole ? name : ResolveRole(name));
+    for (const std::string& function_name : function_names)
+      UpdateFunctionGrants(schema, function_name, grantee, statement.is_grant);
+  }
+  if (schema.function_grants != old_grants) Store(schema.id, schema);
   return {};
 }
 

@@ -66,6 +66,12 @@ class SchemaDumper {
         before_.push_back(fmt::format("CREATE EXTENSION {} SCHEMA {}", QuoteIdentifier(name),
                                       QuoteIdentifier(schema->name)));
       AddAttributes("SCHEMA", QuoteIdentifier(schema->name), object, /*sets_owner=*/is_predefined);
+      for (const auto& [function_name, grants] : schema->function_grants) {
+        const std::string name = QuoteIdentifier(schema->name) + "." + function_name;
+        if (!grants.contains(std::string(kPublicRole)))
+          after_.push_back(fmt::format("REVOKE EXECUTE ON FUNCTION {} FROM PUBLIC", name));
+        AddAttributes("FUNCTION", name, {.grants = grants});
+      }
     }
   }
 

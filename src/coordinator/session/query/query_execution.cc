@@ -212,6 +212,8 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
       std::ranges::any_of(accesses.GetAccesses(), [](const TableAccess& access) {
         return (access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0;
       });
+  for (const ObjectId id : prepared.plan->extension_schema_ids)
+    accesses.Add({id, TableAccess::kRead});
   // The commit validates a write that reads nothing, so it does not ask the manager.
   if (!reads_rows) accesses = {};
   CO_ASSIGN_OR_RETURN(
