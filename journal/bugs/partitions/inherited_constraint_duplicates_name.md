@@ -5,6 +5,7 @@ Found by a model-run tester of partitions and restores, with random DDL against 
 
 Cause: `DefectFinder::CheckConstraints()` compares only the names of checks with each other, and `InheritForeignKeys()` neither adopts nor renames a partition's key.
 
-Fix: none yet.
+Fix: the names of a partition's checks, keys and foreign keys must all differ (42710). A parent's foreign key replaces a partition's equal one of the same name when its build ends, so a failed build leaves that one.
+A restore still accepts the duplicates of an earlier release. Unlike PostgreSQL, a different foreign key of that name gives 42710, because an inherited copy cannot have another name.
 
 Test: `tests/regressions/partitions/inherited_constraint_duplicates_name.py`.

@@ -1,6 +1,8 @@
 #include "sql/catalog/partition_defects.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "common/codec.h"
 
@@ -128,10 +130,29 @@ class DefectFinder {
     std::vector<CheckDefinition> named_checks = partition_.checks;
     std::erase_if(named_checks, [](const auto& check) { return check.not_null_column; });
     CheckNamesAreDistinct(named_checks);
+    CheckNamesAcrossKinds(named_checks);
     for (const ForeignKeyDefinition& key : partition_.incoming_foreign_keys) {
       if (key.referenced_table_id == partition_.id)
         AddUnsupportedMember(key.id,
                              fmt::format(R"(a direct reference by foreign key "{}")", key.name));
+    }
+  }
+
+  void CheckNamesAcrossKinds(const std::vector<CheckDefinition>& named_checks) {
+    std::set<std::string_view> names;
+    for (const CheckDefinition& check : named_checks) names.insert(check.name);
+    const auto add_name = [&](const auto& constraint) {
+      if (names.insert(constraint.name).second) return;
+      AddDefect(kDuplicateConstraintName, constraint.id, sql_state::kDuplicateObject,
+                fmt::format(R"(constraint "{}" already exists for)", constraint.name));
+    };
+    for (const IndexDefinition& index : partition_.indexes) {
+      if (index.constraint != IndexConstraint::kNone) add_name(index);
+    }
+    for (const ForeignKeyDefinition& key : partition_.foreign_keys) {
+      const auto adopts_key = [&](const auto& original) { return AdoptsForeignKey(original, key); };
+      if (!partition_.OwnsKey(key) || std::ranges::none_of(parent_.foreign_keys, adopts_key))
+        add_name(key);
     }
   }
 
@@ -165,6 +186,15 @@ bool IsNullConstant(const ExpressionPtr& expression) {
 }
 
 }  // namespace
+
+bool AdoptsForeignKey(const ForeignKeyDefinition& key, ForeignKeyDefinition own_key) {
+  if (own_key.builder_id != kInvalidTransactionId ||
+      (key.state == BuildState::kNotValid && own_key.state != BuildState::kNotValid))
+    return false;
+  std::tie(own_key.id, own_key.table_id, own_key.comment, own_key.state, own_key.builder_id) =
+      std::tie(key.id, key.table_id, key.comment, key.state, key.builder_id);
+  return Encode(key) == Encode(own_key);
+}
 
 std::vector<PartitionDefect> ListPartitionDefects(const TableDefinition& parent,
                                                   const TableDefinition& partition) {

@@ -15,6 +15,7 @@ struct PartitionDefect {
     kMissingMember,
     kChangedMember,
     kDuplicateName,
+    kDuplicateConstraintName,  // Other than among checks.
     kUnsupportedMember,
   };
 
@@ -22,6 +23,9 @@ struct PartitionDefect {
   ObjectId subject_id = 0;  // The position of a column, or the ID of a member.
   Error error;
 };
+
+// Whether `key`, once it is built, replaces `own_key`, which is a partition's own.
+bool AdoptsForeignKey(const ForeignKeyDefinition& key, ForeignKeyDefinition own_key);
 
 // Returns each difference from `parent` that a write through it would not enforce, or that a dump
 // could not reproduce.

@@ -174,6 +174,7 @@ void DdlEditor::StoreTable(TableDefinition table) {
     if (parent.parent_id != 0) InheritForeignKeys(*catalog_->GetTable(parent.parent_id), parent);
     Store(parent_id, parent);
   }
+  if (table.IsPartitioned() && !table.foreign_keys.empty()) AdoptForeignKeys(table);
 }
 
 // Replaces the header of a table, a view or a sequence.

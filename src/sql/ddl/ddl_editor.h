@@ -164,6 +164,8 @@ class DdlEditor {
   std::vector<ObjectId> ListPartitionIds(ObjectId table_id) const;
   static void InheritColumns(const TableDefinition& parent, TableDefinition& partition);
   static void InheritForeignKeys(const TableDefinition& parent, TableDefinition& partition);
+  // Removes the partitions' own keys that a built one of `parent` replaces.
+  void AdoptForeignKeys(const TableDefinition& parent);
   void InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent,
                       TableDefinition& partition);
   // Returns whether `table` has an unnamed index that equals `index`, which then takes its name.

@@ -185,6 +185,22 @@ void DdlEditor::InheritForeignKeys(const TableDefinition& parent, TableDefinitio
                     std::back_inserter(partition.incoming_foreign_keys));
 }
 
+void DdlEditor::AdoptForeignKeys(const TableDefinition& parent) {
+  for (const ObjectId id : ListPartitionIds(parent.id)) {
+    const auto is_adopted = [&](const ForeignKeyDefinition& own_key) {
+      return own_key.table_id == id &&
+             std::ranges::any_of(parent.foreign_keys, [&](const auto& key) {
+               return key.builder_id == kInvalidTransactionId && AdoptsForeignKey(key, own_key);
+             });
+    };
+    if (std::ranges::none_of(catalog_->Find<TableDefinition>(id)->foreign_keys, is_adopted))
+      continue;
+    TableDefinition partition = CopyTable(id);
+    std::erase_if(partition.foreign_keys, is_adopted);
+    StoreTable(std::move(partition));
+  }
+}
+
 void DdlEditor::InheritIndexes(const TableDefinition& old_parent, const TableDefinition& parent,
                                TableDefinition& partition) {
   const bool is_rewritten = parent.storage_id != old_parent.storage_id;
@@ -275,9 +291,10 @@ Status DdlEditor::CheckPartitionedTables(const Catalog& old_catalog) const {
     }
     for (const TableDefinition& partition : parent->partitions) {
       for (const PartitionDefect& defect : ListPartitionDefects(*parent, partition)) {
-        // The backup of an earlier release can have that defect.
-        const bool is_restored =
-            options_.access.is_restoring && defect.kind == PartitionDefect::Kind::kGeneration;
+        // The backup of an earlier release can have these defects.
+        const bool is_restored = options_.access.is_restoring &&
+                                 (defect.kind == PartitionDefect::Kind::kGeneration ||
+                                  defect.kind == PartitionDefect::Kind::kDuplicateConstraintName);
         if (!is_restored && !HasDefect(old_catalog, partition.id, defect)) return defect.error;
       }
     }

@@ -1,6 +1,5 @@
 """A parent's new constraint can take the name of a partition's own. A backup or a dump of that table then does not restore whole.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use. The foreign key's case is PostgreSQL's procedure for a short lock: add the key to each partition, then to the parent.
 Promise: O17, C3
@@ -19,6 +18,7 @@ import psycopg
 import operator_support
 import support
 import upgrade_support
+from sql_support import execute_statement
 
 SETUP = [
     "CREATE TABLE accounts (id int PRIMARY KEY)", "INSERT INTO accounts VALUES (1)",
@@ -26,6 +26,23 @@ SETUP = [
     "CREATE TABLE entries_2026 PARTITION OF entries FOR VALUES IN (2026)", "INSERT INTO entries VALUES (1, 2026, 1)"]
 # The partition's constraint, then the parent's.
 CASES = [("UNIQUE (id, account)", "CHECK (account > 0)"), ("FOREIGN KEY (account) REFERENCES accounts",) * 2]
+
+
+def check_adoption(url):
+    connection = support.connect(url)
+    add_key = "ALTER TABLE {} ADD CONSTRAINT valid_account FOREIGN KEY (account) REFERENCES accounts"
+    operator_support.run_statements(url, SETUP + [
+        "CREATE TABLE entries_2027 PARTITION OF entries FOR VALUES IN (2027)", "INSERT INTO entries VALUES (2, 2027, 2)", add_key.format("entries_2026")])
+    count_keys = "SELECT count(*) FROM pg_constraint WHERE conrelid = 'entries_2026'::regclass AND conname = 'valid_account'"
+    steps = [
+        (add_key.format("entries"), "ERROR 23503"), (count_keys, ["1"]), ("DELETE FROM accounts", "ERROR 23503"),
+        ("DELETE FROM entries_2027", "DELETE 1"), (add_key.format("entries") + " ON DELETE CASCADE", "ERROR 42710"),
+        (f"BEGIN; {add_key.format('entries')}; {count_keys}", ["1"]), ("ROLLBACK", "ROLLBACK"),
+        (add_key.format("entries"), "ALTER TABLE"), (count_keys, ["1"]), ("DELETE FROM accounts", "ERROR 23503"),
+        ("INSERT INTO entries_2026 VALUES (3, 2026, 3)", "ERROR 23503"),
+        ("ALTER TABLE entries DROP CONSTRAINT valid_account", "ALTER TABLE"), (count_keys, ["0"]), ("DELETE FROM accounts", "DELETE 1")]
+    return [f"{statement}: got {actual}, expected {expected}" for statement, expected in steps
+            if (actual := execute_statement(connection, statement)) != expected]
 
 
 def reproduce(is_control):
@@ -48,7 +65,7 @@ def reproduce(is_control):
             result = operator_support.run_program("pg_restore", "--exit-on-error", "--dbname", loaded_url, dump_path, check=False)
             if result.returncode != 0:
                 violations.append(f"with {parent_constraint}: {result.stderr.splitlines()[0]}")
-    return violations
+        return violations if is_control else violations + check_adoption(cluster.urls[0])
 
 
 support.run_reproduction(reproduce)
