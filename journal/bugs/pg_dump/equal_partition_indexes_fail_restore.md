@@ -5,6 +5,6 @@ Found by a model-run tester of partitions and restores, with dumps after random 
 
 Cause: `NameInheritedIndex()` names the first unnamed copy with that definition, and `ATTACH PARTITION` accepts no other assignment.
 
-Fix: none yet.
+Fix: `ALTER INDEX ... ATTACH PARTITION` exchanges the parents of two equal, built indexes of the partition. No cost.
 
 Test: `tests/regressions/pg_dump/equal_partition_indexes_fail_restore.py`.

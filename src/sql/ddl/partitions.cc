@@ -129,6 +129,21 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
   if (statement.kind == ast::ObjectKind::kIndex) {
     // An index of the parent has that of each partition from its creation on.
     if (partition.index->parent_id == relation.GetId()) return {};
+    // A dump names equal indexes before it attaches them, so their roles may have to be exchanged.
+    TableDefinition table = *partition.table;
+    IndexDefinition& index =
+        *std::ranges::find(table.indexes, partition.GetId(), &IndexDefinition::id);
+    const auto copy =
+        std::ranges::find(table.indexes, relation.GetId(), &IndexDefinition::parent_id);
+    const auto is_built = [](const IndexDefinition& other) {
+      return other.state == BuildState::kValid && other.builder_id == kInvalidTransactionId;
+    };
+    if (copy != table.indexes.end() && IsSameIndex(*copy, index) && is_built(*copy) &&
+        is_built(index)) {
+      std::swap(copy->parent_id, index.parent_id);
+      StoreTable(std::move(table));
+      return {};
+    }
     return MakeError(sql_state::kObjectNotInPrerequisiteState,
                      R"(cannot attach index "{}" as a partition of index "{}")",
                      partition.GetName(), relation.GetName());

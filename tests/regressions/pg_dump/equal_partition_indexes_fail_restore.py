@@ -1,6 +1,5 @@
 """pg_restore into Snapshard fails if a partition has two indexes with one definition.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use, such as a dump between building an index's replacement and dropping the original. The names decide the order of the statements.
 Promise: C3
