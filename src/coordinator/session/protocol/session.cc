@@ -338,11 +338,12 @@ Task<bool> Session::RecoverFromError(Status error) {
   is_rewound_ = false;  // A retry can fail before its first statement.
   Error reported_error = state_.RevealRowDetail(error.GetError());
   reported_error.row_detail.clear();  // The rollback can change the role.
+  const std::string schema_name = state_.FindSchemaName(reported_error);
   state_.block.HandleError();
   // A transaction with an unknown outcome may keep its locks.
   if (error.HasCode(sql_state::kTransactionResolutionUnknown) ||
       (co_await ConfirmLockReleases(state_, error)).IsOk()) {
-    state_.SendError(std::move(reported_error));
+    state_.SendError(std::move(reported_error), schema_name);
   }
   state_.EndStatement();
   state_.connection.Flush();

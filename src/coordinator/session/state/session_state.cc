@@ -35,22 +35,6 @@ sql::SequenceState::Update RunSequenceUpdate(Interrupter& interrupter,
   co_return co_await interrupter.RunInterruptibly(std::move(update));
 }
 
-// Returns the schema of `error.table_name`, or an empty string.
-std::string_view FindSchemaName(const sql::Catalog& catalog, const Error& error) {
-  const auto* table = catalog.Find<sql::TableDefinition>(error.row_table_id);
-  if (table == nullptr || error.table_name.empty()) return {};
-  // The change of a referenced row reports the referencing table.
-  if (error.code == sql_state::kForeignKeyViolation &&
-      error.message.starts_with("update or delete")) {
-    for (const sql::ForeignKeyDefinition& key : table->incoming_foreign_keys) {
-      const auto* child = catalog.Find<sql::TableDefinition>(key.table_id);
-      if (key.name == error.constraint_name && child->name == error.table_name) table = child;
-    }
-  }
-  if (table->name != error.table_name) return {};
-  return catalog.Find<sql::SchemaDefinition>(table->schema_id)->name;
-}
-
 }  // namespace
 
 SessionState::SessionState(SessionHost& host, int32_t process_id,
@@ -257,11 +241,27 @@ Error SessionState::RevealRowDetail(Error error) {
   return error;
 }
 
-void SessionState::SendError(Error error) {
+std::string SessionState::FindSchemaName(const Error& error) {
+  if (!block.HasSnapshot()) return {};
+  const sql::Catalog& catalog = GetCatalog();
+  const auto* table = catalog.Find<sql::TableDefinition>(error.row_table_id);
+  if (table == nullptr || error.table_name.empty()) return {};
+  // The change of a referenced row reports the referencing table.
+  if (error.code == sql_state::kForeignKeyViolation &&
+      error.message.starts_with("update or delete")) {
+    for (const sql::ForeignKeyDefinition& key : table->incoming_foreign_keys) {
+      const auto* child = catalog.Find<sql::TableDefinition>(key.table_id);
+      if (key.name == error.constraint_name && child->name == error.table_name) table = child;
+    }
+  }
+  if (table->name != error.table_name) return {};
+  return catalog.Find<sql::SchemaDefinition>(table->schema_id)->name;
+}
+
+void SessionState::SendError(Error error, std::string_view schema_name) {
   error = RevealRowDetail(std::move(error));
   pgwire::WriteDiagnostic(connection.GetOutput(), pgwire::Severity::kError, error,
-                          statement_text_ ? std::string_view(*statement_text_) : "",
-                          block.HasSnapshot() ? FindSchemaName(GetCatalog(), error) : "");
+                          statement_text_ ? std::string_view(*statement_text_) : "", schema_name);
   if (error.code.GetText().starts_with("XX")) {
     LogError("statement of pid {} failed with {}: {}", identity.process_id, error.code.GetText(),
              error.message);

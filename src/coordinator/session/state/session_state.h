@@ -111,7 +111,9 @@ class SessionState final : public sql::FunctionHost,
 
   // These include the error's row values only if the current role may select from their table.
   Error RevealRowDetail(Error error);
-  void SendError(Error error);
+  void SendError(Error error, std::string_view schema_name);
+  // Returns the schema of `error.table_name`, or an empty string. It must precede the rollback.
+  std::string FindSchemaName(const Error& error);
   void SendNotice(pgwire::Severity severity, const Error& notice);
   // Flushes the output, and waits while the client lags behind.
   Task<Status> DrainOutput();
