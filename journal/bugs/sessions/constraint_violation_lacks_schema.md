@@ -4,6 +4,6 @@ Found by a model-run tester of the area `clients`, in a comparison with PostgreS
 
 Cause: `WriteDiagnostic()` had no field `s`.
 
-Fix: the session looks the schema up by `Error::row_table_id` when it sends the error, so no message between nodes changes. The field is absent if the failed statement itself has created the table.
+Fix: the session looks the schema up by `Error::row_table_id` before the rollback, so no message between nodes changes. The field is absent if the failed statement itself has created the table.
 
 Test: `tests/regressions/sessions/constraint_violation_lacks_schema.py`.
