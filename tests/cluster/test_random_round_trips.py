@@ -3,12 +3,12 @@
 import collections
 import os
 import random
-import re
 
 import psycopg
 import pytest
 
 from support.cluster import run_snapshard
+from support.grammar import expand_grammar
 
 SEED_COUNT = int(os.environ.get("SNAPSHARD_SEED_COUNT", 4))
 GENERATION_COUNT = 4
@@ -92,21 +92,6 @@ CATALOG_QUERIES = [
 ]
 
 
-def generate_statement(generator):
-    values = {}
-
-    def expand_text(text, inherited_suffix):
-        def expand_variable(match):
-            key = match[1], match[2] or inherited_suffix
-            if key not in values:
-                values[key] = expand_text(generator.choice(CHOICES[key[0]]), key[1])
-            return values[key]
-
-        return re.sub(r"\$([a-z]+)(2?)", expand_variable, text)
-
-    return expand_text("$statement", "")
-
-
 def read_rows(connection, query):
     try:
         return collections.Counter(map(str, connection.execute(query, prepare=False)))
@@ -130,7 +115,7 @@ def test_a_random_schema_survives_restores(seed, start_cluster, tmp_path):
         connection = source.connect()
         applied_count = 0
         for _ in range(STATEMENT_COUNT):
-            statement = generate_statement(generator)
+            statement = expand_grammar(CHOICES, generator, "$statement")
             try:
                 connection.execute(statement, prepare=False)
             except psycopg.Error as error:
