@@ -27,10 +27,20 @@ TRANSACTION_COUNT = 300
 REDUNDANT_STATEMENT_ERRORS = re.compile(
     "cannot alter (inherited column .*|column .* partition key .*)|cannot rename trigger .*"
     "|function .* already exists in schema .*")
-# Snapshard drops a referenced partition if no row references it, and attaches a table that lacks a
-# NOT VALID check of the parent. The two databases differ from then on.
+# Snapshard drops a referenced partition if no row references it, attaches a table that lacks a
+# NOT VALID check of the parent, and alters a table with pending checks. The databases then differ.
 RELAXED_RULE_ERRORS = re.compile(
-    r"cannot drop table .*(\nconstraint .*)+|child table is missing constraint .*\n")
+    r"cannot drop table .*(\nconstraint .*)+|child table is missing constraint .*\n"
+    r"|.* because it has pending trigger events\n")
+# A seed ends as an expected failure if its symptom is that of one of these scripts.
+OPEN_BUGS = {
+    "partitions/drop_of_referenced_partition_fails.py": r"DROP TABLE .*\nactual: 23503",
+    "partitions/inherited_constraint_duplicates_name.py": "ERROR: +constraint .* already exists",
+    "pg_dump/equal_partition_indexes_fail_restore.py": "ERROR: +cannot attach index",
+}
+# pg_dump adds DEFAULT NULL to a partition, which hides a domain's default, also from PostgreSQL.
+HIDDEN_DEFAULT_QUERY = ("SELECT FROM information_schema.columns "
+                        "WHERE domain_name IS NOT NULL AND column_default LIKE 'NULL%'")
 USER_RELATIONS = "pg_class r WHERE r.oid >= 16384 AND relkind IN ('r', 'p', 'v')"
 # These have equal results in PostgreSQL.
 PORTABLE_QUERIES = [
@@ -63,6 +73,13 @@ DEFINITION_QUERIES = [
 
 class RelaxedRuleError(Exception):
     """Snapshard has accepted a statement for which PostgreSQL gave one of RELAXED_RULE_ERRORS."""
+
+
+def report_failure(message):
+    for script, symptom in OPEN_BUGS.items():
+        if re.search(symptom, message):
+            pytest.xfail(f"tests/regressions/{script}")
+    pytest.fail(message, pytrace=False)
 
 
 def execute_statement(connection, statement):
@@ -116,7 +133,7 @@ def assert_equal_states(actual, expected, context):
             if query in PORTABLE_QUERIES + DEFINITION_QUERIES:
                 values = [[row for row in rows if row not in other_rows]
                           for rows, other_rows in (values, values[::-1])]
-            pytest.fail(f"{context}\n{query}\nactual: {values[0]}\nexpected: {values[1]}", False)
+            report_failure(f"{context}\n{query}\nactual: {values[0]}\nexpected: {values[1]}")
 
 
 def compare_transaction(connection, reference, text):
@@ -134,7 +151,7 @@ def compare_transaction(connection, reference, text):
             raise RelaxedRuleError
         is_internal_error = (actual.sqlstate or "")[:2] in ("08", "40", "53", "57", "XX")
         if is_internal_error or get_verdict(actual) != get_verdict(expected):
-            pytest.fail("\n".join([text, *describe_difference(actual, expected)]), False)
+            report_failure("\n".join([statement, *describe_difference(actual, expected)]))
         if actual.sqlstate is not None:
             break
     else:
@@ -162,10 +179,8 @@ def compare_random_transactions(connection, reference, generator):
 def run_postgresql_program(name, *arguments):
     result = subprocess.run([PROGRAM_DIRECTORY / name, *arguments], capture_output=True, text=True,
                             timeout=300)
-    errors = set(re.findall("ERROR: +(cannot attach index|.*)", result.stderr))
-    if errors == {"cannot attach index"}:
-        pytest.xfail("tests/regressions/pg_dump/equal_partition_indexes_fail_restore.py")
-    assert result.returncode == 0, f"{name}: {result.stderr}"
+    if result.returncode != 0:
+        report_failure(f"{name}: {result.stderr}")
 
 
 @pytest.fixture(scope="module")
@@ -187,7 +202,9 @@ def create_database():
             administrator.execute(f"CREATE DATABASE {name}")
             stack.callback(administrator.execute, f"DROP DATABASE {name} WITH (FORCE)")
             url = urllib.parse.urlsplit(server_url)._replace(path=f"/{name}").geturl()
-            return url, stack.enter_context(psycopg.connect(url, autocommit=True))
+            connection = psycopg.connect(url, autocommit=True)
+            stack.callback(connection.close)
+            return url, connection
 
         yield create
 
@@ -213,6 +230,8 @@ def test_random_ddl(seed, cluster, server_urls, create_database, tmp_path):
             run_snapshard("restore", "--url", url, tmp_path / "backup")
         else:
             run_postgresql_program("pg_restore", "--no-owner", "--dbname", url, tmp_path / "dump")
+        if name == "exported" and read_rows(target, HIDDEN_DEFAULT_QUERY):
+            break
         assert_equal_states(read_state(target) | probe_writes(target), expected_state, name)
         if server_url == cluster_url:
             assert_equal_states(read_definitions(target), read_definitions(source), name)
