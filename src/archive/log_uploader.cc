@@ -120,7 +120,10 @@ Task<Status> LogUploader::RunRound() {
     if (!has_history.IsOk() || !*has_history) {
       is_uploading_ = false;
       stall_start_time_ = loop_.GetTime();
-      co_return has_history.GetStatus();
+      // The managers may have failed over, and lack the archive. A process that was started on old
+      // copies has uploaded nothing.
+      if (!has_history.IsOk() || verified_checksum_ == 0) co_return has_history.GetStatus();
+      co_return co_await ReportOverdueVersion(overdue_version);
     }
     const bool is_primary = log_.GetState() == MemberState::kPrimary;
     if (is_primary && !head_) StartLog();
@@ -148,7 +151,6 @@ Task<Status> LogUploader::RunRound() {
   } while (head_->last_index < target_index);
   archived_time_ = start_time;
   stall_start_time_ = loop_.GetTime();
-  if (!is_uploading_ || overdue_version <= head_->version) co_return Status();
   co_return co_await ReportOverdueVersion(overdue_version);
 }
 
@@ -163,6 +165,7 @@ SnapshotVersion LogUploader::UpdateOverdueVersion() {
 }
 
 Task<Status> LogUploader::ReportOverdueVersion(SnapshotVersion version) {
+  if (!head_ || !IsHeadWriter() || version <= head_->version) co_return Status();
   head_->version = version;
   if (version <= archived_version_) co_return Status();
   const auto read_head = [this] {
@@ -200,7 +203,7 @@ Task<Status> LogUploader::SynchronizeHead() {
   stored_head_ = stored_head;
   if (head_ && (!stored_head || head_->last_index > stored_head->last_index ||
                 head_->start_index > stored_head->start_index ||
-                (is_uploading_ && head_->version > stored_head->version))) {
+                (IsHeadWriter() && head_->version > stored_head->version))) {
     head_->member_index = member_index_;
     if (GetActiveClusterVersion() >= 5)
       head_->upload_interval_ms = options_.upload_interval / std::chrono::milliseconds(1);

@@ -48,6 +48,7 @@ class LogUploader {
   Task<Status> SynchronizeHead();
   // Returns whether this member is known to have the history of the managers that is archived.
   Task<Result<bool>> CheckHistory();
+  bool IsHeadWriter() const { return is_uploading_ || log_.GetState() == MemberState::kPrimary; }
   // On a data node, returns the version of the last commit that the managers should have archived.
   SnapshotVersion UpdateOverdueVersion();
   // Adds it to the head, which is stored at once if the managers' head lacks it.

@@ -9,11 +9,13 @@ Cause: `CheckIsArchiveEnd()` runs only if a step of the managers lacks a group's
 
 Fix: every data group logs the version of the cluster's last commit. Its uploader puts into its head the version that it has known for 5 s and one upload interval, on its steady clock.
 `--latest`, `archive list`, `archive check` and a standby fail if their last step precedes that version (invariant 12 of src/archive/README.md). The field existed, and was 0 in a data group's head,
-so this also works at cluster version 4, where earlier builds ignore it.
+so this also works at cluster version 4, where earlier builds ignore it. The first form of the fix reported nothing after a failover of the managers, at which the groups stop uploading
+(`BaseBackupTest.LatestPointIsRefusedIfTheManagersStopUploadingAtAFailover`).
 
 Rejected: any later commit in a group's log, because the loss of a site usually leaves one. Wall times of the data nodes, because a skewed clock would then refuse a promotion.
+A report by each process that has once found its `HistoryId` in the archive, because one on old copies finds its old ID before its first election (`ArchiveTest.OldCopiesCauseNoGapBeyondTheirBacklog` failed).
 
-Cost: under load, each group reads the managers' head about every 5 s. A standby reads each group's head twice a second. If the managers also fail over, the groups stop uploading, and that time looks like the end of the archive.
+Cost: under load, each group reads the managers' head about every 5 s. A standby reads each group's head twice a second. If all nodes restart while the managers lack the archive, no group writes to it, and the restart looks like the end of the archive.
 
 Test: `tests/regressions/archive/promotion_ignores_stalled_manager_log.py`, and `StandbyTest.IsNotPromotedIfTheManagersEndLongBeforeTheGroups`.
 

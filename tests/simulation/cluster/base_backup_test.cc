@@ -109,6 +109,25 @@ TEST(BaseBackupTest, LatestPointIsRefusedIfAGroupEndsLongBeforeTheManagers) {
   EXPECT_THAT(run.ListDefects(), HasSubstr("data-1 lacks indexes"));
 }
 
+TEST(BaseBackupTest, LatestPointIsRefusedIfTheManagersStopUploadingAtAFailover) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.simulation.RunFor(2s);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetManagerId(index)).Kill();
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
+    cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
+  }
+  cluster.simulation.RunFor(8s);
+  EXPECT_EQ(run.ListDefects(), "");
+  UpdateRows(cluster);
+  cluster.simulation.RunFor(6s);
+  EXPECT_THAT(PlanRestore(run.archive, {}).GetStatus().ToString(),
+              HasSubstr("the log of manager lacks"));
+}
+
 TEST(BaseBackupTest, APartThatWasWrittenAfterTheManagersIsRefused) {
   ArchivedRun run({});
   SimulatedCluster cluster(run.options);
