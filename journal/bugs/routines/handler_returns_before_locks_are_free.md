@@ -1,0 +1,11 @@
+# A function whose exception handler has rolled back its locks returns while other sessions still find them held
+
+Found by a model-run tester of the area `locks` (wrong answer, ordinary fault). 3f5e11b6 has it too. The fix of
+[locks_outlast_failed_transaction](../global_locks/locks_outlast_failed_transaction.md) does not cover it.
+
+- Symptom: while its coordinator's messages are delayed, the caller gets the function's result. Another session's `SKIP LOCKED` then skips the row, and its `pg_try_advisory_xact_lock()` returns false.
+- Cause: `RoutineFrame` calls `UndoToLastSavepoint()`, and no `ConfirmLockReleases()` precedes the statement's completion.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/handler_returns_before_locks_are_free.py`.
