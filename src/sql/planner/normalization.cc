@@ -221,7 +221,7 @@ void SimplifyNode(PlanNode& node, BoundStatement& statement) {
   }
 }
 
-// Turns the stable session functions of filters and new values, such as current_setting(), into
+// Turns the stable session functions of conditions and new values, such as current_setting(), into
 // subqueries, so that their results reach data nodes as parameters.
 void ExtractSessionValues(BoundStatement& statement) {
   std::vector<Subquery> subqueries;
@@ -246,6 +246,7 @@ void ExtractSessionValues(BoundStatement& statement) {
   };
   VisitAllNodes(statement, [&](PlanNode& node) {
     if (!std::holds_alternative<Filter>(node.operation) &&
+        !std::holds_alternative<Join>(node.operation) &&
         !std::holds_alternative<Update>(node.operation))
       return;
     VisitExpressions(node,

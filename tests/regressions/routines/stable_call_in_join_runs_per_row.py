@@ -1,6 +1,5 @@
 """In an ON condition, a stable call without columns, such as current_tenant(), runs for every row or pair of rows, and cannot be a key of an index or a join.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: docs/functions.md: "In a condition or in UPDATE ... SET, a stable call without columns runs once, before the statement reads a row"
@@ -43,6 +42,11 @@ def reproduce(is_control):
                 result = f"ERROR {error.sqlstate}"
             if (result, len(notices)) != (expected_count, 1):
                 violations.append(f"{query}: expected {expected_count} with 1 call, got {result} with {len(notices)} calls")
+        for kind, expected_count in [] if is_control else [("LEFT", 3000), ("RIGHT", 3000), ("FULL", 5000)]:
+            notices.clear()
+            result = support.fetch_value(connection, f"SELECT count(*) FROM entries a {kind} JOIN entries b ON {CONDITIONS[0][0]}")
+            if (result, len(notices)) != (expected_count, 1):
+                violations.append(f"{kind} JOIN: expected {expected_count} with 1 call, got {result} with {len(notices)} calls")
     return violations
 
 
