@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sql/executor/operator_factories.h"
 #include "sql/executor/stage_tasks.h"
 
@@ -41,7 +43,8 @@ class ParallelOperator final : public NodeOperator<physical::Parallel> {
     if (state_.coordinator->only_group) co_return false;
     results_.resize(operation_.stages.size());
     for (size_t index = 0;; ++index) {
-      tasks_.emplace(operation_.stages[index], node_.children[index], results_, state_);
+      tasks_.emplace(operation_.stages[index], node_.children[index], results_, scanned_groups_,
+                     state_);
       CO_ASSIGN_OR_RETURN(const bool is_started,
                           co_await tasks_->StartTasks(operation_.task_input_size_bytes));
       if (!is_started || index + 1 == operation_.stages.size()) co_return is_started;
@@ -69,6 +72,7 @@ class ParallelOperator final : public NodeOperator<physical::Parallel> {
   }
 
   std::vector<std::optional<ExchangeBuffer>> results_;  // By stage, until they have been consumed.
+  std::set<GroupId> scanned_groups_;
   std::optional<StageTasks> tasks_;
   RowBatch rows_;  // Of one block of the last stage.
   size_t next_row_index_ = 0;

@@ -60,20 +60,43 @@ Status DecodeBlock(const ExchangeBlock& block, RowBatch& batch) {
 
 Task<Result<bool>> StageTasks::StartTasks(size_t task_input_size_bytes) {
   CO_RETURN_IF_ERROR(AdmitRowEncoding(state_.parameters));
-  CO_ASSIGN_OR_RETURN(const GroupRange groups, EvaluateRoute(stage_.call.route, state_));
-  for (GroupId group = groups.begin; group < groups.end; ++group) groups_.try_emplace(group);
+  const bool reads_tables = std::ranges::all_of(stage_.inputs, &Parallel::Input::is_broadcast);
+  CO_RETURN_IF_ERROR(SelectGroups(reads_tables));
   uint64_t broadcast_size_bytes = 0;
   for (const Parallel::Input& input : stage_.inputs) {
     if (input.is_broadcast) broadcast_size_bytes += results_[input.stage_index]->GetTotalSize();
   }
   if (broadcast_size_bytes > kMaxBroadcastSizeBytes) co_return false;
-  if (std::ranges::all_of(stage_.inputs, &Parallel::Input::is_broadcast)) {
+  if (reads_tables) {
     CO_RETURN_IF_ERROR(co_await AddScanTasks());
   } else if (!AddPartitionTasks(std::max(task_input_size_bytes, broadcast_size_bytes))) {
     co_return false;
   }
   CO_RETURN_IF_ERROR(StartPendingTasks());
   co_return true;
+}
+
+Status StageTasks::SelectGroups(bool reads_tables) {
+  const Route& route = stage_.call.route;
+  std::set<GroupId> groups;
+  if (!reads_tables) {
+    groups = scanned_groups_;
+  } else if (route.kind == RouteKind::kKeyArray) {
+    ASSIGN_OR_RETURN(const std::vector<Row> keys_by_group, PartitionKeyArray(route, state_));
+    for (size_t group = 0; group < keys_by_group.size(); ++group) {
+      if (!keys_by_group[group].empty()) groups.insert(group);
+    }
+  } else if (route.kind != RouteKind::kAnyReplica) {
+    ASSIGN_OR_RETURN(const GroupRange range, EvaluateRoute(route, state_));
+    for (GroupId group = range.begin; group < range.end; ++group) groups.insert(group);
+  }
+  scanned_groups_.insert(groups.begin(), groups.end());
+  if (groups.empty()) {  // The stage reads no hashed rows.
+    const CoordinatorState& coordinator = *state_.coordinator;
+    groups.insert(coordinator.transaction.ChooseReplicaGroup(coordinator.bucket_map->group_count));
+  }
+  for (const GroupId group : groups) groups_.try_emplace(group);
+  return {};
 }
 
 Task<Status> StageTasks::AddScanTasks() {
@@ -151,7 +174,7 @@ Status StageTasks::StartPendingTasks() {
     std::deque<TaskInput>& queue =
         tasks.pending_scans.empty() ? pending_partition_tasks_ : tasks.pending_scans;
     const size_t max_running_count =
-        running_tasks_.size() < kMaxRunningTaskCount ? Parallel::kTaskCountPerGroup : 1;
+        running_tasks_.size() < kMaxRunningTaskCount ? max_running_count_ : 1;
     if (queue.empty() || tasks.running_count >= max_running_count) break;
     RETURN_IF_ERROR(StartTask(group, queue.front()));
     queue.pop_front();
@@ -183,8 +206,24 @@ Status StageTasks::StartTask(GroupId group, const TaskInput& task) {
   running_tasks_.push_back({group, size_bytes,
                             GroupStream(SendRequest(root_, stage_.call, group, std::move(arguments),
                                                     /*is_last_request=*/false, state_),
-                                        /*is_used=*/true)});
+                                        /*is_used=*/true),
+                            task, max_running_count_});
   return {};
+}
+
+Status StageTasks::FinishTask() {
+  const RunningTask& task = running_tasks_.front();
+  --groups_[task.group].running_count;
+  running_argument_size_bytes_ -= task.argument_size_bytes;
+  running_tasks_.pop_front();
+  return StartPendingTasks();
+}
+
+Status StageTasks::RetryTask() {
+  RunningTask& task = running_tasks_.front();
+  max_running_count_ = std::min(max_running_count_, task.max_running_count / 2);
+  groups_[task.group].pending_scans.push_front(std::move(task.input));
+  return FinishTask();
 }
 
 Result<Value> StageTasks::ReadInputRows(const Parallel::Input& input, const TaskInput& task) {
@@ -209,17 +248,27 @@ Task<Result<std::optional<ExchangeBlock>>> StageTasks::ReadBlock() {
   std::optional<ExchangeBlock> block;
   while (!block && !running_tasks_.empty()) {
     RunningTask& task = running_tasks_.front();
-    if (task.stream.NeedsChunk()) CO_RETURN_IF_ERROR(co_await task.stream.ReadChunk(state_));
+    if (task.stream.NeedsChunk()) {
+      const Status status = co_await task.stream.ReadChunk(state_);
+      // The other tasks of its group may have held the memory.
+      if (status.HasCode(sql_state::kOutOfMemory) && task.max_running_count > 1) {
+        CO_RETURN_IF_ERROR(RetryTask());
+        continue;
+      }
+      CO_RETURN_IF_ERROR(status);
+    }
     if (task.stream.HasRow()) {
       CO_ASSIGN_OR_RETURN(block, TakeBlock(task.stream));
-      if (const auto& statistics = state_.coordinator->statistics)
-        (*statistics)[&root_].row_count += block->row_count;
+      if (++task.read_block_count <= task.input.delivered_block_count) {
+        block.reset();
+      } else {
+        ++task.input.delivered_block_count;
+        if (const auto& statistics = state_.coordinator->statistics)
+          (*statistics)[&root_].row_count += block->row_count;
+      }
     }
     if (task.stream.IsAtEnd()) {
-      --groups_[task.group].running_count;
-      running_argument_size_bytes_ -= task.argument_size_bytes;
-      running_tasks_.pop_front();
-      CO_RETURN_IF_ERROR(StartPendingTasks());
+      CO_RETURN_IF_ERROR(FinishTask());
     } else if (!task.stream.HasRow()) {
       running_tasks_.splice(running_tasks_.end(), running_tasks_, running_tasks_.begin());
     }

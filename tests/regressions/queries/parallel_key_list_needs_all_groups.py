@@ -1,6 +1,5 @@
 """A report on a list of accounts waits for a stopped group that has none of them, if it joins a large replicated table.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: G6, Q17
@@ -38,6 +37,7 @@ def reproduce(is_control):
         first_id, second_id = [account_id for account_id in range(20) if find_group(connection, account_id) == 0][:2]
         query = f"SELECT sum(amount * rate) FROM entries JOIN rates USING (minute) WHERE account_id IN ({first_id}, {second_id}) GROUP BY kind"
         assert fetch_value(connection, query) == 200
+        assert connection.execute(query.replace(f"IN ({first_id}, {second_id})", "= ANY (%s::bigint[])"), [[]]).fetchall() == []
         for node in cluster.get_nodes(group=1):
             cluster.send_signal(node, signal.SIGKILL)
         connection.execute("SET statement_timeout = '8s'")

@@ -1,5 +1,6 @@
 #include "unit/executor/memory_cluster.h"
 
+#include "common/query_memory.h"
 #include "sql/executor/fragment.h"
 #include "storage/key_sampling.h"
 
@@ -114,6 +115,10 @@ class MemoryStream final : public ResultStream {
         next_chunk_(ProduceChunk()) {}
 
   Task<Result<ResultChunk>> ReadChunk() override {
+    if (!next_chunk_ && row_count_ > 0 && cluster_.memory_error_count > 0) {
+      --cluster_.memory_error_count;
+      co_return MakeQueryMemoryError();
+    }
     if (!next_chunk_) next_chunk_ = ProduceChunk();
     co_return *std::exchange(next_chunk_, std::nullopt);
   }

@@ -55,6 +55,8 @@ class MemoryCluster final : public TransactionService {
   std::vector<Group> groups;
   // Restarts each read after every chunk, as a failover does.
   bool restarts_reads = false;
+  // This many further requests fail with 53200 after they have delivered rows.
+  size_t memory_error_count = 0;
   // If it is set, it answers every request, and no fragment runs.
   std::optional<ResultChunk> recorded_reply;
 

@@ -102,6 +102,17 @@ TEST_F(ParallelPlanTest, ResentTaskContinuesAfterItsDeliveredBlocks) {
   EXPECT_EQ(CountSerialRequests(database_), 0);
 }
 
+TEST_F(ParallelPlanTest, TaskWithoutMemoryIsRetriedUntilItRunsAlone) {
+  constexpr std::string_view kStatement =
+      "SELECT count(*), sum(c) FROM (SELECT count(*) c FROM b GROUP BY repeat(md5(n::text), 300)) "
+      "g";
+  database_.GetCluster().memory_error_count = 3;
+  EXPECT_EQ(database_.Run(kStatement), "3000|3000");
+  EXPECT_EQ(database_.GetCluster().memory_error_count, 0);
+  database_.GetCluster().memory_error_count = SIZE_MAX;
+  EXPECT_THAT(database_.Run(kStatement), HasSubstr("53200"));
+}
+
 TEST_F(ParallelPlanTest, UnsuitableSizesSelectTheSerialPlan) {
   const std::pair<std::string_view, std::string_view> kTestCases[] = {
       {"SELECT count(a.v) FROM b LEFT JOIN a ON a.id = b.n WHERE b.n + 0 < 4", "3"},
