@@ -6,6 +6,6 @@ Cause: src/sql/planner/join_nodes.cc:81, JoinBuilder::Build(), uses no AdaptiveJ
 then chooses look-ups for any left side with a condition (HasGuessedSelectivity). An equality on an index counts as a cheap look-up however
 few values the index has, and the result for a key is not kept for later left rows with that key.
 
-Fix: none yet.
+Fix: the look-ups reuse the result of a key. `exists_repeats_grouped_view.md` has the design and its cost.
 
 Test: `tests/regressions/queries/filtered_join_repeats_derived_table.py`.

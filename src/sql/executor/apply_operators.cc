@@ -1,5 +1,6 @@
 // The operators that run a subplan once per row.
 
+#include "sql/executor/memoizing_operator.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"
 
@@ -26,6 +27,7 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
           continue;
         }
         for (const uint32_t buffer : operation_.reset_buffers) state_.GetBuffer(buffer) = {};
+        if (run_count_++ == kRunCountBeforeMemoization) MemoizeRight(is_existence_test);
         if (!right_) right_ = CreateOperator(node_.children[1], state_);
         is_right_running_ = true;
         is_matched_ = false;
@@ -45,6 +47,16 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
  private:
   static constexpr size_t kWorkPerRun = 16;
 
+  void MemoizeRight(bool is_existence_test) {
+    std::vector<uint32_t> parameter_indexes;
+    parameter_indexes.reserve(operation_.bindings.size());
+    for (const ParameterBinding& binding : operation_.bindings)
+      parameter_indexes.push_back(binding.parameter);
+    OperatorPtr memoizer = TryCreateMemoizingOperator(
+        node_.children[1], std::move(parameter_indexes), is_existence_test, state_);
+    if (memoizer) right_ = std::move(memoizer);
+  }
+
   void EmitJoinedRows(RowBatch& batch) {
     const RowView left_row = input_.GetRow();
     for (size_t index = 0; index < right_rows_.GetRowCount(); ++index) {
@@ -62,6 +74,7 @@ class ApplyOperator final : public ReadingOperator<physical::Apply> {
 
   OperatorPtr right_;
   RowBatch right_rows_;
+  uint64_t run_count_ = 0;
   bool is_right_running_ = false;
   bool is_matched_ = false;
 };

@@ -3,6 +3,7 @@
 #include "common/planning_work.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
+#include "sql/executor/memoizing_operator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_limits.h"
 #include "sql/types/row_encoding.h"
@@ -107,6 +108,11 @@ class PlanExecution final : public FragmentExecution {
       if (decoder.HasFailed()) return MakeArgumentsError();
       remaining_arguments_ = decoder.GetRemainingBytes();
     }
+    if (run_count_++ == kRunCountBeforeMemoization) {
+      OperatorPtr memoizer = TryCreateMemoizingOperator(
+          plan_.root, plan_.row_parameters, plan_.result == FragmentResult::kFirstRow, state_);
+      if (memoizer) root_ = std::move(memoizer);
+    }
     if (!root_) root_ = CreateOperator(plan_.root, state_);
     return {};
   }
@@ -155,6 +161,7 @@ class PlanExecution final : public FragmentExecution {
   std::string arguments_;
   std::string_view remaining_arguments_;
   uint64_t ordinal_ = 0;
+  uint64_t run_count_ = 0;
   ExecutionState state_;
   OperatorPtr root_;  // Null before the first run and after the last.
   RowBatch rows_;

@@ -1,6 +1,5 @@
 """EXISTS and NOT EXISTS over a view with GROUP BY aggregate that view again for each outer row, so a reconciliation takes quadratic time.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: Q4; query-execution.md, Joins: EXISTS and NOT EXISTS as conditions of WHERE are "semi and anti joins"
@@ -25,6 +24,11 @@ CASES = [
      "SELECT count(*) FROM payments p LEFT JOIN daily_totals t ON t.day = p.day AND t.total = 0 WHERE t.day IS NULL", ROW_COUNT // 10),
     (f"SELECT count(*) FROM payments p WHERE EXISTS ({SUBQUERY})",
      "SELECT count(*) FROM payments p WHERE day IN (SELECT day FROM daily_totals WHERE total = 0)", ROW_COUNT - ROW_COUNT // 10),
+    # The groups of the view are on the shards: the first join runs beside them, and the second sends batches.
+    ("SELECT count(*) FROM postings p WHERE EXISTS (SELECT FROM balances b WHERE b.account = p.account AND b.total > 0)",
+     "SELECT count(*) FROM postings", ROW_COUNT),
+    ("SELECT count(*) FROM payments p WHERE EXISTS (SELECT FROM balances b WHERE b.account = p.day - date '2027-01-01' AND b.total > 0)",
+     "SELECT count(*) FROM payments", ROW_COUNT),
 ]
 
 
@@ -35,6 +39,9 @@ def reproduce(is_control):
             CREATE TABLE payments (id bigint PRIMARY KEY, day date);
             CREATE TABLE entries (id bigint PRIMARY KEY, day date, amount numeric(18, 2));
             CREATE VIEW daily_totals AS SELECT day, sum(amount) AS total FROM entries GROUP BY day;
+            CREATE TABLE postings (account int, id bigint, amount numeric(18, 2), PRIMARY KEY (account, id));
+            CREATE VIEW balances AS SELECT account, sum(amount) AS total FROM postings GROUP BY account;
+            INSERT INTO postings SELECT n % 10, n, 1 FROM generate_series(1, {ROW_COUNT}) n;
             INSERT INTO payments SELECT n, date '2027-01-01' + n % 10 FROM generate_series(1, {ROW_COUNT}) n;
             INSERT INTO entries SELECT n, date '2027-01-01' + n % 10, (n = 1)::int FROM generate_series(1, {ROW_COUNT}) n""")
         connection.execute("ANALYZE")

@@ -1,6 +1,5 @@
 """A report that filters a table and joins it to a view with DISTINCT ON or string_agg computes that view again for each row, which takes quadratic time.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: Q4; query-execution.md, Joins: a join on an indexed key "becomes a hash or merge join if that is cheaper"
