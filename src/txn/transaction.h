@@ -32,13 +32,16 @@ namespace snapshard {
 // An encoded Fragment. A link carries the bytes once, and afterwards only the ID.
 struct FragmentCode {
   // Assigns an ID that is unique within the process. Thread-safe.
-  static std::shared_ptr<const FragmentCode> Create(std::string bytes,
-                                                    std::vector<ObjectId> scanned_table_ids);
+  static std::shared_ptr<const FragmentCode> Create(
+      std::string bytes, std::vector<ObjectId> scanned_table_ids,
+      std::vector<std::shared_ptr<const FragmentCode>> dependencies = {});
 
   uint64_t id = 0;
   std::string bytes;
   // The tables that it may read without a lock. Empty if they are not known.
   std::vector<ObjectId> scanned_table_ids;
+  // The parts that it shares with other fragments. A link must have them before it.
+  std::vector<std::shared_ptr<const FragmentCode>> dependencies;
 };
 
 // Keeps the row versions that a snapshot sees from cleanup.

@@ -19,6 +19,8 @@ constexpr Duration kReconnectTimeout = 250ms;
 constexpr Duration kDrainTimeout = 500ms;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
+// A primary holds one copy of a dependency for all of its links.
+constexpr size_t kMaxCachedDependencySize = size_t{16} << 20;
 
 }  // namespace
 
@@ -90,10 +92,16 @@ void GroupClient::SendDecision(const data_protocol::Decide& decision) {
 void GroupClient::DefineFragment(const FragmentCode& code) {
   if (sent_fragment_ids_.contains(code.id)) return;
   if (sent_fragment_ids_.size() >= kMaxCachedFragmentCount ||
-      sent_fragment_size_ >= kMaxCachedFragmentSize) {
+      sent_fragment_size_ >= kMaxCachedFragmentSize ||
+      sent_dependency_size_ >= kMaxCachedDependencySize) {
     Send(data_protocol::ClearFragments{});
     sent_fragment_ids_.clear();
-    sent_fragment_size_ = 0;
+    sent_fragment_size_ = sent_dependency_size_ = 0;
+  }
+  for (const auto& dependency : code.dependencies) {
+    if (!sent_fragment_ids_.insert(dependency->id).second) continue;
+    Send(data_protocol::DefineFragment{dependency->id, dependency->bytes});
+    sent_dependency_size_ += dependency->bytes.size();
   }
   Send(data_protocol::DefineFragment{code.id, code.bytes});
   sent_fragment_ids_.insert(code.id);
@@ -125,7 +133,7 @@ void GroupClient::Disconnect() {
   if (!HasSteppedDown(opened_term_)) recovery_time_.reset();
   timer_->Start(kMinReconnectDelay);
   sent_fragment_ids_.clear();
-  sent_fragment_size_ = 0;
+  sent_fragment_size_ = sent_dependency_size_ = 0;
 
   const Status status = MakeError(sql_state::kSerializationFailure,
                                   "lost the connection to the primary of group {}", route_.group);

@@ -135,6 +135,7 @@ class GroupClient final : private LinkHandler {
 
   HashSet<uint64_t> sent_fragment_ids_;
   size_t sent_fragment_size_ = 0;
+  size_t sent_dependency_size_ = 0;
 
   data_protocol::RequestId next_request_id_ = 1;
   HashMap<data_protocol::RequestId, GroupCall*> sent_calls_;

@@ -1,1 +1,1 @@
-snapshard_add_library(sql_executor sql_plan txn)
+snapshard_add_library(sql_executor cryptography sql_plan txn)

@@ -6,6 +6,7 @@
 #include "sql/executor/memoizing_operator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_limits.h"
+#include "sql/executor/shared_tables.h"
 #include "sql/types/row_encoding.h"
 
 namespace snapshard::sql {
@@ -194,11 +195,45 @@ Result<std::shared_ptr<const Fragment>> DecodePlanFragment(std::string_view byte
   return std::make_shared<const PlanFragment>(std::move(plan));
 }
 
+// Holds a table for the fragments that its link defines later.
+class SharedTableFragment final : public Fragment {
+ public:
+  explicit SharedTableFragment(StoredTable table) : table_(std::move(table)) {}
+
+  bool IsLargeScan() const override { return false; }
+
+  Result<std::unique_ptr<FragmentExecution>> Start(std::string_view /*arguments*/,
+                                                   uint64_t /*skipped_row_count*/,
+                                                   ShardAccess& /*access*/) const override {
+    return MakeError(sql_state::kDataCorrupted, "the definition of table {} is no plan fragment",
+                     table_.GetDefinition().id);
+  }
+
+ private:
+  StoredTable table_;
+};
+
+using SharedTables = std::vector<std::shared_ptr<const StoredTable>>;
+
+// Removes the digests from the start of `bytes`, if it has any, and returns their tables.
+Result<SharedTables> TakeSharedTables(std::string_view& bytes) {
+  SharedTables tables;
+  if (!bytes.starts_with(kTableDigestsMarker)) return tables;
+  Decoder decoder(bytes.substr(kTableDigestsMarker.size()));
+  for (const std::string& digest : decoder.Read<std::vector<std::string>>()) {
+    if (tables.emplace_back(FindSharedTable(digest)) == nullptr) decoder.Fail();
+  }
+  if (decoder.HasFailed())
+    return MakeError(sql_state::kDataCorrupted, "a plan fragment names an unknown shared table");
+  bytes = decoder.GetRemainingBytes();
+  return tables;
+}
+
 // A large fragment, which its first execution decodes off the loop.
 class EncodedFragment final : public Fragment {
  public:
-  explicit EncodedFragment(std::string_view bytes)
-      : bytes_(std::make_shared<const std::string>(bytes)) {}
+  EncodedFragment(std::string_view bytes, SharedTables tables)
+      : tables_(std::move(tables)), bytes_(std::make_shared<const std::string>(bytes)) {}
 
   // So only the loop's thread calls Start().
   bool IsLargeScan() const override { return false; }
@@ -252,6 +287,7 @@ class EncodedFragment final : public Fragment {
     return decoded;
   }
 
+  SharedTables tables_;  // The link may release them before a request decodes the fragment.
   mutable std::weak_ptr<const DecodedFragment> decoded_;
   // Exactly one is set.
   mutable std::shared_ptr<const std::string> bytes_;
@@ -261,8 +297,13 @@ class EncodedFragment final : public Fragment {
 }  // namespace
 
 Result<std::shared_ptr<const Fragment>> DecodeFragment(std::string_view bytes) {
+  if (bytes.starts_with(kSharedTableMarker)) {
+    ASSIGN_OR_RETURN(StoredTable table, StoredTable::DecodeSharedCode(bytes));
+    return std::make_shared<const SharedTableFragment>(std::move(table));
+  }
+  ASSIGN_OR_RETURN(SharedTables tables, TakeSharedTables(bytes));
   if (bytes.size() <= kMaxOnLoopDecodeSize) return DecodePlanFragment(bytes);
-  return std::make_shared<const EncodedFragment>(bytes);
+  return std::make_shared<const EncodedFragment>(bytes, std::move(tables));
 }
 
 }  // namespace snapshard::sql

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/cluster_version.h"
+#include "crypto/crypto.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
+#include "sql/executor/shared_tables.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
@@ -62,6 +65,40 @@ ColumnReader ColumnReader::ForTable(const TableDefinition& table,
 }
 
 StoredTable::StoredTable(TableDefinition definition) {
+  const std::shared_ptr<State> state = BuildState(std::move(definition));
+  state_ = state;
+  if (state->partitions.empty() || GetActiveClusterVersion() < 5) return;
+  std::string bytes(kSharedTableMarker);
+  Encoder encoder(bytes);
+  EncodeTo(encoder);
+  if (bytes.size() > kMaxSharedTableSizeBytes) return;
+  std::shared_ptr<const StoredTable> table = ShareState(state, std::move(bytes));
+  *this = StoredTable(table);
+  RetainSharedTable(std::move(table));
+}
+
+Result<StoredTable> StoredTable::DecodeSharedCode(std::string_view bytes) {
+  if (const auto table = FindSharedTable(ComputeSha256(bytes))) return StoredTable(table);
+  Decoder decoder(bytes);
+  decoder.ReadBytes(kSharedTableMarker.size());
+  std::shared_ptr<State> state = DecodeState(decoder);
+  if (state == nullptr || !decoder.IsAtEnd())
+    return MakeError(sql_state::kDataCorrupted, "invalid shared table of {} bytes", bytes.size());
+  return StoredTable(ShareState(std::move(state), std::string(bytes)));
+}
+
+std::shared_ptr<const StoredTable> StoredTable::ShareState(std::shared_ptr<State> state,
+                                                           std::string bytes) {
+  state->digest = ComputeSha256(bytes);
+  bytes.shrink_to_fit();
+  state->shared_code = FragmentCode::Create(std::move(bytes), {});
+  // Only the encoding has needed this second copy.
+  for (TableDefinition& partition : state->definition.partitions)
+    partition.columns = std::vector<ColumnDefinition>();
+  return RegisterSharedTable(std::make_shared<const StoredTable>(StoredTable(std::move(state))));
+}
+
+std::shared_ptr<StoredTable::State> StoredTable::BuildState(TableDefinition definition) {
   // Defaults can call functions that a data node does not have. Domain checks need the inputs of
   // generated columns.
   for (ColumnDefinition& column : definition.columns) {
@@ -73,6 +110,7 @@ StoredTable::StoredTable(TableDefinition definition) {
   definition.grants.clear();
   definition.triggers.clear();
   definition.policies.clear();
+  definition.insertion_check = definition.update_check = nullptr;
   definition.foreign_keys.clear();
   definition.incoming_foreign_keys.clear();
 
@@ -85,21 +123,43 @@ StoredTable::StoredTable(TableDefinition definition) {
     std::string prefix;
     StartKey(partition.storage_id, prefix);
     state->partition_indexes[prefix] = state->partitions.size();
-    partition = state->partitions.emplace_back(partition).GetDefinition();
+    partition = state->partitions.emplace_back(StoredTable(BuildState(partition))).GetDefinition();
   }
   if (!definition.IsReplicated())
     state->distribution_reader =
         ColumnReader::ForTable(definition, {&*definition.distribution_column, 1});
   state->definition = std::move(definition);
   state->clustered_index = state->definition.FindClusteredIndex();
-  state_ = std::move(state);
+  return state;
 }
 
-void StoredTable::DecodeFrom(Decoder& decoder) {
+std::shared_ptr<StoredTable::State> StoredTable::DecodeState(Decoder& decoder) {
   auto definition = decoder.Read<TableDefinition>();
   decoder.Read(definition.is_restore_target);
   if (!IsWellFormed(definition)) decoder.Fail();
-  if (!decoder.HasFailed()) *this = StoredTable(std::move(definition));
+  return decoder.HasFailed() ? nullptr : BuildState(std::move(definition));
+}
+
+void StoredTable::EncodeTo(Encoder& encoder) const {
+  if (state_->shared_code == nullptr) {
+    encoder.Write(state_->definition);
+    encoder.Write(state_->definition.is_restore_target);
+    return;
+  }
+  encoder.RequireVersion(5);
+  encoder.WriteBytes(kTableReferenceMarker);
+  encoder.Write(state_->digest);
+}
+
+void StoredTable::DecodeFrom(Decoder& decoder) {
+  if (!decoder.GetRemainingBytes().starts_with(kTableReferenceMarker)) {
+    state_ = DecodeState(decoder);
+    return;
+  }
+  decoder.ReadBytes(kTableReferenceMarker.size());
+  const auto table = FindSharedTable(decoder.Read<std::string>());
+  if (table == nullptr) return decoder.Fail();
+  *this = StoredTable(table);
 }
 
 Result<const StoredTable*> StoredTable::GetPartitionOfRow(RowView row,

@@ -18,6 +18,7 @@
 
 #include "sql/catalog/definitions.h"
 #include "sql/types/row_encoding.h"
+#include "txn/transaction.h"
 
 namespace snapshard::sql {
 
@@ -70,8 +71,17 @@ enum class EntryAction : uint8_t {
 class StoredTable {
  public:
   StoredTable() = default;
+  // From cluster version 5, a partitioned table is shared (shared_tables.h).
   explicit StoredTable(TableDefinition definition);
+  // `bytes` are those of a GetSharedCode(). Returns XX001 if they are malformed.
+  static Result<StoredTable> DecodeSharedCode(std::string_view bytes);
 
+  // Null unless the table is shared. Its encoding is then only its digest, which can be decoded
+  // only while the process holds the table.
+  const std::shared_ptr<const FragmentCode>& GetSharedCode() const { return state_->shared_code; }
+  const std::string& GetDigest() const { return state_->digest; }
+
+  // The `partitions` of a shared table have no columns.
   const TableDefinition& GetDefinition() const { return state_->definition; }
   // These return this table unless it is partitioned. They fail if there is no such partition.
   Result<const StoredTable*> GetPartitionOfRow(RowView row, const EvaluationContext& context) const;
@@ -98,10 +108,7 @@ class StoredTable {
                            const EvaluationContext& context) const;
   const IndexDefinition* GetClusteredIndex() const { return state_->clustered_index; }
 
-  void EncodeTo(Encoder& encoder) const {
-    encoder.Write(state_->definition);
-    encoder.Write(state_->definition.is_restore_target);
-  }
+  void EncodeTo(Encoder& encoder) const;
   void DecodeFrom(Decoder& decoder);
 
  private:
@@ -112,8 +119,20 @@ class StoredTable {
     const IndexDefinition* clustered_index = nullptr;
     std::vector<StoredTable> partitions;
     std::map<std::string, size_t, std::less<>> partition_indexes;  // By key prefix.
+    std::shared_ptr<const FragmentCode> shared_code;
+    std::string digest;  // Of the bytes of `shared_code`.
   };
 
+  explicit StoredTable(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+  explicit StoredTable(const std::shared_ptr<const StoredTable>& shared_table)
+      : state_(shared_table, shared_table->state_.get()) {}
+
+  static std::shared_ptr<State> BuildState(TableDefinition definition);
+  // Returns null if `decoder` fails.
+  static std::shared_ptr<State> DecodeState(Decoder& decoder);
+  // `bytes` are the shared code of `state`.
+  static std::shared_ptr<const StoredTable> ShareState(std::shared_ptr<State> state,
+                                                       std::string bytes);
   Error AddFailingRow(Error error, RowView row, const EvaluationContext& context) const;
 
   std::shared_ptr<const State> state_;

@@ -1,6 +1,7 @@
 #include "sql/planner/fragment_builder.h"
 
 #include "sql/catalog/partitions.h"
+#include "sql/executor/shared_tables.h"
 #include "sql/planner/analysis.h"
 
 namespace snapshard::sql {
@@ -44,6 +45,20 @@ std::vector<ObjectId> ListReadTables(const PhysicalNode& root) {
   VisitTreeFields<StoredTable>(root,
                                [&](const StoredTable& table) { add_table(table.GetDefinition()); });
   return table_ids.size() > kMaxReadTableCount ? std::vector<ObjectId>() : table_ids;
+}
+
+std::shared_ptr<const FragmentCode> CreateCode(const FragmentPlan& fragment) {
+  std::vector<std::shared_ptr<const FragmentCode>> dependencies;
+  std::vector<std::string> digests;
+  VisitTreeFields<StoredTable>(fragment.root, [&](const StoredTable& table) {
+    if (table.GetSharedCode() == nullptr) return;
+    dependencies.push_back(table.GetSharedCode());
+    digests.push_back(table.GetDigest());
+  });
+  std::string bytes = Encode(fragment);
+  if (!digests.empty()) bytes.insert(0, std::string(kTableDigestsMarker) + Encode(digests));
+  return FragmentCode::Create(std::move(bytes), ListReadTables(fragment.root),
+                              std::move(dependencies));
 }
 
 }  // namespace
@@ -91,7 +106,7 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
   fragment.uses_settings = UsesSettings(fragment.root);
   fragment.is_large_scan &= !acquires_locks;
   return {.route = std::move(route),
-          .code = FragmentCode::Create(Encode(fragment), ListReadTables(fragment.root)),
+          .code = CreateCode(fragment),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
           .acquires_locks = acquires_locks};
