@@ -175,3 +175,14 @@ These await a review.
 | `hot_rows/read_before_fee_transfer_stops_commits` and `serial_entry_after_fee_transfer_deadlocks` | They compared rates, which depend on the machine's load | The same clients and transfers, in phases of a fixed number of commits: no error, at most one deadlock per 1,000 commits, and at most 3 and 2 retries per commit. Afterwards, under 5% of plain transfers are retried. The second adds `NOTIFY` and a deferred trigger |
 | `hot_rows/disconnects_stop_commits_on_hot_rows` | The same | At most one retry of another transaction per disconnect, and no error |
 | `ReadCommittedTest.OldestWholeTransactionYieldsOnlyEightTimes` | It expected `40P01` between transactions that lock in one order | The same limit of 8, with the whole transaction's statements in the opposite order, so that the cycles are the application's |
+
+## Review of the outdated sequence test's change (b428ea72)
+
+A model-labelled review. The reviewer did not write the change. It read the test, and ran its 12 cases on real processes, with the binaries from before and after the fix.
+
+`SequenceChangeTest.AnOutdatedDefinitionHasNoEffectOnTheCounter` drew its first value inside the transaction. It now draws it before `BEGIN`, and takes its snapshot with `SELECT count(*)`.
+
+- The old setup was wrong. Its DDL must now wait for that transaction, as `ALTER SEQUENCE` does in PostgreSQL 15, so the test would wait for itself.
+- **The new test is as strict.** It has the same 12 cases, seed, counter position and assertions. Under both setups, the `40001` is the one for a changed sequence, so the new read of `t` does not cause it.
+- No case calls an outdated definition after a draw in the same transaction. The lock now excludes that, unless the manager session has expired or the value was cached during the DDL.
+  `sequence_then_table_migration_aborts_writer.py` covers the wait.
