@@ -8,4 +8,13 @@ It costs two bytes of log for each row of a new table, which a stream also reads
 Still open: the writes to an existing, unpublished table that its transaction publishes afterwards. PostgreSQL omits them too, and a consumer must copy such a table anyway, for its older rows.
 Sending them would mean logging every write of the database for the feed. A refusal would break migrations, and give the consumer no further row.
 
+Attempt, undone: `MarkLoggedTables()` logged every write of a database that has a publication. The script passed, but the change is unsafe:
+
+- `DELETE FROM users WHERE email = 'private'; ALTER PUBLICATION feed ADD TABLE users` sent the deleted key to the consumer. PostgreSQL 15 sends nothing that precedes the publication, so a script may rely on
+  that to remove rows first. A subscriber would also differ from one of PostgreSQL.
+- 100,000 insertions into a table that is never published took 1,125,964 positions instead of 0. Each stream reads them, and they count as the lag and the backlog of each slot.
+
+Marking the writes when the table is published would avoid the second problem, but not the first, and the write buffer and the spills no longer have the old keys by then.
+So no fix can both satisfy the script and give a subscriber PostgreSQL's rows. What remains wrong is the sentence in `docs/change-feed.md` that the script quotes, which needs a decision on the promise.
+
 Test: `tests/regressions/change_feed/writes_before_publishing_are_omitted.py`.
