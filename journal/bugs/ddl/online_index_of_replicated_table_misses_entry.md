@@ -8,6 +8,6 @@ Found by a model-run tester of the area `locks` (wrong answer, plain use). It is
 - Cause: the pass reports its skipped entries as the affected row count, and `RouteKind::kEveryReplica` uses only that of group 0. The groups lock independently, so
   the pass can precede the writer on group 0 and follow it on another.
 
-Fix: none yet.
+Fix: the plan of an index build adds the counts of all groups.
 
 Test: `tests/regressions/ddl/online_index_of_replicated_table_misses_entry.py`.

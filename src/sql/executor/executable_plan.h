@@ -75,6 +75,8 @@ struct ExecutablePlan {
   // It writes no table itself, and the input of a locking clause calls a volatile routine. Each
   // lock then has a command of its own, and so omits a row that a routine has changed.
   bool locks_after_calls = false;
+  // Its affected row count is that of skipped index entries, in which the replicas can differ.
+  bool counts_all_replicas = false;
   // If it is set, it runs instead if another command precedes the first lock, or under a row limit
   // below `max_row_count`.
   std::shared_ptr<const ExecutablePlan> on_demand_variant;

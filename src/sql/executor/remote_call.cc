@@ -29,6 +29,11 @@ void WaitForLinkCapacity(const Transaction& transaction, GroupId group, size_t r
   }
 }
 
+void AddAffectedRows(const ResultChunk& chunk, bool is_result_used, ExecutionState& state) {
+  if (is_result_used || state.coordinator->plan->counts_all_replicas)
+    state.affected_row_count += chunk.affected_row_count;
+}
+
 }  // namespace
 
 GroupId GetGroupOfKey(const Value& key, const CoordinatorState& coordinator) {
@@ -120,8 +125,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {
   if (!chunk.IsOk()) return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
   if (chunk->is_last) stream_.reset();
+  AddAffectedRows(*chunk, is_used_, state);
   if (!is_used_) return ResultChunk();
-  state.affected_row_count += chunk->affected_row_count;
   return chunk;
 }
 
@@ -195,7 +200,7 @@ Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count)
       if (position > 0) coordinator.failed_row_index = write.first_row_index + position - 1;
       co_return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
     }
-    if (write.is_counted) state.affected_row_count += chunk->affected_row_count;
+    AddAffectedRows(*chunk, write.is_counted, state);
     if (!chunk->is_last) continue;
     coordinator.pending_write_size_bytes -= write.size_bytes;
     coordinator.pending_writes.pop_front();

@@ -580,6 +580,7 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
   const TableDefinition& table = *operation.target.table;
   const IndexDefinition& index = *table.FindIndex(operation.index_id);
   const std::vector<ColumnPosition> positions = ListEntryPositions(table, index);
+  builder.GetPlan().counts_all_replicas = true;
   ColumnSet columns;
   const RowImage row = RequestTargetRow(builder, operation.target, columns);
   for (const ColumnPosition position : positions) columns.insert(row.columns[position]);

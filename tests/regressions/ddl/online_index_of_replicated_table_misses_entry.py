@@ -1,6 +1,5 @@
 """An index that is built online on a replicated table lacks a row on every group but the first, so queries there miss that row.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: D2. docs/verification.md: every row has its entry, and the copies of a replicated table agree.
