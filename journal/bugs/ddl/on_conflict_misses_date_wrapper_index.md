@@ -4,6 +4,6 @@ Found by a model-run tester of the fixes for routines and the archive. It showed
 
 Cause: `MakeSessionIndependent()` stores the body with a cast to timestamp, and `InferArbiters()` inlines it with the cast to timestamptz.
 
-Fix: none yet.
+Fix: the inference applies the same rewrite. Such an index now also needs cluster version 5, because 3f5e11b6 could not restore it after a rollback.
 
 Test: `tests/regressions/ddl/on_conflict_misses_date_wrapper_index.py`.

@@ -7,6 +7,7 @@
 #include "sql/catalog/portable_definitions.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/implication.h"
+#include "sql/expression/inlined_index_expression.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/user_type_functions.h"
 
@@ -103,11 +104,11 @@ ExpressionPtr NormalizeCasts(const ExpressionPtr& expression) {
 }
 
 ExpressionPtr NormalizeKey(const ExpressionPtr& key) {
-  return NormalizeCasts(NormalizeRestoredNodes(key));
+  return NormalizeCasts(NormalizeRestoredNodes(FormatDatesWithoutZone(key)));
 }
 
 ExpressionPtr NormalizePredicate(const ExpressionPtr& predicate) {
-  return NormalizeCasts(FoldConstants(NormalizeRestoredNodes(predicate)));
+  return NormalizeCasts(FoldConstants(NormalizeRestoredNodes(FormatDatesWithoutZone(predicate))));
 }
 
 Result<std::vector<ObjectId>> CheckArbiters(const TableDefinition& table,

@@ -1,6 +1,5 @@
 """ON CONFLICT gives 42P10 for a unique index whose key or predicate calls an IMMUTABLE wrapper of to_char(date, ...).
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: an index can call "an IMMUTABLE function that returns one expression over built-in functions" (docs/applications.md)

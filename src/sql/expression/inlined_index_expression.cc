@@ -1,8 +1,9 @@
-#include "sql/ddl/inlined_index_expression.h"
+#include "sql/expression/inlined_index_expression.h"
 
 #include <algorithm>
 #include <string_view>
 
+#include "common/cluster_version.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/datetime_template.h"
 #include "sql/functions/registry.h"
@@ -26,19 +27,6 @@ bool IsDateFormatting(const Expression& node) {
                                 return item.field == kZoneName || item.field == kZoneHour ||
                                        item.field == kZoneMinute || item.field == kZoneOffset;
                               });
-}
-
-// A zone can skip a midnight or a whole day, so such a call must format a timestamp instead.
-ExpressionPtr FormatDatesWithoutZone(const ExpressionPtr& expression) {
-  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
-    if (!IsDateFormatting(*node)) return nullptr;
-    ExpressionResolver resolver;
-    const auto timestamp = resolver.Coerce(FormatDatesWithoutZone(node->arguments[0]->arguments[0]),
-                                           TypeId::kTimestamp, CoercionContext::kExplicit);
-    if (!timestamp.IsOk()) return nullptr;
-    const auto call = resolver.ResolveScalarCall("to_char", {*timestamp, node->arguments[1]});
-    return call.IsOk() ? *call : nullptr;
-  });
 }
 
 bool HasFixedText(Type type) {
@@ -77,8 +65,24 @@ bool DependsOnSession(const Expression& node) {
 
 }  // namespace
 
+ExpressionPtr FormatDatesWithoutZone(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
+    if (!IsDateFormatting(*node)) return nullptr;
+    ExpressionResolver resolver;
+    const auto timestamp = resolver.Coerce(FormatDatesWithoutZone(node->arguments[0]->arguments[0]),
+                                           TypeId::kTimestamp, CoercionContext::kExplicit);
+    if (!timestamp.IsOk()) return nullptr;
+    const auto call = resolver.ResolveScalarCall("to_char", {*timestamp, node->arguments[1]});
+    return call.IsOk() ? *call : nullptr;
+  });
+}
+
 Result<ExpressionPtr> MakeSessionIndependent(const ExpressionPtr& expression) {
   if (!expression->Has(Expression::kUsesSettings)) return expression;
+  if (GetActiveClusterVersion() < 5) {  // Release 0.4.0 could not restore the index.
+    return MakeError(sql_state::kFeatureNotSupported,
+                     "an index on a function with a stable body needs cluster version 5");
+  }
   ExpressionPtr result = FormatDatesWithoutZone(expression);
   const Expression* dependent = nullptr;
   VisitExpression(*result, [&](const Expression& node) {
