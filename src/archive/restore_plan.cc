@@ -424,7 +424,15 @@ Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId g
     is_continuous = follows_gaps(
         manager_archive.GetDataArchive(group, backups.back().group_incarnations.at(group)));
   }
-  return is_continuous;
+  if (!is_continuous) return false;
+  // A group that has joined since then may have left again. An earlier one has only earlier parts.
+  ASSIGN_OR_RETURN(const auto archives, manager_archive.ListDataArchives());
+  for (const GroupArchive& archive : archives) {
+    if (archive.IsAmong(backups.back().group_incarnations)) continue;
+    ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
+    if (parts.empty() || parts.back().number >= backups.back().number) return false;
+  }
+  return true;
 }
 
 Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,

@@ -52,8 +52,8 @@ struct NewCluster {
 // the source's xmax. Blocks.
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
 
-// Whether the last base backup follows every gap, and has `group_count` groups. It does not replay
-// the log. Blocks.
+// Whether the last base backup follows every gap and every resize, and has `group_count` groups. It
+// does not replay the log. Blocks.
 Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count);
 
 // Fails unless base backup `number` restores each step of its bucket map up to `last_index`, or up

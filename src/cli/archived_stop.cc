@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "archive/object_codec.h"
 #include "archive/restore_plan.h"
 #include "cli/archive_settings.h"
 #include "cluster/data_directory.h"
@@ -39,7 +40,14 @@ void WaitForBaseBackup(const Config& config, const archive::GroupArchive& archiv
   }
 }
 
-Status CheckLogEndIsRestorable(const Config& config, const archive::GroupArchive& archive) {
+// Without `has_pending_upload`, the nodes may never have run with this archive.
+Status CheckLogEndIsRestorable(const Config& config, const archive::GroupArchive& archive,
+                               bool has_pending_upload) {
+  if (!has_pending_upload) {
+    ASSIGN_OR_RETURN(const auto head, archive::FindObject<archive::LogHead>(archive.GetStore(),
+                                                                            archive.GetHeadKey()));
+    if (!head) return {};
+  }
   ASSIGN_OR_RETURN(const bool has_backup, HasCurrentBaseBackup(archive, config.GetGroupCount()));
   return has_backup ? Status() : PlanRestore(archive, {}).GetStatus();
 }
@@ -50,7 +58,6 @@ Status StopArchivedCluster(const Config& config) {
   const auto is_pending = [&](NodeId member) { return IsUploadPending(config, member); };
   std::vector<NodeId> members = config.GetNodes();
   std::erase_if(members, [&](NodeId member) { return !is_pending(member); });
-  if (members.empty()) return StopAllNodes(config);
 
   const cluster::ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
   // To read any object. Status requests use HTTP, so no node learns of this version.
@@ -59,7 +66,7 @@ Status StopArchivedCluster(const Config& config) {
   const auto get_archive = [&] {
     return archive::GroupArchive(**store, config.cluster_id, {NodeRole::kManager});
   };
-  if (store.IsOk() && FindPrimary(cluster_status, {NodeRole::kManager}))
+  if (!members.empty() && store.IsOk() && FindPrimary(cluster_status, {NodeRole::kManager}))
     WaitForBaseBackup(config, get_archive());
   RETURN_IF_ERROR(StopAllNodes(config));
   for (const NodeId member : SelectMembersWithOtherPrimary(cluster_status, members))
@@ -70,10 +77,11 @@ Status StopArchivedCluster(const Config& config) {
                      "cluster to complete it",
                      member->GetName());
   }
-  const Status status =
-      store.IsOk() ? CheckLogEndIsRestorable(config, get_archive()) : store.GetStatus();
+  const Status status = store.IsOk()
+                            ? CheckLogEndIsRestorable(config, get_archive(), !members.empty())
+                            : store.GetStatus();
   if (status.IsOk()) return {};
-  RETURN_IF_ERROR(SetUploadPending(config, members.front(), true));
+  if (!members.empty()) RETURN_IF_ERROR(SetUploadPending(config, members.front(), true));
   return MakeError(sql_state::kIoError,
                    "the nodes have stopped, but the latest commits cannot be restored: {}; start "
                    "the cluster and run `snapshard archive backup`",

@@ -4,6 +4,6 @@ Found by a model-run tester of the fixes for routines and the archive. It showed
 
 Cause: `StopArchivedCluster()` omits its check of the base backup if no member has `upload-pending`, which a member removes once its log is uploaded.
 
-Fix: none yet.
+Fix: the check runs whenever the archive has a log of this cluster.
 
 Test: `tests/regressions/archive/down_after_sigterm_hides_missing_backup.py`.

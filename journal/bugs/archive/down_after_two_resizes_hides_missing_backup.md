@@ -4,6 +4,6 @@ Found by a model-run tester of the fixes for routines and the archive. It showed
 
 Cause: `HasCurrentBaseBackup()` compares only the group count, which is again that of the last base backup, so `PlanRestore()` is omitted.
 
-Fix: none yet.
+Fix: a group outside the last base backup also causes the full check, unless it has only parts of earlier base backups.
 
 Test: `tests/regressions/archive/down_after_two_resizes_hides_missing_backup.py`.

@@ -1,6 +1,5 @@
 """If the members have already stopped, as by systemd, `cluster down` exits with 0 although the archive needs a base backup.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: "Once `cluster down` has exited with 0 on every host, `--latest` has every acknowledged commit" (docs/continuous-backup.md)

@@ -1,6 +1,5 @@
 """After add-group and remove-group, `cluster down` exits with 0 although no base backup follows them, and `--latest` fails.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare use
 Promise: "Once `cluster down` has exited with 0 on every host, `--latest` has every acknowledged commit" (docs/continuous-backup.md)
