@@ -1,6 +1,5 @@
 """A coordinator that missed a `reload` silently loses a notification that directly follows the first LISTEN on the new coordinator.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: "A listener on any coordinator receives the notifications of committed transactions", or it is disconnected with 57P01 (docs/applications.md)

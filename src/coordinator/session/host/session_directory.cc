@@ -149,16 +149,30 @@ void SessionDirectory::PublishNotifications(const SessionRequest& request) {
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index)
     group_.PostToDirectory(index, [shared_request, indexes](SessionDirectory& target) {
       target.handle_request_(*shared_request);
-      target.CloseUnknownPeerLinks(*indexes);
+      target.notified_indexes_ = indexes;
+      target.notification_time_ = target.GetLoop().GetTime();
+      target.CloseUnknownPeerLinks();
     });
+}
+
+void SessionDirectory::AddMonitoringLink(uint16_t peer_index, uint64_t exchange_id) {
+  constexpr Duration kReplyDelay = std::chrono::milliseconds(100);
+  monitoring_exchange_ids_[peer_index].insert(exchange_id);
+  // The LISTEN that has opened this link may precede notifications that were not sent to the peer.
+  if (notified_indexes_ == nullptr || std::ranges::count(*notified_indexes_, peer_index) > 0 ||
+      GetLoop().GetTime() - notification_time_ > kNotificationReplyTimeout)
+    return;
+  // The peer reports the end of a link only after a reply.
+  unknown_peer_timer_ = GetLoop().CreateTimer([this] { CloseUnknownPeerLinks(); });
+  unknown_peer_timer_->Start(kReplyDelay);
 }
 
 // Such a peer has not received the notifications. It disconnects its listeners when its link
 // closes.
-void SessionDirectory::CloseUnknownPeerLinks(const std::vector<uint16_t>& known_indexes) {
+void SessionDirectory::CloseUnknownPeerLinks() {
   std::erase_if(monitoring_exchange_ids_, [&](const auto& entry) {
     const auto& [index, exchange_ids] = entry;
-    if (exchange_ids.empty() || std::ranges::count(known_indexes, index) > 0) return false;
+    if (exchange_ids.empty() || std::ranges::count(*notified_indexes_, index) > 0) return false;
     LogWarning("cannot send notifications to coordinator-{}: update cluster.toml and reload",
                index);
     for (const uint64_t id : exchange_ids) exchanges_.erase(id);
@@ -257,7 +271,7 @@ void SessionDirectory::AcceptLink(std::unique_ptr<Link> link) {
     const Result<SessionRequest> request = Decode<SessionRequest>(message.value_or(""));
     if (request.IsOk()) {
       *is_publisher = request->kind == SessionRequest::Kind::kNotify;
-      if (IsMonitoringRequest(*request)) monitoring_exchange_ids_[peer_index].insert(exchange_id);
+      if (IsMonitoringRequest(*request)) AddMonitoringLink(peer_index, exchange_id);
       ServeRequest(exchange_id, *request);
     } else {
       exchanges_.erase(exchange_id);

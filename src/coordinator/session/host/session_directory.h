@@ -181,7 +181,8 @@ class SessionDirectory {
   };
 
   void ConnectPeerMonitors();
-  void CloseUnknownPeerLinks(const std::vector<uint16_t>& known_indexes);
+  void AddMonitoringLink(uint16_t peer_index, uint64_t exchange_id);
+  void CloseUnknownPeerLinks();
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
   void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
   void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
@@ -202,6 +203,10 @@ class SessionDirectory {
   std::map<uint16_t, NotificationLink> notification_links_;
   std::map<uint16_t, PeerMonitor> peer_monitors_;
   std::unique_ptr<Timer> monitor_timer_;
+  // The receivers of this coordinator's last notifications, and when this loop handled those.
+  std::shared_ptr<const std::vector<uint16_t>> notified_indexes_;
+  TimePoint notification_time_;
+  std::unique_ptr<Timer> unknown_peer_timer_;
   StatementStatistics statement_statistics_;
   uint64_t next_id_ = 0;
 };
