@@ -28,10 +28,11 @@ REDUNDANT_STATEMENT_ERRORS = re.compile(
     "cannot alter (inherited column .*|column .* partition key .*)|cannot rename trigger .*"
     "|function .* already exists in schema .*")
 # Snapshard drops a referenced partition if no row references it, attaches a table that lacks a
-# NOT VALID check of the parent, and alters a table with pending checks. The databases then differ.
+# NOT VALID check of the parent, alters a table with pending checks, and gives a partition key a
+# domain. The databases then differ. The lines are the statement, the message and the detail.
 RELAXED_RULE_ERRORS = re.compile(
-    r"cannot drop table .*(\nconstraint .*)+|child table is missing constraint .*\n"
-    r"|.* because it has pending trigger events\n")
+    r".*\ncannot drop table .*(\nconstraint .*)+|.*\nchild table is missing constraint .*\n"
+    r"|.*\n.* because it has pending trigger events\n|.* TYPE d\d.*\n.* partition key .*\n")
 # A seed ends as an expected failure if its symptom is that of one of these scripts.
 OPEN_BUGS = {
     "partitions/drop_of_referenced_partition_fails.py": r"DROP TABLE .*\nactual: 23503",
@@ -44,7 +45,8 @@ HIDDEN_DEFAULT_QUERY = ("SELECT FROM information_schema.columns "
 USER_RELATIONS = "pg_class r WHERE r.oid >= 16384 AND relkind IN ('r', 'p', 'v')"
 # These have equal results in PostgreSQL.
 PORTABLE_QUERIES = [
-    f"SELECT oid::regclass::text, relrowsecurity, pg_get_expr(relpartbound, oid) "
+    # PostgreSQL quotes the bound of a key that has a domain.
+    "SELECT oid::regclass::text, relrowsecurity, replace(pg_get_expr(relpartbound, oid), '''', '') "
     f"FROM {USER_RELATIONS}",
     "SELECT table_schema::text, table_name::text, column_name::text, udt_name::text, "
     "domain_name::text, is_nullable::text, is_generated::text, "
@@ -144,11 +146,11 @@ def compare_transaction(connection, reference, text):
         if actual.sqlstate == "0A000":
             break
         expected = execute_statement(reference, statement)
+        if actual.sqlstate is None and RELAXED_RULE_ERRORS.fullmatch(
+                f"{statement}\n{expected.message}\n{expected.detail}"):
+            raise RelaxedRuleError
         if actual.sqlstate is None and REDUNDANT_STATEMENT_ERRORS.fullmatch(expected.message):
             break
-        if actual.sqlstate is None and RELAXED_RULE_ERRORS.fullmatch(
-                f"{expected.message}\n{expected.detail}"):
-            raise RelaxedRuleError
         is_internal_error = (actual.sqlstate or "")[:2] in ("08", "40", "53", "57", "XX")
         if is_internal_error or get_verdict(actual) != get_verdict(expected):
             report_failure("\n".join([statement, *describe_difference(actual, expected)]))
