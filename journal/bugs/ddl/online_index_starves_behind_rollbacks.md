@@ -6,6 +6,6 @@ Found by a model-run tester of the area `locks` (hang, plain use). It is a regre
 - Symptom: beside three workers that retry a failing job, a build on 10,000 rows still ran after 30 s, in 2 of 2 runs. It takes 1.1 s if they commit.
 - Cause: every pass skips the locked entry, and no writer commits one. `WaitForNextPass()` releases its table lock before the next pass, so a waiting worker locks the entry first.
 
-Fix: none yet.
+Fix: from the fifth pass on, a pass waits for the holder of an entry that its snapshot lacks. It then holds only the few entries that four passes have skipped. This needs cluster version 5.
 
 Test: `tests/regressions/ddl/online_index_starves_behind_rollbacks.py`.

@@ -33,12 +33,12 @@ Task<Status> LeaveState(const DdlContext& context, CatalogPointer& catalog, Obje
 }
 
 Task<Status> RunRebuildPass(const DdlContext& context, Transaction& transaction,
-                            CatalogPointer catalog, ObjectId index_id,
+                            CatalogPointer catalog, ObjectId index_id, int earlier_pass_count,
                             uint64_t& skipped_row_count) {
   skipped_row_count = 0;
   if (!HasState(*catalog, index_id, BuildState::kRebuilding)) co_return Status();
   const ObjectId table_id = catalog->FindRelation(index_id).table->id;
-  for (RowWork& work : PlanValidation(catalog, table_id, index_id)) {
+  for (RowWork& work : PlanValidation(catalog, table_id, index_id, earlier_pass_count)) {
     CO_ASSIGN_OR_RETURN(skipped_row_count,
                         co_await RunRowWork(std::move(work), transaction, context));
   }
@@ -69,10 +69,10 @@ Task<Status> RebuildIndex(TransactionService& service, CatalogPointer catalog, O
   int pass_count = 0;
   for (uint64_t skipped_row_count = 1; skipped_row_count > 0; ++pass_count) {
     CO_RETURN_IF_ERROR(co_await edit_runner.WaitForNextPass(pass_count, kMaxAttemptCount));
-    CO_RETURN_IF_ERROR(co_await pass_runner.Run(
-        kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& current) {
-          return RunRebuildPass(context, transaction, current, index_id, skipped_row_count);
-        }));
+    CO_RETURN_IF_ERROR(co_await pass_runner.Run(kMaxAttemptCount, [&](Transaction& transaction,
+                                                                      CatalogPointer& current) {
+      return RunRebuildPass(context, transaction, current, index_id, pass_count, skipped_row_count);
+    }));
   }
   co_return co_await edit_runner.Run(kMaxAttemptCount, [&](Transaction&, CatalogPointer& current) {
     return LeaveState(context, current, index_id, BuildState::kRebuilding);

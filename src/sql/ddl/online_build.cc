@@ -59,7 +59,7 @@ Task<Status> PublishBuild(const ast::Ddl& statement, const DdlContext& context,
 // Sets `next_finished_id` to its ID unless it needs another pass, and to nothing if there is none.
 Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
                           Transaction& transaction, CatalogPointer catalog, ObjectId finished_id,
-                          std::optional<ObjectId>& next_finished_id) {
+                          int earlier_pass_count, std::optional<ObjectId>& next_finished_id) {
   std::map<ObjectId, ObjectId> table_ids;  // By member ID.
   for (const TableDefinition* table : catalog->ListTablesWithBuilds()) {
     const auto* parent = catalog->Find<TableDefinition>(table->parent_id);
@@ -79,7 +79,7 @@ Task<Status> RunBuildPass(const DdlContext& context, TransactionId builder_id,
   if (table_ids.empty()) co_return Status();
   const auto [member_id, table_id] = *table_ids.begin();
   uint64_t skipped_row_count = 0;
-  for (RowWork& work : PlanValidation(catalog, table_id, member_id)) {
+  for (RowWork& work : PlanValidation(catalog, table_id, member_id, earlier_pass_count)) {
     CO_ASSIGN_OR_RETURN(skipped_row_count,
                         co_await RunRowWork(std::move(work), transaction, context));
   }
@@ -96,7 +96,8 @@ Task<Status> ValidateBuild(const DdlContext& context, TransactionId builder_id,
     const ObjectId finished_id = *progress;
     CO_RETURN_IF_ERROR(co_await runner.Run(
         kMaxAttemptCount, [&](Transaction& transaction, CatalogPointer& catalog) {
-          return RunBuildPass(context, builder_id, transaction, catalog, finished_id, progress);
+          return RunBuildPass(context, builder_id, transaction, catalog, finished_id,
+                              unfinished_pass_count, progress);
         }));
     unfinished_pass_count = progress == finished_id ? unfinished_pass_count + 1 : 0;
     CO_RETURN_IF_ERROR(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/publications.h"
@@ -139,7 +140,12 @@ RowWork PlanDomainCheck(std::shared_ptr<const Catalog> catalog, ObjectId table_i
 }  // namespace
 
 std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                                    ObjectId member_id) {
+                                    ObjectId member_id, int earlier_pass_count) {
+  // By then few entries are left, so a wait blocks few writers. Those that keep rolling back would
+  // otherwise keep an entry from every pass.
+  constexpr int kMaxSkippingPassCount = 4;
+  const bool waits_for_writers =
+      earlier_pass_count >= kMaxSkippingPassCount && GetActiveClusterVersion() >= 5;
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   const TableDefinition& table = *scan.table;
@@ -148,7 +154,7 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
     if (index->is_deferrable) steps.push_back(PlanDuplicateSearch(work.catalog, table_id, *index));
     for (const ExpressionPtr& check : index->domain_checks)
       steps.push_back(PlanDomainCheck(work.catalog, table_id, check));
-    AddParent(work.statement.root, BuildIndex{scan, member_id});
+    AddParent(work.statement.root, BuildIndex{scan, member_id, waits_for_writers});
   } else if (const auto check = std::ranges::find(table.checks, member_id, &CheckDefinition::id);
              check != table.checks.end()) {
     PlanCheck(scan, *check, work);

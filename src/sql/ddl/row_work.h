@@ -23,9 +23,10 @@ struct RowWork {
 };
 
 // Builds the index `member_id` of the table, or searches for a row that violates the check or the
-// foreign key with that ID. A deferrable unique constraint needs both.
+// foreign key with that ID. A deferrable unique constraint needs both. `earlier_pass_count` is that
+// of an online build of this member.
 std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,
-                                    ObjectId member_id);
+                                    ObjectId member_id, int earlier_pass_count = 0);
 
 // Fails on the first row that violates a constraint of a column's domain.
 RowWork PlanDomainValidation(std::shared_ptr<const Catalog> catalog, ObjectId table_id,

@@ -358,7 +358,10 @@ struct WriteEntry {
   ObjectId index_id = 0;
   Position key;
   std::vector<ColumnSource> values;
+  // An online kBackfill waits for the holder of a missing entry instead of skipping it.
+  bool waits_for_writers = false;
   SNAPSHARD_FIELDS(action, table, index_id, key, values)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(waits_for_writers))
 };
 
 // Fails on its first input row. The detail is error.detail, the `values`, then `detail_suffix`.

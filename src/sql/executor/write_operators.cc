@@ -61,15 +61,16 @@ class EntryWriter {
     co_return shard_.Write(entry.key, std::nullopt, entry.bucket, {});
   }
 
-  // An online pass keeps the locks of its entries until it commits, so it waits for no writer. It
-  // counts the rows that it leaves to the next pass.
-  Task<Status> Backfill(const IndexEntry& entry, RowView row, bool is_online) const {
-    if (index_.is_unique && is_online) {
+  // An online pass keeps the locks of its entries until it commits, so it waits for a writer only
+  // with `waits_for_writers`. It counts the rows that it leaves to the next pass.
+  Task<Status> Backfill(const IndexEntry& entry, RowView row, bool is_online,
+                        bool waits_for_writers) const {
+    if (is_online && (index_.is_unique || waits_for_writers)) {
       // An entry in the snapshot is maintained by the writers, whatever they have done since.
       CO_ASSIGN_OR_RETURN(const auto existing, co_await shard_.Read(entry.key));
       if (existing && HaveSameRowKey(*existing, entry.value)) co_return {};
     }
-    const Status status = co_await InsertUnlessPresent(entry, row, is_online);
+    const Status status = co_await InsertUnlessPresent(entry, row, is_online && !waits_for_writers);
     if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
     // A lock that never waits fails only because the entry changed since the snapshot.
     const Result<LockedRow> locked = co_await LockEntry(entry, LockWaitPolicy::kSkip);
@@ -83,9 +84,9 @@ class EntryWriter {
   }
 
  private:
-  Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row, bool is_online) const {
+  Task<Status> InsertUnlessPresent(const IndexEntry& entry, RowView row, bool skips_locks) const {
     std::optional<bool> is_inserted;
-    if (is_online) {
+    if (skips_locks) {
       CO_ASSIGN_OR_RETURN(is_inserted,
                           co_await shard_.TryInsert(entry.key, entry.value, entry.bucket));
     } else {
@@ -101,7 +102,7 @@ class EntryWriter {
     if (*is_inserted || !entry.is_unique) co_return {};
     CO_ASSIGN_OR_RETURN(
         const LockedRow locked,
-        co_await LockEntry(entry, is_online ? LockWaitPolicy::kSkip : LockWaitPolicy::kWait));
+        co_await LockEntry(entry, skips_locks ? LockWaitPolicy::kSkip : LockWaitPolicy::kWait));
     if (locked.is_skipped) ++state_.affected_row_count;
     if (locked.is_skipped || (locked.value && HaveSameRowKey(*locked.value, entry.value)))
       co_return {};
@@ -543,7 +544,8 @@ class WriteEntryOperator final : public PerRowOperator<physical::WriteEntry> {
         CO_RETURN_IF_ERROR(co_await writer.Delete(*entry));
         break;
       case EntryAction::kBackfill:
-        CO_RETURN_IF_ERROR(co_await writer.Backfill(*entry, row_, IsOnline()));
+        CO_RETURN_IF_ERROR(
+            co_await writer.Backfill(*entry, row_, IsOnline(), operation_.waits_for_writers));
         break;
     }
     co_return true;

@@ -276,6 +276,7 @@ struct Delete {
 struct BuildIndex {
   TableReference target;
   ObjectId index_id = 0;
+  bool waits_for_writers = false;  // As in physical::WriteEntry.
 };
 
 // Nodes with two children.

@@ -598,7 +598,8 @@ Subplan BuildNode(const BuildIndex& operation, const BuildArguments& arguments) 
               [&](Subplan& rows) {
                 builder.AddNode(
                     rows, physical::WriteEntry{EntryAction::kBackfill, StoredTable(table), index.id,
-                                               *row.key, MakeColumnSources(row, positions)});
+                                               *row.key, MakeColumnSources(row, positions),
+                                               operation.waits_for_writers});
               });
   return plan;
 }

@@ -1,6 +1,5 @@
 """CREATE INDEX never finishes while workers keep updating one row's indexed column and rolling back, as for a job that always fails.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: D2. docs/locks.md: writers wait "briefly before and after an online build".
