@@ -8,6 +8,6 @@ Found by a model-run tester of the area `locks` (promise, ordinary fault). It is
   Without a majority of managers, a `lock_timeout` gives `57P01` instead of `55P03`.
 - Cause: `ConfirmLockReleases()` awaits the group, although that group can serve no other session either. docs/locks.md describes this, but guarantees.md, operations.md and clients.md promise the other errors.
 
-Fix: none yet.
+Fix: after the 5 s, a group without a link counts as having released the locks, if the manager is reachable. The error still comes up to 5 s later than in 3f5e11b6.
 
 Test: `tests/regressions/transactions/write_to_unavailable_group_closes_connection.py`.

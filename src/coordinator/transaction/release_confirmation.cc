@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "coordinator/transaction/manager_proxy.h"
+
 namespace snapshard::coordinator {
 
 ReleaseConfirmation::ReleaseConfirmation(const ClusterAccess& cluster,
                                          const std::map<GroupId, TransactionId>& aborted_ids)
-    : loop_(cluster.loop) {
+    : loop_(cluster.loop), proxy_(cluster.proxy) {
   for (const auto& [group, aborted_id] : aborted_ids)
     calls_.emplace_back(*cluster.groups.at(group), aborted_id, progress_);
 }
@@ -19,7 +21,12 @@ Task<bool> ReleaseConfirmation::WaitForGroups(std::chrono::milliseconds timeout)
   });
   timer->Start(std::max<Duration>(timeout, Duration::zero()));
   while (!is_timed_out && !std::ranges::all_of(calls_, &Call::IsDone)) co_await progress_.Wait();
-  co_return std::ranges::all_of(calls_, &Call::IsConfirmed);
+  // Only the group is unreachable then. If it still serves others, it has noticed the loss of the
+  // link by now, and has learned the outcome from the manager.
+  const bool ignores_closed_links = is_timed_out && proxy_.IsConnected();
+  co_return std::ranges::all_of(calls_, [&](const Call& call) {
+    return call.IsConfirmed() || (ignores_closed_links && !call.IsLinkOpen());
+  });
 }
 
 void ReleaseConfirmation::Call::SendRequest() {

@@ -32,6 +32,7 @@ class ReleaseConfirmation final : public RowLockRelease {
       return IsDone() && (!has_lost_link_ || aborted_id_ != kInvalidTransactionId ||
                           first_term_ != GetClient().GetRoute().term);
     }
+    bool IsLinkOpen() const { return GetClient().IsOpen(); }
 
    private:
     void SendRequest() override;
@@ -47,6 +48,7 @@ class ReleaseConfirmation final : public RowLockRelease {
   };
 
   EventLoop& loop_;
+  const ManagerProxy& proxy_;
   Condition progress_{loop_};
   std::list<Call> calls_;
 };

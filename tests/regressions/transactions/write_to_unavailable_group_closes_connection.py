@@ -1,6 +1,5 @@
 """An autocommit write that is sent in the first seconds of a group's outage closes the connection with 57P01 instead of failing with 57P03 or 57014.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: O16, C10. docs/guarantees.md: "a statement that needs it fails with 57P03 after 30 s".
