@@ -24,7 +24,10 @@ void RequestSequencer::SendHeldRequests() {
 }
 
 bool RequestSequencer::CanSend(const FragmentStream& stream) const {
+  // A large transaction would hold its rows for a round trip per request, so it is left to probes.
+  constexpr uint32_t kMaxSequentialRequestCount = 32;
   return attempt_.lock_order == LockOrder::kParallel || !attempt_.snapshot.IsWhole() ||
+         attempt_.sent_request_count >= kMaxSequentialRequestCount ||
          !stream.GetRequest().acquires_locks || !MayWaitOnOtherGroup(attempt_, stream.GetClient());
 }
 
