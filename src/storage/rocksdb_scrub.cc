@@ -12,6 +12,7 @@
 
 #include "storage/io_progress.h"
 #include "storage/rocksdb_manifest.h"
+#include "storage/shared_database.h"
 
 namespace snapshard {
 namespace {

@@ -7,9 +7,10 @@
 #include <string>
 
 #include "files/file_system.h"
-#include "storage/shared_database.h"
 
 namespace snapshard {
+
+class SharedDatabase;  // Its header needs those of RocksDB, which only this library has.
 
 // Implements KeyValueStore::ScrubFiles() for the MANIFEST and the table files that are live at the
 // call. It prevents the deletion of no file, so a long pass retains no disk space.

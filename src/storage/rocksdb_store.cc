@@ -18,6 +18,7 @@
 #include "storage/rocksdb_metrics.h"
 #include "storage/rocksdb_scrub.h"
 #include "storage/rocksdb_settings.h"
+#include "storage/shared_database.h"
 #include "storage/space_reclaimer.h"
 
 namespace snapshard {
