@@ -19,22 +19,17 @@ bool SwitchReadiness::IsCopyingTarget() const {
          !context_.state.GetResizeState().import_cursors.empty();
 }
 
+// The sum of smaller prepares has no limit, because only the drain holds back new ones.
 bool SwitchReadiness::HasLargeUndecidedWrites() const {
-  size_t prepared_size = 0;
-  const auto exceeds_limit = [&](size_t size) {
-    prepared_size += size;
-    return size > kMaxVoteSize || prepared_size > kMaxSwitchBacklogSize;
-  };
   for (const auto& [id, transaction] : context_.state.GetPreparedTransactions()) {
-    if (exceeds_limit(transaction->size)) return true;
+    if (transaction->size > kMaxVoteSize) return true;
   }
   // The log may still lack the rows of a bulk load, and the later parts of a prepare.
-  prepared_size = 0;
   for (const TransactionId id : context_.transactions.ListAllIds()) {
     const LocalTransaction& transaction = *context_.transactions.Find(id);
     if (transaction.spills != nullptr) return true;
     if (transaction.phase != TransactionPhase::kActive &&
-        exceeds_limit(transaction.writes.GetSize()))
+        transaction.writes.GetSize() > kMaxVoteSize)
       return true;
   }
   return std::ranges::any_of(context_.state.GetBulkLoads().ExportLoads(), [](const auto& entry) {

@@ -8,6 +8,6 @@ Result: 32 clients each updated 700 rows of 3,000 bytes in a loop, all on the re
 Cause: `SwitchReadiness::HasLargeUndecidedWrites()` limits the sum of a group's prepares to 16 MiB. The drain would let them end, but it starts only after every group has reported that it is below that limit.
 Until then, nothing holds back new prepares. The check applies to every group, and also counts rows that do not move. docs/operations.md does not name this wait.
 
-Fix: none yet.
+Fix: only the size of each prepare is limited again, as in 3f5e11b6. The drain lets the smaller ones end. Cost: those that outlast the drain are exported after the switch, so their number bounds that work, not 16 MiB.
 
 Test: `tests/regressions/resize/concurrent_prepares_prevent_switch.py`.

@@ -1,6 +1,5 @@
 """Many clients that each update 2 MiB per transaction keep a resize from switching, although none of their rows moves.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: O40; docs/operations.md: "The cluster serves while its buckets move". It says that the switch waits for a bulk load and for the third copy.
