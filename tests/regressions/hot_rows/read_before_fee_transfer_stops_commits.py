@@ -32,10 +32,9 @@ def reproduce(is_control):
         load.make_query = make_transfer
         # The backlog, and the transfers that have queued behind it.
         backlog_counts = load.run_phase(3 * CLIENT_COUNT)
-        violations = stress_load_support.check_phase("with a SELECT", counts + backlog_counts, MAX_RETRIES_PER_COMMIT)
-        if backlog_counts["commits"] < 3 * CLIENT_COUNT:
+        if violations := stress_load_support.check_phase("with a SELECT", counts + backlog_counts, MAX_RETRIES_PER_COMMIT):
             return violations
-        return violations + stress_load_support.check_phase("afterwards", load.run_phase(4 * CLIENT_COUNT), max_retries_per_commit=0.05)
+        return stress_load_support.check_phase("afterwards", load.run_phase(4 * CLIENT_COUNT), max_retries_per_commit=0.05)
 
 
 support.run_reproduction(reproduce)

@@ -46,7 +46,8 @@ def reproduce(is_control):
             if violations := stress_load_support.check_phase(name, load.run_phase(4 * CLIENT_COUNT), MAX_RETRIES_PER_COMMIT):
                 return violations
         load.make_query = make_transfer
-        load.run_phase(4 * CLIENT_COUNT)
+        if violations := stress_load_support.check_phase("backlog", load.run_phase(4 * CLIENT_COUNT), MAX_RETRIES_PER_COMMIT):
+            return violations
         return stress_load_support.check_phase("afterwards", load.run_phase(8 * CLIENT_COUNT), max_retries_per_commit=0.05)
 
 
