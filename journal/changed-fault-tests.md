@@ -168,13 +168,25 @@ Neither checks that bytes of version 4 encode again at version 4.
 
 ## Changes for the hot rows
 
-These await a review.
+Their review follows the table.
 
 | Change | Why | What it checks now |
 |---|---|---|
 | `hot_rows/read_before_fee_transfer_stops_commits` and `serial_entry_after_fee_transfer_deadlocks` | They compared rates, which depend on the machine's load | The same clients and transfers, in phases of a fixed number of commits: no error, at most one deadlock per 1,000 commits, and at most 3 and 2 retries per commit. Afterwards, under 5% of plain transfers are retried. The second adds `NOTIFY` and a deferred trigger |
 | `hot_rows/disconnects_stop_commits_on_hot_rows` | The same | At most one retry of another transaction per disconnect, and no error |
 | `ReadCommittedTest.OldestWholeTransactionYieldsOnlyEightTimes` | It expected `40P01` between transactions that lock in one order | The same limit of 8, with the whole transaction's statements in the opposite order, so that the cycles are the application's |
+
+A model-labelled review, by reading and by runs of the three scripts. The reviewer did not write these changes, but wrote the corrections below, which nobody else has checked.
+
+- **The scripts were weaker in three places, which are corrected.** A phase that ran out of time passed with a single commit, so a stall without deadlocks or retries passed.
+  The first script skipped its check of the recovery after a slow backlog, and the second ignored the errors of its backlog. Each checked phase must now finish within 90 s, and none is skipped.
+  All three fail on 78f3819f, with 1,688 deadlocks, 1,198 deadlocks and 7,592 retries, and pass with the fixes.
+- They are stricter than the rates in deadlocks, retries and errors. **They remain weaker in one case:** a slowdown that causes none of those and still finishes each phase within 90 s.
+  The 10 s of recovery are checked only in simulated time, by `WholeLockOrderTest`.
+- **They still need a machine that stalls no node for a second.** The first script failed in 1 of 6 runs with the fixes, at a load average above 120 on 32 cores: 3,382 dependent aborts and 2,023 retries
+  in its last phase. That run's logs were not kept, so its cause is unconfirmed. A pause of 1.2 s of a coordinator or a primary gives similar counts, and one of 0.3 s gives none. The limits are unchanged.
+- `OldestWholeTransactionYieldsOnlyEightTimes` is as strict, by reading. It still needs exactly 8 yields, then `40P01`, and the whole transaction's commit with the same balance.
+  The old one expected `40P01` from a cycle that only the parallel requests formed, which was the bug.
 
 ## Review of the outdated sequence test's change (b428ea72)
 
