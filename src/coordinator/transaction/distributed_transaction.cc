@@ -321,7 +321,6 @@ Task<Status> DistributedTransaction::Retry() {
       !attempt_.has_broadcast_request)
     policy.RaiseLockOrder(LockOrder::kSequentialClaims);
   has_inherited_rows_ = reserves_rows;
-  SetReadCommitted(is_read_committed_);
   if (!reserves_rows) reservations_.Release();
   if (reserves_rows && attempt_.snapshot.IsWhole()) co_await locks_.ReserveLocksThatPrecedeRows();
   commit_.AbortAttempt(reserves_rows);
@@ -366,7 +365,8 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
 
 void DistributedTransaction::StartAttempt(TransactionStart start) {
   attempt_.id = start.id;
-  attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional);
+  attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional,
+                                 has_inherited_rows_);
   needs_dry_run_ = context_.retry_policy.NeedsDryRun();
   context_.retry_policy.StartAttempt();
   commit_.StartAttempt();

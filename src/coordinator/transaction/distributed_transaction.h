@@ -91,8 +91,7 @@ class DistributedTransaction final : public Transaction {
     context_.is_serializable = is_serializable;
   }
   void SetReadCommitted(bool is_read_committed) override {
-    is_read_committed_ = is_read_committed;
-    attempt_.snapshot.SetReadCommitted(is_read_committed_ && !has_inherited_rows_);
+    attempt_.snapshot.SetReadCommitted(is_read_committed);
   }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = locks_.LimitLockTimeout(timeout);
@@ -148,9 +147,7 @@ class DistributedTransaction final : public Transaction {
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
   RequestSequencer sequencer_{attempt_, commit_};
-  bool is_read_committed_ = false;
-  // The attempt has the rows of its predecessor. Its snapshot shows their holders, and a response
-  // that reports a wait has only paused in a trial, as it would in each further attempt.
+  // The attempt has the rows that its predecessor had locked when it failed.
   bool has_inherited_rows_ = false;
   bool needs_dry_run_ = false;  // The current attempt is one if it is whole.
   std::shared_ptr<const CatalogChange> catalog_change_;

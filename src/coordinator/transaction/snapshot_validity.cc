@@ -14,11 +14,15 @@ Error MakeOutdatedReadError() {
 }  // namespace
 
 void SnapshotValidity::StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot,
-                                    bool is_provisional) {
+                                    bool is_provisional, bool inherits_rows) {
   if (shared_snapshot_ != nullptr) {
     const bool allows_stable_reads = allows_stable_reads_ && AreStableTablesUnused();
     const bool is_read_committed = is_read_committed_;
+    auto response_counts = std::move(response_counts_);
+    for (auto& [key, counts] : response_counts)
+      counts = {.inherited = std::max(counts.current, counts.inherited)};
     *this = SnapshotValidity(*table_uses_);
+    if (inherits_rows) response_counts_ = std::move(response_counts);
     is_read_committed_ = is_read_committed;
     allows_stable_reads_ = allows_stable_reads;
   }
@@ -142,6 +146,11 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
   return effect;
 }
 
+bool SnapshotValidity::CountLockingResponse(const FragmentRequest& request) {
+  ResponseCounts& counts = response_counts_[{request.command_id, request.group}];
+  return ++counts.current > counts.inherited;
+}
+
 SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
     const FragmentRequest& request, const ReadMode& mode, const data_protocol::Response& response,
     bool has_attempt_failed) {
@@ -149,8 +158,12 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
   const bool has_new_predecessor = AddPredecessors(response.predecessor_ids);
   // The victim of a deadlock has not seen its holder end.
   const bool has_waited = response.lock_wait_us > 0 && !IsConflict(response.status);
-  if (mode.locks_first && (has_new_predecessor || required_version > 0 ||
-                           (has_waited && is_whole_ && is_read_committed_))) {
+  // The snapshot shows the holders of inherited rows. A request that reports a wait for those has
+  // only paused in a trial, as it would in each further attempt.
+  const bool has_new_locks = is_whole_ && is_read_committed_ && request.acquires_locks &&
+                             (has_attempt_failed || CountLockingResponse(request));
+  if (mode.locks_first &&
+      (has_new_predecessor || required_version > 0 || (has_waited && has_new_locks))) {
     reads_.needs_new_snapshot = true;
     ++newer_response_count_;
     // No later snapshot is known to give the results that were sent, or whose locks were released.

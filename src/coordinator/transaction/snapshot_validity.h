@@ -1,10 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "coordinator/transaction/snapshot_cache.h"
@@ -70,8 +72,10 @@ class SnapshotValidity {
   // `table_uses` outlives this object. StartAttempt() precedes every other call.
   explicit SnapshotValidity(const TableUseHistory& table_uses) : table_uses_(&table_uses) {}
 
-  // Forgets the previous attempt, except that one of its stable reads has become outdated.
-  void StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot, bool is_provisional);
+  // Forgets the previous attempt, except that one of its stable reads has become outdated. With
+  // `inherits_rows`, the rows that it has locked are reserved for the new one.
+  void StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot, bool is_provisional,
+                    bool inherits_rows = false);
 
   const SharedSnapshot& GetShared() const { return *shared_snapshot_; }
   SnapshotVersion GetVersion() const { return shared_snapshot_->snapshot.GetVersion(); }
@@ -204,6 +208,14 @@ class SnapshotValidity {
     std::optional<Run> run;
   };
 
+  // Of the responses to one command's locking requests on one group.
+  struct ResponseCounts {
+    uint32_t current = 0;
+    uint32_t inherited = 0;  // The maximum of the attempts whose rows it has inherited.
+  };
+
+  // Returns whether no attempt whose rows it has inherited has received the corresponding response.
+  bool CountLockingResponse(const FragmentRequest& request);
   void SwapRun(SuspendedRun& other);
   // As RecordResponse(), unless the request belongs to a suspended run.
   ResponseEffect RecordCurrentResponse(const FragmentRequest& request, const ReadMode& mode,
@@ -228,6 +240,8 @@ class SnapshotValidity {
   std::vector<SuspendedRun> suspended_runs_;  // The innermost one last.
   uint64_t run_count_ = 0;
   bool is_read_committed_ = false;
+  // Only for a whole transaction at READ COMMITTED.
+  std::map<std::pair<CommandId, GroupId>, ResponseCounts> response_counts_;
   bool has_unconfirmed_version_ = false;
   bool has_ended_statement_ = false;
   uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.

@@ -1,13 +1,12 @@
 """At READ COMMITTED, a whole transaction on a busy coordinator waits for a FOR KEY SHARE holder, and its next statement misses that holder's row on another group.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: I1 and I5
 Expected: as in PostgreSQL, the statement after the deletion of a post also deletes the details that were inserted under the post's lock.
 Got: DELETE 0, and the details remain without their post.
 Cause: under a provisional snapshot, the missing details end the first attempt while it still waits for the post. The retry takes its snapshot before
-  it has that lock, but counts as having inherited its rows, so DistributedTransaction::SetReadCommitted() makes it ignore its wait.
+  it has that lock, but counted as having inherited its rows, so it ignored its wait.
   The holder leaves no version that would cause another retry. The control's holder uses FOR SHARE, which does.
 """
 

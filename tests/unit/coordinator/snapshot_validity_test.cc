@@ -102,6 +102,24 @@ TEST_F(SnapshotValidityTest, OutdatedWholeStatementTakesAllItsLocksBeforeItFails
   EXPECT_TRUE(IsConflict(validity_.CheckReads()));
 }
 
+TEST_F(SnapshotValidityTest, EachAwaitedRequestRetriesAWholeTransactionOnce) {
+  validity_.SetReadCommitted(true);
+  const auto run_attempt = [&](bool inherits_rows, int request_count) {
+    validity_.StartAttempt(MakeSnapshot(kFirstVersion), /*is_provisional=*/false, inherits_rows);
+    validity_.MarkWhole();
+    command_id_ = 0;
+    ScanTable();
+    const FragmentRequest request = MakeRequest(/*acquires_locks=*/true);
+    for (int index = 0; index < request_count; ++index) RunRequest(request, {.lock_wait_us = 1});
+    return validity_.CheckReads();
+  };
+  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/false, 1)));
+  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/true, 2)));
+  EXPECT_TRUE(run_attempt(/*inherits_rows=*/true, 1).IsOk());
+  EXPECT_TRUE(run_attempt(/*inherits_rows=*/true, 2).IsOk());
+  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/false, 1)));
+}
+
 TEST_F(SnapshotValidityTest, ProvisionalSnapshotAllowsNoUnlockedReadAndNoInteraction) {
   StartWholeAttempt(/*is_provisional=*/true);
   EXPECT_TRUE(IsConflict(ScanTable().status));
