@@ -1,7 +1,9 @@
 #include "sql/catalog/row_policies.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "common/codec.h"
@@ -141,11 +143,12 @@ bool IsViewReplaced(const ViewDefinition& view, const Catalog& newest) {
 bool HasOtherOverloads(const RoutineDefinition& routine, const Catalog& catalog,
                        const Catalog& newest) {
   const auto list_overloads = [&](const Catalog& source) {
-    std::set<ObjectId> ids;
+    std::map<ObjectId, std::string_view> schema_names;
     for (const RoutineDefinition* overload : source.ListRoutines(routine.name)) {
-      if (overload->schema_id == routine.schema_id) ids.insert(overload->id);
+      const auto* schema = source.Find<SchemaDefinition>(overload->schema_id);
+      schema_names[overload->id] = schema != nullptr ? std::string_view(schema->name) : "";
     }
-    return ids;
+    return schema_names;
   };
   return list_overloads(catalog) != list_overloads(newest);
 }

@@ -36,7 +36,7 @@ bool DoRoutinesRestrictRows(std::span<const ObjectId> routine_ids, const Relatio
 
 // Whether `newest` has `view` with another query, or another relation under its name.
 bool IsViewReplaced(const ViewDefinition& view, const Catalog& newest);
-// Whether the name of `routine` denotes other routines of its schema in `newest` than in `catalog`.
+// Whether the name of `routine` denotes other routines in any schema of `newest` than of `catalog`.
 bool HasOtherOverloads(const RoutineDefinition& routine, const Catalog& catalog,
                        const Catalog& newest);
 // Whether `newest` has `routine` with another body, other defaults, strictness or settings, or

@@ -1,13 +1,12 @@
 """An open transaction reads other tenants' rows after a name in a policy's function has come to denote a stricter function or view.
 
-Open: see the known issues in README.md.
 Severity: security
 Trigger: rare use
 Promise: S19; sql.md: "These rules reach the functions and views that such a function or view uses, at any depth."
 Expected: only the tenant's own row, as in PostgreSQL at REPEATABLE READ, or an error.
 Got: the rows of all tenants, for as long as the transaction stays open.
-Cause: HasOtherOverloads() and IsViewReplaced() look only in the schema of the old object, and accept a missing successor. Only names of views are compared,
-  so a view that takes a table's name is missed. CheckPlanPrivileges() accepts a replaced view in a definer's code if the caller can read that view's own table.
+Cause: HasOtherOverloads() and IsViewReplaced() looked only in the schema of the old object, and accepted a missing successor. Only names of views were compared,
+  so a view that takes a table's name was missed. CheckPlanPrivileges() accepted a replaced view in a definer's code if the caller can read that view's own table.
 """
 
 import support
@@ -26,6 +25,7 @@ SETUP = """CREATE SCHEMA overrides; CREATE SCHEMA base; GRANT USAGE ON SCHEMA ov
     CREATE POLICY allowed ON documents USING (is_allowed(name));
     CREATE TABLE secrets AS TABLE tenants;
     CREATE FUNCTION read_secrets() RETURNS SETOF text LANGUAGE sql SECURITY DEFINER AS 'SELECT name FROM secrets WHERE name IN (TABLE active_tenants)';
+    CREATE FUNCTION read_tenants() RETURNS SETOF text LANGUAGE sql SECURITY DEFINER AS 'SELECT name FROM secrets';
     GRANT SELECT ON tenants, active_tenants, documents TO alice"""
 # A relation, and the DDL that restricts it.
 CASES = {
@@ -34,6 +34,7 @@ CASES = {
                                     "GRANT SELECT ON overrides.active_tenants TO alice"),
     "view_in_place_of_table": ("documents", "ALTER TABLE tenants RENAME TO all_tenants;"
                                             "CREATE VIEW tenants AS SELECT * FROM all_tenants WHERE name = 'alice'; GRANT SELECT ON tenants TO alice"),
+    "shadowing_view_in_definer": ("read_tenants()", "CREATE VIEW overrides.secrets AS SELECT * FROM base.secrets WHERE name = 'alice'"),
     "dropped_view": ("documents", "DROP VIEW active_tenants"),
     "readable_view_in_definer": ("read_secrets()", "CREATE OR REPLACE VIEW active_tenants AS SELECT * FROM tenants WHERE name = 'alice'")}
 

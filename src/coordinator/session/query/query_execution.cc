@@ -177,11 +177,14 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
     co_return MakeConcurrentSchemaChangeError();
   // At READ COMMITTED, the statement precedes any DDL that its snapshot lacks.
   if (!latest_plan.IsOk() || session.block.IsReadCommitted()) co_return latest_plan.GetStatus();
-  const auto is_replaced_view = [&](ObjectId id) {
-    return sql::IsViewReplaced(*catalog->Find<sql::ViewDefinition>(id), *latest.newest);
+  const auto is_replaced = [&](const sql::RelationUse& use) {
+    const auto* view = catalog->Find<sql::ViewDefinition>(use.relation_id);
+    return (view != nullptr && sql::IsViewReplaced(*view, *latest.newest)) ||
+           IsRelationNameRebound(session, latest, use.relation_id);
   };
-  if (std::ranges::any_of(prepared.plan->view_ids, is_replaced_view) &&
-      IsWithinRowRestriction(session, latest))
+  if (!session.running_routine_ids.empty() &&
+      std::ranges::any_of(prepared.plan->relation_uses, is_replaced) &&
+      (session.definer_role != nullptr || IsWithinRowRestriction(session, latest)))
     co_return MakeConcurrentSchemaChangeError();
   // Without USAGE on a schema, a name can denote a relation in another one.
   const auto is_unrestricted = [&](const sql::RelationUse& use,
@@ -473,7 +476,8 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
                                     : GetCommandName(plan.command));
   }
   if (!session.GetAccessContext().is_administrator ||
-      (!plan.view_ids.empty() && !session.IsOuterRoleAdministrator()))
+      ((!plan.view_ids.empty() || !session.running_routine_ids.empty()) &&
+       !session.IsOuterRoleAdministrator()))
     CO_RETURN_IF_ERROR(co_await CheckLatestPrivileges(session, prepared));
   for (const ObjectId id : plan.view_ids) session.block.RecordDefinitionUse(id);
   for (const ObjectId id : plan.domain_ids) session.block.RecordDefinitionUse(id);

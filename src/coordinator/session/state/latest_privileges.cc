@@ -54,6 +54,27 @@ bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& lates
          });
 }
 
+bool IsRelationNameRebound(SessionState& session, const LatestPrivileges& latest,
+                           ObjectId relation_id) {
+  const sql::Relation relation = latest.catalog->FindRelation(relation_id);
+  if (!relation.Exists() || !latest.catalog->IsCommitted(relation_id)) return false;
+  const auto is_rebound = [&](const sql::ast::QualifiedName& name) {
+    const auto find_id = [&](const sql::Catalog& catalog) -> ObjectId {
+      const auto found = sql::LookUpRelation(catalog, session.GetAccessContext(), name);
+      return found.IsOk() && found->Exists() ? found->GetId() : 0;
+    };
+    return find_id(*latest.catalog) != find_id(*latest.newest);
+  };
+  sql::ast::QualifiedName name;
+  name.name = relation.GetName();
+  if (is_rebound(name)) return true;
+  const auto* schema =
+      latest.catalog->Find<sql::SchemaDefinition>(relation.GetOwnedObject().schema_id);
+  if (schema == nullptr) return false;
+  name.schema = schema->name;
+  return is_rebound(name);
+}
+
 Task<Result<bool>> IsCurrentSuperuser(SessionState& session) {
   if (session.GetAccessContext().is_administrator) co_return true;
   if (!sql::IsSuperuser(session.GetCatalog(), session.GetAccessContext())) co_return false;

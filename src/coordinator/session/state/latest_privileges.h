@@ -26,6 +26,11 @@ Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session);
 // uses, at any depth, must then be current too. Requires: `latest.newest` is not null.
 bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& latest);
 
+// Whether the name of the table or view `relation_id`, with or without its schema, denotes another
+// relation in `latest.newest`, or none. Requires: that is not null.
+bool IsRelationNameRebound(SessionState& session, const LatestPrivileges& latest,
+                           ObjectId relation_id);
+
 // Whether the current role is a superuser both in the snapshot and now.
 Task<Result<bool>> IsCurrentSuperuser(SessionState& session);
 // Otherwise fails with 42501 and `message`.
