@@ -1,5 +1,8 @@
 // Builds the nodes that lock and write rows.
 
+#include <algorithm>
+#include <iterator>
+
 #include "common/cluster_version.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
@@ -65,19 +68,35 @@ void AddLock(PlanBuilder& builder, Subplan& plan, const Route& route, const phys
 }
 
 void AddRowLock(PlanBuilder& builder, Subplan& plan, const TableDefinition& table,
-                const RowImage& row, const physical::LockKey& lock) {
+                const RowImage& row, const physical::LockKey& lock,
+                const ExpressionPtr& guard = nullptr) {
   // One replica decides between competing lockers, and the others exclude foreign key checks.
-  if (table.IsReplicated()) AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock);
-  AddLock(builder, plan, GetRowRoute(builder, table, row), lock);
+  if (table.IsReplicated())
+    AddLock(builder, plan, {.kind = RouteKind::kFirstReplica}, lock, ApplyKind::kSemi, guard);
+  AddLock(builder, plan, GetRowRoute(builder, table, row), lock, ApplyKind::kSemi, guard);
+}
+
+// Requests kUpdate as the first lock of the old rows whose referenceable key changes. `plan` has
+// the new values.
+void AddChangedKeyLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+  const TableDefinition& table = *change.table;
+  std::vector<ColumnPosition> positions;
+  for (const IndexDefinition& index : table.indexes) {
+    if (IsReferenceable(index))
+      std::ranges::copy(ListKeyPositions(index), std::back_inserter(positions));
+  }
+  AddRowLock(builder, plan, table, *change.old_row,
+             {.key = *change.old_row->key, .mode = LockMode::kUpdate, .table_name = table.name},
+             MakeChangeCondition(builder, change, positions));
 }
 
 // Locks the old rows of `change`. It removes those that the write would skip: the repetitions that
 // a join can yield, and the rows that another part of the statement has written.
-void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change) {
+void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change, LockMode mode) {
   const TableDefinition& table = *change.table;
   const physical::LockKey lock{
       .key = *change.old_row->key,
-      .mode = MayRemoveKey(change) ? LockMode::kUpdate : LockMode::kNoKeyUpdate,
+      .mode = mode,
       .table_name = table.name,
       .action = GetActiveClusterVersion() >= 5 ? LockAction::kLockUnwrittenRow : LockAction::kLock};
   AddRowLock(builder, plan, table, *change.old_row, lock);
@@ -111,10 +130,19 @@ Subplan BuildOldRowChange(const BuildArguments& arguments, const TableReference&
   const bool calls_between_writes = HasCallsBetweenWrites(arguments, change);
   const auto add_write = [&](Subplan& plan) {
     plan.ForgetOrder();
-    if (calls_before_write) AddOldRowLock(builder, plan, change);
+    // As in PostgreSQL, only the lock for a trigger depends on the assigned columns alone.
+    const bool locks_after_projection =
+        calls_before_write && triggers.empty() && MayRemoveKey(change);
+    if (calls_before_write && !locks_after_projection)
+      AddOldRowLock(builder, plan, change,
+                    MayRemoveKey(change) ? LockMode::kUpdate : LockMode::kNoKeyUpdate);
     if (calls_between_writes && !YieldsAtMostOneRow(plan.node)) builder.Gather(plan);
     AddTriggerChain(builder, plan, triggers);
     builder.AddProjection(plan, new_values, &write_columns);
+    if (locks_after_projection) {
+      AddChangedKeyLock(builder, plan, change);
+      AddOldRowLock(builder, plan, change, LockMode::kNoKeyUpdate);
+    }
     // Every replica finds the same rows, so each can change its own.
     if (target.table->IsReplicated() && plan.IsAvailableEverywhere()) {
       builder.SetRoute(plan, {.kind = RouteKind::kEveryReplica});

@@ -1,15 +1,15 @@
 """If a policy calls a function, an UPDATE that assigns a unique column its own value blocks foreign key checks, so two writers of one parent deadlock.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1 and G24
 Expected: as in PostgreSQL, and as with a policy without a function, an update that changes no key does not conflict with FOR KEY SHARE.
 Got: it waits for every open transaction that has inserted a referencing row. If both then update the parent, one gets 40P01.
-Cause: BuildOldRowChange() calls AddOldRowLock() if ChecksPolicyBeforeWrite(). That lock has the mode kUpdate if the statement assigns
+Cause: BuildOldRowChange() calls AddOldRowLock() if ChecksPolicyBeforeWrite(). That lock had the mode kUpdate if the statement assigned
   a referenceable column (MayRemoveKey()), while the write itself compares the values.
 """
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import isolation_support
@@ -30,8 +30,8 @@ GRANT ALL ON customers, orders TO app;
 UPDATE = "UPDATE customers SET email = 'a@example.com', order_count = order_count + 1 WHERE id = 1"
 
 
-def update_and_commit(connection):
-    result = execute_statement(connection, UPDATE)
+def update_and_commit(connection, statement=UPDATE):
+    result = execute_statement(connection, statement)
     connection.execute("COMMIT")
     return result
 
@@ -44,7 +44,14 @@ def reproduce(is_control):
             writer.execute("SET ROLE app")
             writer.execute(f"BEGIN; INSERT INTO orders VALUES ({order_id}, 1)")
         results = list(executor.map(update_and_commit, writers, timeout=60))
-    return [] if results == ["UPDATE 1"] * 2 else [f"the updates gave {results}; expected UPDATE 1 for both"]
+        # An update that does change the key waits for the holder without blocking that holder's update.
+        writers[0].execute("BEGIN; INSERT INTO orders VALUES (2, 1)")
+        writers[1].execute("BEGIN")
+        key_change = executor.submit(update_and_commit, writers[1], "UPDATE customers SET email = 'b@example.com' WHERE id = 1")
+        time.sleep(0.5)
+        assert not key_change.done(), "the update of the key did not wait for the referencing transaction"
+        results += [update_and_commit(writers[0]), key_change.result(60)]
+    return [] if results == ["UPDATE 1"] * 4 else [f"the updates gave {results}; expected UPDATE 1 for all"]
 
 
 support.run_reproduction(reproduce)
