@@ -1,12 +1,11 @@
 """A bound locking query selects other rows, or fails, if its transaction renames the label of an enum parameter before the first Execute.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1
 Expected: the row that the parameter denoted at the Bind, as in PostgreSQL.
 Got: another row after an exchange of two labels, and 22P02 after a plain renaming.
-Cause: from reading, the portal's `enum_inputs` are converted at its start under the transaction's current catalog, not under that of PinBindCatalog().
+Cause: the portal's `enum_inputs` were converted at its start under the transaction's current catalog, not under that of PinBindCatalog().
 """
 
 import support

@@ -444,8 +444,8 @@ Task<bool> NeedsConfirmedSnapshot(SessionState& session, PreparedStatement& prep
 Task<Status> FinishParameters(SessionState& session, Portal& portal, PreparedStatement& prepared) {
   CO_RETURN_IF_ERROR(co_await CheckInferredTypes(session, prepared));
   for (const auto& [index, bytes, format] : portal.enum_inputs) {
-    const sql::Type type =
-        sql::GetCurrentType(session.GetCatalog(), prepared.parameter_types[index]);
+    const sql::Type type = sql::GetCurrentType(*GetPlanningCatalog(session, prepared),
+                                               prepared.parameter_types[index]);
     Result<sql::Value> value = ParseFormattedValue(type, bytes, format, session.GetSettings());
     if (!value.IsOk() && portal.catalog_before_wait != nullptr) {
       // A label that no longer exists follows its renaming.
