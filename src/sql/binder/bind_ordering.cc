@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/statement_binder.h"
-#include "sql/catalog/routine_calls.h"
+#include "sql/plan/volatile_calls.h"
 
 namespace snapshard::sql {
 namespace {
@@ -303,10 +303,14 @@ Status StatementBinder::AddLocking(const Scope& scope, const ast::Query& query,
     AddParent(output.plan, locks);
     // As in PostgreSQL, the result omits a row that a routine of the select list has changed. The
     // routine runs only for locked rows, so a second lock finds that.
-    if (std::ranges::any_of(output.columns, CallsVolatileRoutine, &NamedExpression::expression)) {
+    const VolatileCallFinder finder(statement_);
+    const auto has_call = [&](const NamedExpression& column) {
+      return finder.MayCallRoutine(column.expression);
+    };
+    if (std::ranges::any_of(output.columns, has_call)) {
       Project project;
       for (NamedExpression& column : output.columns) {
-        if (column.expression->Has(Expression::kVolatile))
+        if (column.expression->Has(Expression::kVolatile) || has_call(column))
           column.expression = AddProjection(scope, column.name, column.expression, project);
       }
       AddParent(output.plan, std::move(project));

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "sql/catalog/routine_calls.h"
+#include "sql/plan/volatile_calls.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/list_broadcast.h"
@@ -45,10 +45,11 @@ bool LocksWithoutWriting(BoundStatement& statement) {
 
 // As ExecutablePlan::locks_after_calls.
 bool LocksAfterCalls(BoundStatement& statement) {
+  const VolatileCallFinder finder(statement);
   bool has_call = false;
   const auto find_call = [&](const PlanNode& node) {
     VisitExpressions(node,
-                     [&](const ExpressionPtr& part) { has_call |= CallsVolatileRoutine(part); });
+                     [&](const ExpressionPtr& part) { has_call |= finder.MayCallRoutine(part); });
   };
   VisitTrees(statement, [&](const PlanNode& root) {
     VisitNodes(root, [&](const PlanNode& node) {

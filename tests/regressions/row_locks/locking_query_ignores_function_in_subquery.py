@@ -1,12 +1,11 @@
 """A locking query returns a row that its own function has changed, if the call is in a subquery of the select list.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1
 Expected: as in PostgreSQL, and as for a direct call, the result omits the changed row, which does not count for the LIMIT.
 Got: the changed row, with its old values.
-Cause: StatementBinder::AddLocking() adds the second lock only if CallsVolatileRoutine() finds a call in an output expression. It does not visit subqueries.
+Cause: StatementBinder::AddLocking() added the second lock only if CallsVolatileRoutine() found a call in an output expression. It does not visit subqueries.
 """
 
 import support
