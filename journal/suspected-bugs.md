@@ -4,8 +4,13 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- From reading: at READ COMMITTED, a write by primary key that shares its snapshot with a whole transaction or a trigger can miss a row of a `FOR KEY SHARE` holder that committed without being awaited.
-- From reading: at READ COMMITTED, a run that has called `setval()` keeps a replaced routine or view, and a running statement or an open cursor keeps its policies.
+- From reading: if all nodes restart while the managers lack the archive, a promotion takes the restart for the archive's end.
+- From reading: if the clock was behind by less than the time since the previous base backup, and that one has expired, a `--time` just before the retention period can restore a later state.
+- In the feed, a row that one transaction writes both before and after its table leaves a stream has its net change. PostgreSQL sends only the first part.
+- Grants on an extension's functions cover all overloads, are not checked for stored defaults, checks or indexes, and are not in a `pg_dump`. A `REVOKE` of one can apply late to a running transaction.
+- Seen once each, against PostgreSQL: `EXISTS (SELECT f())` runs a volatile `f`. An upsert can move a row between partitions. A trigger `UPDATE OF` a generated column fires less often.
+  An open transaction ignores a new check of a domain to which a policy's function casts. A bound portal returns its rows after its transaction has revoked the privilege and run `SET ROLE`.
+  A locking query whose function updates the next row returns more rows.
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
 - A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs. `--time` picks one of two steps if the clock showed that time twice.
@@ -50,18 +55,22 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `node_query_memory_bytes` is often slightly negative.
 - Once, on overloaded cores, two data primaries handed over 1.55 s after a paused manager's successor was elected, which aborted open transactions. The 250 ms `kInitialReplyTimeout` is a guess.
 - `links/small_transfer_keeps_primary_on_slow_host` failed once at a load average of 240, and passed on an idle machine. The cause is unknown.
-- `SessionServer::RemoveSessions()` aborts a disconnected whole transaction that has passed its locks on, and so all its dependents. That may cause the collapse of `fees`.
 - `snapshard_lock_waits.table_name` is NULL for another database's table.
 - On 484 noisy machines, the closed loop's p99 was 1.5 to 7 s instead of the earlier 0.4 to 0.6 s, and one run fell to 152,000/s. Open-loop `payments` on 8 groups fell behind. Regressions are not ruled out.
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
 - A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
-- A resize checks no free disk space, bulk loads can delay its switch without limit, and a rate limit of 200 rows/s was exceeded fivefold.
+- A resize watches only the free disk space of a target's primary, and a rate limit of 200 rows/s was exceeded fivefold. A copy that restarts after the switch keeps its buckets unavailable meanwhile.
 - A coordinator that starts and crashes within 250 ms can lose a notification, which listeners learn only when it returns.
 - With cold caches on a saturated host, two parallel reports once took 11 and 18 s.
-- Seeds 7100074 and 1200133 of `RandomFeedTest.DeliversEachCommitWholeAndInOrder` stall in their setup's `ALTER TABLE`. The probable cause is [the starved table lock](bugs/global_locks/table_lock_starves_behind_waiting_writers.md).
-- A standby stops at a resize, and at a writer that is older than the archived log. Only the manager's primary completes base backups, so none may follow if only its host loses the archive.
-- In a resize, no stall rule covers `move_worker`, `WaitForMap()` has no timeout, and a target of `remove-group` removes no dropped storage during its copy. All three are from reading.
+- Seeds 7100074 and 9100050 of `RandomFeedTest` once stalled in a queue of 12 to 15 DDL statements of about 5 s each ([details](bugs/global_locks/table_lock_starves_behind_waiting_writers.md)). They pass now, but no change addressed that queue.
+- A standby stops at a resize. Only the manager's primary completes base backups, so none may follow if only its host loses the archive.
+- After a pause of over 60 s across a `remove-group`, a report's read of the removed group waited 30 s and got 57P03 instead of 40001.
+- With 60 to 70% packet loss on one coordinator, DDL on the others took 20 to 24 s.
+- Transactions that lock hot rows in opposite orders commit about 70 times a second. `lock_timeout` and `pg_terminate_backend()` abort the transactions that have taken over their victim's locks.
+- From reading: a session that waits for the backlog of its notifications ignores cancel requests and `statement_timeout`.
+- A look-up in a grouped view that also reads an outer column with many values runs once for each combination.
+- `drizzle-kit push` ended without output or effect. pg-boss 10's `send()`, graphile-worker's `addJobs()` and DBD::Pg's `table_info` get 0A000.
 - `cluster verify` reads stores with known damage. From reading, a member cannot upload its good copy of an extent if its preceding extent is damaged.
 - At READ COMMITTED, a function that returns a table's rows gives 40001 if a column is dropped while it waits. PostgreSQL gives 42804.
 - Each database with a session has its own copy of all roles on each event loop, and `LISTEN` subscriptions are not charged.
@@ -69,6 +78,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Tests
 
+- Seed 133 of `RandomStandbyTest` aborts in its setup: it creates a standby while a group's uploads have stalled, which is refused. CI runs seeds 1 to 12.
 - No suite of the mutation run detects five of its 156 entries: "A member that lost committed entries elects no log without them", "A counter operation depends on its owner's definition",
   "An online build that loses a deadlock releases its builder's locks", "Index entries are passed on with their row" and "The lost primaries of a waiting request do not end its retries".
 

@@ -36,8 +36,6 @@ RELAXED_RULE_ERRORS = re.compile(
 # A seed ends as an expected failure if its symptom is that of one of these scripts.
 OPEN_BUGS = {
     "partitions/drop_of_referenced_partition_fails.py": r"DROP TABLE .*\nactual: 23503",
-    "partitions/inherited_constraint_duplicates_name.py": "ERROR: +constraint .* already exists",
-    "pg_dump/equal_partition_indexes_fail_restore.py": "ERROR: +cannot attach index",
 }
 # pg_dump adds DEFAULT NULL to a partition, which hides a domain's default, also from PostgreSQL.
 HIDDEN_DEFAULT_QUERY = ("SELECT FROM information_schema.columns "

@@ -126,9 +126,10 @@ Simulation::Simulation(const SimulationOptions& options)
   static std::once_flag watchdog_flag;
   std::call_once(watchdog_flag, StartMemoryWatchdog);
   // A new cluster starts at the highest version.
-  const char* version = std::getenv("SNAPSHARD_CLUSTER_VERSION");
-  CHECK_OK(ActivateClusterVersion(version != nullptr ? std::strtoul(version, nullptr, 10)
-                                                     : kMaxClusterVersion));
+  const char* text = std::getenv("SNAPSHARD_CLUSTER_VERSION");
+  const ClusterVersion version = text != nullptr ? std::stoul(text) : kMaxClusterVersion;
+  CHECK(version >= kMinClusterVersion);
+  CHECK_OK(ActivateClusterVersion(version));
   // Errors remain visible, because a failed assertion reports itself as one.
   SetLogLevel(std::getenv("SNAPSHARD_SIMULATION_LOG") != nullptr ? LogLevel::kInfo
                                                                  : LogLevel::kError);
