@@ -6,6 +6,6 @@ It first showed beside plain transfers on loopback, where an `UPDATE ... FROM un
 
 Cause: `RequestSequencer::CanSend()` holds back every later locking request of the attempt, also the many that one statement sends for uncontended rows.
 
-Fix: none yet.
+Fix: only the first 32 requests of an attempt are sent one at a time. A cycle among the later ones is left to the deadlock probes, as in 3f5e11b6.
 
 Test: `tests/regressions/hot_rows/sequential_retry_slows_bulk_update.py`.

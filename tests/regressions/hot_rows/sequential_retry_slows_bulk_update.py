@@ -1,6 +1,5 @@
 """After one lock inversion, a bulk UPDATE or a batch of statements needs a round trip for every few rows, and holds its hot rows over 10 times as long.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: "Consecutive writes in one query string or pipeline go to the data nodes together, up to 64 at a time" (docs/clients.md), which lists no such exception.
