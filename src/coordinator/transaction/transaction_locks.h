@@ -33,6 +33,7 @@ class TransactionLocks {
 
   const TableAccessSet& GetTableAccesses() const { return holder_.accesses; }
   bool HasExplicitLocks() const { return explicit_ != nullptr && !explicit_->locks.empty(); }
+  bool HasRolledBackLock() const { return explicit_ != nullptr && explicit_->has_rolled_back_lock; }
 
   bool CanAccessTables(const TableAccessSet& accesses);
   Task<Status> WaitForTables(const TableAccessSet& accesses);

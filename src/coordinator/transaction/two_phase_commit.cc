@@ -91,9 +91,10 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
   if (catalog_change != nullptr && attempt_.snapshot.IsWhole())
     CO_RETURN_IF_ERROR(attempt_.FailOnError(locks_.CheckCatalogIsUnreserved()));
+  // The manager's reply to a commit also confirms the release of the locks that were rolled back.
   if (attempt_.participants.empty() && catalog_change == nullptr &&
       !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
-      attempt_.fatal_status.IsOk()) {
+      !locks_.HasRolledBackLock() && attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;
     reservations_.Release();
     locks_.ReleaseAll();

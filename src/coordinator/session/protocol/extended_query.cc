@@ -4,6 +4,7 @@
 #include "common/stoppable_job.h"
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/state/lock_releases.h"
 #include "runtime/loop_computation.h"
 #include "sql/catalog/user_types.h"
 
@@ -328,6 +329,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
       co_await RunPortal(state_, *portal,
                          message.row_limit == 0 ? Portal::kNoLimit : message.row_limit));
   if (!completion) {
+    if (state_.block.HasUnconfirmedUndo())
+      CO_RETURN_IF_ERROR(co_await ConfirmLockReleases(state_, Status()));
     pgwire::WriteEmptyMessage(GetOutput(), backend::kPortalSuspended);
     ++executed_statement_count_;
     state_.EndStatement();
@@ -339,6 +342,8 @@ Task<Status> Session::HandleExecute(pgwire::ExecuteMessage message) {
       state_.block.GetPendingChecks() == nullptr && IsSyncNext(state_.connection)) {
     CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
+  if (state_.block.HasUnconfirmedUndo())
+    CO_RETURN_IF_ERROR(co_await ConfirmLockReleases(state_, Status()));
   SendCompletion(*completion);
   co_return Status();
 }

@@ -4,6 +4,7 @@
 #include "common/stoppable_job.h"
 #include "coordinator/session/protocol/session.h"
 #include "coordinator/session/query/value_formats.h"
+#include "coordinator/session/state/lock_releases.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/types/datetime.h"
 
@@ -173,6 +174,8 @@ Task<Status> Session::RunSimpleStatement(SimpleQuery& query, size_t statement_in
       state_.block.GetState() == TransactionBlock::State::kImplicit) {
     CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());
   }
+  if (state_.block.HasUnconfirmedUndo())
+    CO_RETURN_IF_ERROR(co_await ConfirmLockReleases(state_, Status()));
   SendCompletion(*completion);
   co_return Status();
 }

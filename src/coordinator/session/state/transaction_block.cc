@@ -337,6 +337,7 @@ Status TransactionBlock::UndoToLastSavepoint() {
   if (!savepoint.command_id) return {};
   RETURN_IF_ERROR(transaction_->RollBackToCommand(*savepoint.command_id));
   row_lock_release_ = transaction_->TrackRowLockRelease();
+  has_unconfirmed_undo_ = true;
   return {};
 }
 
@@ -403,6 +404,7 @@ void TransactionBlock::HandleError() {
 
 Task<bool> TransactionBlock::WaitForLockReleases(uint32_t client_id,
                                                  std::chrono::milliseconds timeout) {
+  has_unconfirmed_undo_ = false;
   const TimePoint deadline = host_.GetLoop().GetTime() + timeout;
   if (!co_await host_.GetTransactionService().WaitForLockReleases(client_id, timeout))
     co_return false;
@@ -425,6 +427,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   snapshot_use_ = SnapshotUse::kNone;
   is_whole_ = has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
   is_commit_requested_ = is_snapshot_expired_ = has_locking_statement_ = false;
+  has_unconfirmed_undo_ = false;
 }
 
 void TransactionBlock::End(bool is_committed) {

@@ -252,6 +252,8 @@ class TransactionBlock {
   // Follows a rollback of any kind. Returns true once other sessions find its locks free, or false
   // after `timeout`. `client_id` is as in TransactionService::WaitForLockReleases().
   Task<bool> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout);
+  // Whether the open transaction has been undone to a savepoint since the last such wait.
+  bool HasUnconfirmedUndo() const { return has_unconfirmed_undo_; }
   // Before HandleError() for a 40001. If the next transaction has the same first request, it is
   // taken for the client's retry. Requires: FindTransaction() != nullptr.
   void RecordConflict();
@@ -331,6 +333,7 @@ class TransactionBlock {
   std::unique_ptr<sql::PendingChecks> pending_checks_;
   std::unique_ptr<Conflict> conflict_;                // Of the previous transaction.
   std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
+  bool has_unconfirmed_undo_ = false;
   Function<bool()> test_is_whole_;
   Function<sql::EvaluationContext()> get_context_;
   ChannelCommands channel_commands_;
