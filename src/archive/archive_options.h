@@ -24,6 +24,8 @@ struct ArchiveOptions {
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };
   // On a data node, returns the version of the last commit of any group that its group has logged.
   std::function<SnapshotVersion()> get_commit_version = [] { return SnapshotVersion{0}; };
+  // On a data primary, returns the time of the managers' last reply to it, or TimePoint::min().
+  std::function<TimePoint()> get_manager_reply_time = [] { return TimePoint::min(); };
   // On a data node, returns the last HistoryId that its group has logged in this term, or 0.
   std::function<HistoryId()> get_history_id;
   // The same for any term. Only LogUploader::FinishUploads() needs it.

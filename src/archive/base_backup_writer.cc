@@ -215,8 +215,11 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   CO_RETURN_IF_ERROR(
       co_await AwaitBlockingCall(loop, *worker_, [&] { return CheckNewCheckpoint(manifest); }));
   failed_attempt_ = manifest;
+  has_lease_ = false;
   const Status upload_status = co_await UploadFiles(manifest);
-  has_upload_failed_ = !upload_status.IsOk();
+  // A member that cannot even write its lease may be the only one whose writes fail.
+  has_upload_failed_ =
+      !upload_status.IsOk() && (has_lease_ || upload_status.HasCode(sql_state::kDiskFull));
   CO_RETURN_IF_ERROR(upload_status);
   CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(manifest, restore_indexes));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedLog(manifest));
@@ -357,7 +360,7 @@ Task<Status> BaseBackupWriter::RemoveUnusedObjects() {
     failed_attempt_.reset();
   }
   // Without a failure the archive may have room for both, and the other attempt may end first.
-  if (has_upload_failed_ || uploader_.HasFailed()) {
+  if (has_upload_failed_ || uploader_.MayArchiveBeFull()) {
     CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(
         loop, *worker_, [this] { return RemoveUnfinishedAttempts(archive_); }));
     has_upload_failed_ = false;

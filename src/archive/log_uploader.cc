@@ -78,9 +78,16 @@ Task<> LogUploader::Run() {
     is_in_round_ = true;
     status_ = co_await RunRound();
     is_in_round_ = false;
+    if (status_.IsOk()) progress_time_ = loop_.GetTime();
     reporter.RecordResult(status_, loop_.GetTime());
     if (is_finishing_) co_return;
   }
+}
+
+bool LogUploader::MayArchiveBeFull() const {
+  return status_.HasCode(sql_state::kDiskFull) ||
+         (HasFailed() &&
+          loop_.GetTime() - progress_time_ >= kGapPollCount * options_.GetPollInterval());
 }
 
 Task<> LogUploader::FinishUploads() {
@@ -158,8 +165,15 @@ SnapshotVersion LogUploader::UpdateOverdueVersion() {
   const TimePoint now = loop_.GetTime();
   const SnapshotVersion version = options_.get_commit_version();
   if (version > commit_versions_.back().first) commit_versions_.emplace_back(version, now);
+  // A commit ages only while the managers are known to run, because their log ends when they stop.
+  // A standby gets no replies, so one that uploads for its primary assumes that they run.
+  const bool uploads_for_primary = is_uploading_ && log_.GetState() != MemberState::kPrimary &&
+                                   log_.GetPrimaryIndex().has_value();
+  const TimePoint manager_time = uploads_for_primary ? now
+                                                     : std::max(commit_versions_.back().second,
+                                                                options_.get_manager_reply_time());
   while (commit_versions_.size() > 1 &&
-         now - commit_versions_[1].second > kMaxUploadDelay + options_.upload_interval)
+         manager_time - commit_versions_[1].second > kMaxUploadDelay + options_.upload_interval)
     commit_versions_.pop_front();
   return commit_versions_.front().first;
 }
@@ -252,7 +266,10 @@ Task<Status> LogUploader::CheckArchiveIsWritable() {
 }
 
 void LogUploader::AdoptHead(const LogHead& stored_head) {
-  if (stored_head.member_index != member_index_) is_uploading_ = false;
+  if (stored_head.member_index != member_index_) {
+    is_uploading_ = false;
+    progress_time_ = loop_.GetTime();
+  }
   const LogIndex start_index = std::max(stored_head.start_index, head_ ? head_->start_index : 0);
   if (!head_ || stored_head.last_index > head_->last_index) {
     SetHead(stored_head);

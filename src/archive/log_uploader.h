@@ -32,6 +32,9 @@ class LogUploader {
   bool IsUploading() const { return is_uploading_; }
   // Whether the last round has failed.
   bool HasFailed() const { return !status_.IsOk(); }
+  // Whether the last round has failed for a reason that may affect all members: the store has
+  // reported that it is full, or no standby has taken over in time.
+  bool MayArchiveBeFull() const;
   // Until then, this member may not know which of its entries from before its start are committed.
   bool HasKnownPrimary() const { return has_known_primary_; }
 
@@ -90,6 +93,8 @@ class LogUploader {
   TimePoint stall_start_time_ = loop_.GetTime();
   // The archive has all that this member knew to be committed then.
   TimePoint archived_time_ = loop_.GetTime();
+  // Of the last round that succeeded, or the last change of the head by another member.
+  TimePoint progress_time_ = loop_.GetTime();
   GaugeSampler sampler_;
   Task<> task_;
   std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.

@@ -87,6 +87,7 @@ class MemberRole final : public Role {
       options.get_history_id = [this] { return data_node_->GetHistoryId(); };
       options.get_last_history_id = [this] { return data_node_->GetLastHistoryId(); };
       options.get_commit_version = [this] { return data_node_->GetCommitVersion(); };
+      options.get_manager_reply_time = [this] { return data_node_->GetManagerReplyTime(); };
       options.get_map_version = [this] {
         return data_node_->GetReplicaReader().GetBucketMap().version;
       };

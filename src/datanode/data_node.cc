@@ -61,6 +61,9 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   }
   HistoryId GetLastHistoryId() const override { return state_->GetHistoryId(); }
   SnapshotVersion GetCommitVersion() const override { return state_->GetKnownVersion(); }
+  TimePoint GetManagerReplyTime() const override {
+    return primary_ ? primary_->GetManagerReplyTime() : TimePoint::min();
+  }
   ReplicaReader& GetReplicaReader() override { return replica_reader_; }
 
  private:

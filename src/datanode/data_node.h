@@ -34,6 +34,8 @@ class DataNode {
   virtual HistoryId GetLastHistoryId() const = 0;  // The same for any term.
   // Of the last commit of any group that this group has logged.
   virtual SnapshotVersion GetCommitVersion() const = 0;
+  // Of the managers' last reply to this member as the current primary, or TimePoint::min().
+  virtual TimePoint GetManagerReplyTime() const = 0;
   virtual datanode::ReplicaReader& GetReplicaReader() = 0;
 };
 

@@ -33,6 +33,10 @@ class Primary {
   bool PollHandoverDrain();
   // Whether a read or a slice of a scan has spent kStoreStallTimeout in slow file reads.
   bool HasSlowReads() const;
+  // TimePoint::min() until the managers have registered this primary.
+  TimePoint GetManagerReplyTime() const {
+    return is_registered_ ? last_reply_time_ : TimePoint::min();
+  }
   TransactionStatistics CollectStatistics() const { return transactions_.CollectStatistics(); }
 
  private:

@@ -9,6 +9,9 @@ Nothing is lost, and the errors name `--time` and `snapshard_force_promotion()`,
 Cause: `LogUploader::UpdateOverdueVersion()` makes a commit overdue by its age alone, although no later commit has followed it. [The earlier fix](promotion_ignores_stalled_manager_log.md) needs that for a single
 commit during an outage of the managers' uploads. To tell the two apart, a group could count only the time for which it still gets replies from a manager primary.
 
-Fix: none yet.
+Fix: a commit ages only up to the last time at which the managers are known to have run: a later commit, or the last heartbeat reply to the group's primary. So `--latest` and a promotion can still omit only
+commits of the last 5 s and one interval before that time.
 
-Test: `tests/regressions/archive/loss_of_managers_blocks_promotion.py`.
+Cost: a standby member gets no replies. While it uploads for a primary that cannot reach the archive, it assumes that the managers run, so both faults together still give the needless error.
+
+Test: `tests/regressions/archive/loss_of_managers_blocks_promotion.py`, and `BaseBackupTest.LatestPointIsRestorableIfTheGroupsOutliveTheManagers`.

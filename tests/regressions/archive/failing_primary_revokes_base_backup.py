@@ -1,6 +1,5 @@
 """If only a group's primary cannot write to the archive, it revokes every attempt of the standby that uploads instead, so no base backup completes.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R6, R9, R10; continuous-backup.md: "If only a primary cannot reach the archive, a standby uploads instead after 8 to 18 s."

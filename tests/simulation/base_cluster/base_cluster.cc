@@ -97,6 +97,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
         std::bind_front(&DataNode::GetHistoryId, application->node.get());
     node_options.archive.get_commit_version =
         std::bind_front(&DataNode::GetCommitVersion, application->node.get());
+    node_options.archive.get_manager_reply_time =
+        std::bind_front(&DataNode::GetManagerReplyTime, application->node.get());
     node_options.archive.get_map_version = [node = application->node.get()] {
       return node->GetReplicaReader().GetBucketMap().version;
     };

@@ -128,6 +128,21 @@ TEST(BaseBackupTest, LatestPointIsRefusedIfTheManagersStopUploadingAtAFailover) 
               HasSubstr("the log of manager lacks"));
 }
 
+TEST(BaseBackupTest, LatestPointIsRestorableIfTheGroupsOutliveTheManagers) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
+  UpdateRows(cluster);
+  cluster.simulation.RunFor(1s);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetManagerId(index)).Kill();
+  cluster.simulation.RunFor(20s);
+  EXPECT_EQ(run.ListDefects(), "");
+  EXPECT_TRUE(PlanRestore(run.archive, {}).IsOk());
+}
+
 TEST(BaseBackupTest, APartThatWasWrittenAfterTheManagersIsRefused) {
   ArchivedRun run({});
   SimulatedCluster cluster(run.options);
