@@ -549,7 +549,7 @@ void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange
                                      .old_row = *addition.value,
                                      .is_removed_by_update = removal.is_removed_by_update,
                                      .is_added_by_update = addition.change.is_added_by_update,
-                                     .is_late = addition.change.is_late}},
+                                     .catalog_index = addition.change.catalog_index}},
                          request_.GetMessage().command_id);
 }
 

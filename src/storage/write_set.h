@@ -89,6 +89,7 @@ struct RowWrite {
     EncodeTaggedValue(encoder, value, bucket, change.IsPublished());
     if (change.IsPublished()) [[unlikely]] {
       encoder.Write(change.EncodeHeader());
+      if (change.catalog_index > 0) encoder.Write(change.catalog_index);
       encoder.Write(change.old_row);
     }
     encoder.Write(key_writer_offset);
@@ -101,7 +102,7 @@ struct RowWrite {
   void DecodeFieldsAfterKey(Decoder& decoder) {
     change = {};
     if (DecodeTaggedValue(decoder, value, bucket)) [[unlikely]] {
-      change.DecodeHeader(decoder.Read<uint8_t>());
+      if (change.DecodeHeader(decoder.Read<uint8_t>())) decoder.Read(change.catalog_index);
       decoder.Read(change.old_row);
     }
     decoder.Read(key_writer_offset);

@@ -20,9 +20,8 @@ struct IntermediateCatalog {
   struct Table {
     ObjectId id = 0;
     bool is_truncated = false;
-    bool has_late_writes = false;  // It precedes writes with RowChange::is_late.
 
-    SNAPSHARD_FIELDS(id, is_truncated, has_late_writes)
+    SNAPSHARD_FIELDS(id, is_truncated)
   };
 
   // With an upper bound on the overhead of the encoding.

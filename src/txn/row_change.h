@@ -37,14 +37,15 @@ struct RowChange {
   // One byte with the kind and the flags. Without flags it equals the kind.
   uint8_t EncodeHeader() const {
     return static_cast<uint8_t>(kind) | is_removed_by_update << 3 | is_added_by_update << 4 |
-           is_reinserted << 5 | is_late << 6;
+           is_reinserted << 5 | (catalog_index > 0) << 6;
   }
-  void DecodeHeader(uint8_t header) {
+  // Returns whether `catalog_index` follows.
+  bool DecodeHeader(uint8_t header) {
     kind = static_cast<Kind>(header & 7);
     is_removed_by_update = (header >> 3 & 1) != 0;
     is_added_by_update = (header >> 4 & 1) != 0;
     is_reinserted = (header >> 5 & 1) != 0;
-    is_late = (header >> 6 & 1) != 0;
+    return (header >> 6 & 1) != 0;
   }
 
   Kind kind = Kind::kUnpublished;
@@ -54,9 +55,9 @@ struct RowChange {
   bool is_removed_by_update = false;  // An UPDATE has moved the old row to another key.
   bool is_added_by_update = false;    // An UPDATE has moved the new row here from another key.
   bool is_reinserted = false;         // The old row was removed, and another one added after that.
-  // DDL of the transaction had removed the table from a publication before the first write to this
-  // key.
-  bool is_late = false;
+  // If DDL of the transaction had removed the table from a publication before the first write to
+  // this key, the number of its intermediate catalogs by then. None of those routes the write.
+  uint32_t catalog_index = 0;
 };
 
 }  // namespace snapshard

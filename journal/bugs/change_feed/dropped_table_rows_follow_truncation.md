@@ -6,6 +6,6 @@ Symptom: the stream had the truncation, and then the insertions of both tables u
 
 Cause: RouteTracker::PrecedesSentTruncation() compares table IDs, but a subscriber identifies a table by its name, and truncations are sent first.
 
-Fix: none yet.
+Fix: a sent truncation also replaces the earlier changes of another table that are sent under its name.
 
 Test: `tests/regressions/change_feed/dropped_table_rows_follow_truncation.py`.

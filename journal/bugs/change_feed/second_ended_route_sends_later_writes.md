@@ -6,6 +6,6 @@ Symptom: the purge of a detached partition was sent as deletions from its former
 
 Cause: RowChange::is_late is one bit, and DdlEditor::RecordEndedRoutes() gives all late writes to each route that ends after another one.
 
-Fix: none yet.
+Fix: a write after the end of a route has the number of intermediate catalogs instead of one bit, and only a route that ends later applies to it.
 
 Test: `tests/regressions/change_feed/second_ended_route_sends_later_writes.py`.

@@ -148,6 +148,7 @@ class Catalog {
   std::vector<ObjectId> ListChangesSince(const Catalog& earlier) const {
     return changed_definitions_.ListDifferences(earlier.changed_definitions_);
   }
+  uint32_t GetIntermediateCatalogCount() const { return intermediate_count_; }
   // Adds `earlier` to the `intermediate_catalogs` of the uncommitted change.
   void AddIntermediateCatalog(const Catalog& earlier,
                               std::vector<IntermediateCatalog::Table> tables);

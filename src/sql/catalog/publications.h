@@ -11,7 +11,7 @@ inline constexpr uint8_t kLogsWrites =
     1 << 4;  // In a plan: the table may be published at the commit.
 inline constexpr uint8_t kCopiesSentRows = 1
                                            << 5;   // In a statement: the feed must omit its writes.
-inline constexpr uint8_t kHasLateWrites = 1 << 6;  // In a plan: see RowChange::is_late.
+inline constexpr uint8_t kHasLateWrites = 1 << 6;  // In a plan: see RowChange::catalog_index.
 
 bool IsPublishable(const TableDefinition& table);
 // Whether `publication` names the table or its schema, or is for all tables.

@@ -302,7 +302,7 @@ void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
     if (had_ended_routes || ends_route) catalog_->SetLoggedWriteState(id, std::move(state));
     const bool is_truncated = table != nullptr && old_table->published_actions != 0 &&
                               table->truncation_id != old_table->truncation_id;
-    if (ends_route || is_truncated) tables.push_back({id, is_truncated, had_ended_routes});
+    if (ends_route || is_truncated) tables.push_back({id, is_truncated});
   }
   if (!tables.empty()) catalog_->AddIntermediateCatalog(old_catalog, std::move(tables));
 }

@@ -315,7 +315,8 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
 
     BucketId old_bucket = 0;
     const bool is_published = definition.published_actions != 0;
-    const bool is_late = (definition.published_actions & kHasLateWrites) != 0;
+    const uint32_t catalog_index =
+        (definition.published_actions & kHasLateWrites) != 0 ? operation_.catalog_index : 0;
     RowChange change;
     if (has_old_row) {
       const LockMode mode = has_new_row ? LockMode::kNoKeyUpdate : LockMode::kUpdate;
@@ -326,7 +327,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (is_published) {
         CO_ASSIGN_OR_RETURN(change, DescribePublishedChange(locked));
-        change.is_late = is_late;
+        change.catalog_index = catalog_index;
       }
       CO_RETURN_IF_ERROR(has_new_row || has_entries
                              ? table.DecodeRow(*locked.value, row_)
@@ -354,7 +355,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
         if (is_published)
           change = {.kind = RowChange::Kind::kNewRow,
                     .is_added_by_update = operation_.moves_rows,
-                    .is_late = is_late};
+                    .catalog_index = catalog_index};
         CO_ASSIGN_OR_RETURN(const bool is_inserted,
                             co_await shard.Insert(key_, value_, table.ComputeBucket(row_), change));
         if (!is_inserted) co_return MakeDuplicateRowError();

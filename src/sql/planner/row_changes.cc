@@ -67,7 +67,8 @@ physical::WriteRow MakeRowWrite(const PlanBuilder& builder, const RowChange& cha
   physical::WriteRow write{
       .kind = kind,
       .table = StoredTable(MarkLoggedTables(builder.GetCatalog(), *change.table)),
-      .is_counted = is_counted};
+      .is_counted = is_counted,
+      .catalog_index = builder.GetCatalog().GetIntermediateCatalogCount()};
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_global && NeedsEntryWrites(change, index))
       write.skipped_index_ids.push_back(index.id);

@@ -1,6 +1,5 @@
 """A dropped table's insertions are sent after the truncation of the table that has taken its name, so a subscriber keeps them or stops at a duplicate key.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: R1, R3: a subscriber only passes through states that the cluster had.

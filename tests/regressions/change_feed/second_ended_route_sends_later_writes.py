@@ -1,6 +1,5 @@
 """If a written table leaves two publications in separate statements, the second stream also sends the writes that follow, so its subscriber loses rows.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: plain use
 Promise: R1, R3; change-feed.md: only the changes that precede a table's removal from a stream are sent.

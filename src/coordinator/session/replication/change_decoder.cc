@@ -81,7 +81,7 @@ const ChangeDecoder::Table* ChangeDecoder::FindTable(StorageId storage_id,
                                                      const RowChange& change) const {
   if (const auto former = former_tables_.find(storage_id); former != former_tables_.end()) {
     for (const Table& table : former->second) {
-      if (table.has_late_writes || !change.is_late) return &table;
+      if (change.catalog_index <= table.catalog_index) return &table;
     }
   }
   const auto table = tables_.find(storage_id);
@@ -140,7 +140,7 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
     writer_.AddFormerTable(*ended.route.target, ended.catalog);
     Table& table =
         former_tables_[ended.storage_id].emplace_back(MakeTable(*ended.table, ended.route));
-    table.has_late_writes = ended.has_late_writes;
+    table.catalog_index = ended.catalog_index;
   }
   std::vector<const sql::TableDefinition*> truncated_tables;
   for (const auto& [id, catalog] : routes.truncations) {

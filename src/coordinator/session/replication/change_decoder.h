@@ -57,7 +57,7 @@ class ChangeDecoder {
     StreamRoute route;
     sql::StoredTable stored;
     std::vector<bool> is_identity_column;
-    bool has_late_writes = true;  // Whether the route applies to those with RowChange::is_late.
+    size_t catalog_index = 0;  // Of a route that has ended, as in EndedRoute.
   };
   // A spilled row that a later write of its transaction replaces.
   struct ReplacedSpill {

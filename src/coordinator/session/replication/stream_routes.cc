@@ -26,6 +26,13 @@ bool HasSameRowFormat(const TableDefinition& old_table, const TableDefinition& t
          ListIdentityKeyColumns(old_table) == ListIdentityKeyColumns(table);
 }
 
+using TableName = std::pair<std::string, std::string>;  // The schema's name is first.
+
+TableName GetName(const sql::Catalog& catalog, ObjectId table_id) {
+  const auto* table = catalog.Find<TableDefinition>(table_id);
+  return {catalog.Find<sql::SchemaDefinition>(table->schema_id)->name, table->name};
+}
+
 class RouteTracker {
  public:
   RouteTracker(const PublicationFilter& filter, CatalogPointer old_catalog, CatalogPointer catalog)
@@ -43,11 +50,9 @@ class RouteTracker {
         result_.truncations[table->id] = catalog;
     }
     if (table->IsPartitioned()) return;
-    // The writes between the end of a route and its resumption are late.
-    const bool continues_route = RemoveContinuedRoutes(*table, route);
+    RemoveContinuedRoutes(*table, route);
     ended_routes_[{table->id, table->truncation_id}].push_back(
-        {catalog, table, table->storage_id, route, entry.has_late_writes || continues_route,
-         catalog_index, route.target->truncation_id});
+        {catalog, table, table->storage_id, route, catalog_index, route.target->truncation_id});
   }
 
   void AddChangedTable(ObjectId id) {
@@ -75,6 +80,8 @@ class RouteTracker {
   }
 
   CommitRoutes Finish() && {
+    for (const auto& [id, catalog] : result_.truncations)
+      truncated_ids_.emplace(GetName(*catalog, id), id);
     for (const auto& [key, routes] : ended_routes_) {
       const auto* table = catalog_->Find<TableDefinition>(key.first);
       if (table != nullptr && table->truncation_id == key.second)
@@ -96,20 +103,31 @@ class RouteTracker {
   }
 
  private:
-  // Returns whether `route` continues any.
-  bool RemoveContinuedRoutes(const TableDefinition& table, const StreamRoute& route) {
+  void RemoveContinuedRoutes(const TableDefinition& table, const StreamRoute& route) {
     const auto routes = ended_routes_.find({table.id, table.truncation_id});
-    if (route.target == nullptr || routes == ended_routes_.end()) return false;
-    return std::erase_if(routes->second, [&](const EndedRoute& ended) {
-             return ContinuesRoute(table, {route.target->id, route.actions},
-                                   {ended.route.target->id, ended.route.actions});
-           }) > 0;
+    if (route.target == nullptr || routes == ended_routes_.end()) return;
+    std::erase_if(routes->second, [&](const EndedRoute& ended) {
+      return ContinuesRoute(table, {route.target->id, route.actions},
+                            {ended.route.target->id, ended.route.actions});
+    });
+  }
+
+  bool PrecedesTruncationOfTable(const EndedRoute& ended, ObjectId id) const {
+    const auto index = truncation_indexes_.find(id);
+    return index != truncation_indexes_.end() && index->second >= ended.catalog_index;
   }
 
   bool PrecedesSentTruncation(const EndedRoute& ended) const {
     const ObjectId id = ended.route.target->id;
-    const auto index = truncation_indexes_.find(id);
-    if (index != truncation_indexes_.end() && index->second >= ended.catalog_index) return true;
+    if (PrecedesTruncationOfTable(ended, id)) return true;
+    // A subscriber identifies a table by its name, which another table may have taken.
+    const auto [first, last] = truncated_ids_.equal_range(GetName(*ended.catalog, id));
+    if (std::any_of(first, last, [&](const auto& entry) {
+          const ObjectId other_id = entry.second;
+          return other_id != id && (result_.truncations.at(other_id) == catalog_ ||
+                                    PrecedesTruncationOfTable(ended, other_id));
+        }))
+      return true;
     const auto truncation = result_.truncations.find(id);
     return truncation != result_.truncations.end() && truncation->second == catalog_ &&
            catalog_->Find<TableDefinition>(id)->truncation_id != ended.target_truncation_id;
@@ -122,6 +140,7 @@ class RouteTracker {
   std::map<std::pair<ObjectId, StorageId>, std::vector<EndedRoute>> ended_routes_;
   // By table: the index of the intermediate catalog before its last published truncation.
   std::map<ObjectId, size_t> truncation_indexes_;
+  std::multimap<TableName, ObjectId> truncated_ids_;  // By the name that is sent.
   CommitRoutes result_;
 };
 

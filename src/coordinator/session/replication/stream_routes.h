@@ -33,8 +33,8 @@ struct EndedRoute {
   const sql::TableDefinition* table = nullptr;
   StorageId storage_id = 0;
   StreamRoute route;
-  bool has_late_writes = false;        // Whether it applies to those with RowChange::is_late.
-  size_t catalog_index = 0;            // In CatalogChange::intermediate_catalogs.
+  // In CatalogChange::intermediate_catalogs. It applies to no write with a higher one.
+  size_t catalog_index = 0;
   StorageId target_truncation_id = 0;  // That of `route.target` when the route ended.
 };
 
