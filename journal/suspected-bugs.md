@@ -6,7 +6,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 - From reading: if all nodes restart while the managers lack the archive, a promotion takes the restart for the archive's end.
 - From reading: if the clock was behind by less than the time since the previous base backup, and that one has expired, a `--time` just before the retention period can restore a later state.
-- In the feed, a row that one transaction writes both before and after its table leaves a stream has its net change. PostgreSQL sends only the first part.
 - Grants on an extension's functions cover all overloads, are not checked for stored defaults, checks or indexes, and are not in a `pg_dump`. A `REVOKE` of one can apply late to a running transaction.
 - Seen once each, against PostgreSQL: `EXISTS (SELECT f())` runs a volatile `f`. An upsert can move a row between partitions. A trigger `UPDATE OF` a generated column fires less often.
   An open transaction ignores a new check of a domain to which a policy's function casts. A bound portal returns its rows after its transaction has revoked the privilege and run `SET ROLE`.

@@ -6,6 +6,6 @@ Symptom: an insertion into a partition that was then replaced arrived after the 
 
 Cause: ChangeDecoder orders a commit's changes by their kind and storage key, also between an ended route and a later one with the same target name.
 
-Fix: none yet.
+Fix: the decoder sends the changes of tables that have left before the others, in the order of their departure. Cost: it reads such a commit once more for each table that has joined after another one left, and then left too.
 
 Test: `tests/regressions/change_feed/replaced_table_changes_arrive_last.py`.

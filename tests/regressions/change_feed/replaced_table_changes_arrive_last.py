@@ -1,6 +1,5 @@
 """The changes of a detached partition or a dropped table can be sent after those of its replacement, so a subscriber keeps a deleted row or an old value.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: plain use
 Promise: R1, R3: a subscriber only passes through states that the cluster had.

@@ -141,6 +141,8 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
     Table& table =
         former_tables_[ended.storage_id].emplace_back(MakeTable(*ended.table, ended.route));
     table.catalog_index = ended.catalog_index;
+    table.round = ended.round;
+    round_ = std::max(round_, ended.round);
   }
   std::vector<const sql::TableDefinition*> truncated_tables;
   for (const auto& [id, catalog] : routes.truncations) {
@@ -151,10 +153,14 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
   return {};
 }
 
-Status ChangeDecoder::StartCommit(const change_log_protocol::CommitEntry& commit) {
+void ChangeDecoder::StartRound() {
   pass_ = Pass::kDeletions;
   required_passes_ = 0;
   RequirePass(Pass::kFinished);
+}
+
+Status ChangeDecoder::StartCommit(const change_log_protocol::CommitEntry& commit) {
+  StartRound();
   writer_.StartTransaction(commit);
   return commit.catalog_change ? ApplyCatalogChange(*commit.catalog_change, commit.version)
                                : Status();
@@ -170,12 +176,16 @@ void ChangeDecoder::FinishPass() {
   while (!is_required(next_pass)) ++next_pass;
   pass_ = static_cast<Pass>(next_pass);
   if (IsInCommit()) return;
-  writer_.FinishTransaction();
   spill_rollbacks_.clear();
   ResetContainer(replaced_spills_);
   ResetContainer(taken_key_hashes_);
   ResetContainer(transient_key_hashes_);
   ResetContainer(key_update_table_ids_);
+  if (round_ > 0) {
+    --round_;
+    return StartRound();
+  }
+  writer_.FinishTransaction();
   ResetContainer(undecodable_tables_);
   ResetContainer(former_tables_);
 }
@@ -222,7 +232,7 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     const Table* table = FindTable(storage_id, write.change);
     // It is of another publication, precedes a sent truncation, or is in a new table's earlier
     // storage.
-    if (table == nullptr) continue;
+    if (table == nullptr || table->round != round_) continue;
     RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(*table, write)
                     : is_spilled              ? DecodeSpilledWrite(*table, write)
                                               : DecodeWrite(*table, write));

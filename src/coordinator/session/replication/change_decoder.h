@@ -57,7 +57,9 @@ class ChangeDecoder {
     StreamRoute route;
     sql::StoredTable stored;
     std::vector<bool> is_identity_column;
-    size_t catalog_index = 0;  // Of a route that has ended, as in EndedRoute.
+    // Of a route that has ended, as in EndedRoute.
+    size_t catalog_index = 0;
+    size_t round = 0;
   };
   // A spilled row that a later write of its transaction replaces.
   struct ReplacedSpill {
@@ -80,6 +82,7 @@ class ChangeDecoder {
   const Table* FindTable(StorageId storage_id, const RowChange& change) const;
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
+  void StartRound();
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
 
   // Fails if the commit's DDL has made `write` undecodable, which release 3f5e11b6 could commit.
@@ -108,6 +111,7 @@ class ChangeDecoder {
   // The routes that the commit has ended, in that order. They precede those of `tables_`.
   HashMap<StorageId, std::vector<Table>> former_tables_;
 
+  size_t round_ = 0;  // Each EndedRoute::round has its own passes.
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;
   std::vector<SpillRollback> spill_rollbacks_;

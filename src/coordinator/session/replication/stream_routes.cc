@@ -99,10 +99,41 @@ class RouteTracker {
         result_.ended_routes.push_back(std::move(ended));
       }
     }
+    AssignRounds();
     return std::move(result_);
   }
 
  private:
+  // Whether `catalog` sends the rows of `ended.table` under the name that they have in `ended`.
+  bool HasSameTarget(const sql::Catalog& catalog, const EndedRoute& ended) const {
+    const auto* table = catalog.Find<TableDefinition>(ended.table->id);
+    if (table == nullptr || table->storage_id != ended.storage_id) return false;
+    const StreamRoute route = FindStreamRoute(filter_, catalog, *table);
+    return route.target != nullptr &&
+           GetName(catalog, route.target->id) == GetName(*ended.catalog, ended.route.target->id);
+  }
+
+  // Tables that one catalog has under the same name share no key, so they need only one round.
+  void AssignRounds() {
+    std::multimap<size_t, EndedRoute*> routes_by_index;
+    for (EndedRoute& ended : result_.ended_routes) {
+      if (ended.route.actions != 0 && !HasSameTarget(*catalog_, ended))
+        routes_by_index.emplace(ended.catalog_index, &ended);
+    }
+    size_t round_count = 0;
+    const sql::Catalog* round_catalog = nullptr;
+    for (const auto& [index, ended] : routes_by_index) {
+      if (round_catalog == nullptr ||
+          (round_catalog != ended->catalog.get() && !HasSameTarget(*round_catalog, *ended))) {
+        ++round_count;
+        round_catalog = ended->catalog.get();
+      }
+      ended->round = round_count;
+    }
+    for (const auto& [index, ended] : routes_by_index)
+      ended->round = round_count + 1 - ended->round;
+  }
+
   void RemoveContinuedRoutes(const TableDefinition& table, const StreamRoute& route) {
     const auto routes = ended_routes_.find({table.id, table.truncation_id});
     if (route.target == nullptr || routes == ended_routes_.end()) return;

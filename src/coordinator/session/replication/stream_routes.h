@@ -36,6 +36,9 @@ struct EndedRoute {
   // In CatalogChange::intermediate_catalogs. It applies to no write with a higher one.
   size_t catalog_index = 0;
   StorageId target_truncation_id = 0;  // That of `route.target` when the route ended.
+  // Another table can take the name and the keys of one that has left. So the changes are sent in
+  // descending order of this, and those of the tables that remain are in round 0.
+  size_t round = 0;
 };
 
 struct CommitRoutes {
