@@ -7,6 +7,6 @@ Of 40 concurrent reports, each with six sums for 40,000 accounts, 22 to 24 fail 
 Cause: `MemoizingOperator::RecordRows()` stores up to 4 MiB for each subquery, whatever its hit rate. A subquery that is correlated by the outer table's
 primary key never has a hit.
 
-Fix: none yet.
+Fix: a result is kept only when its key misses for the second time. Cost: each repeated key is computed twice, and keys that cycle through over 14,000 values are not reused.
 
 Test: `tests/regressions/queries/memoized_unique_keys_exhaust_query_memory.py`.

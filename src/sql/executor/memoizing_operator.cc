@@ -1,6 +1,7 @@
 #include "sql/executor/memoizing_operator.h"
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/hash_map.h"
 #include "common/query_memory.h"
 
 namespace snapshard::sql {
@@ -85,6 +87,7 @@ class MemoizingOperator final : public Operator {
  private:
   static constexpr size_t kMaxTotalSizeBytes = size_t{4} << 20;
   static constexpr size_t kMaxKeySizeBytes = 4096;
+  static constexpr size_t kMaxMissedKeyCount = 14'000;
   static constexpr size_t kEntryOverheadBytes = 96;
   static constexpr size_t kRowOverheadBytes = 48;
 
@@ -110,6 +113,14 @@ class MemoizingOperator final : public Operator {
     return key;
   }
 
+  // Returns whether `key` has probably missed before. Keys that never repeat retain no result.
+  bool RecordMiss(const std::string& key) {
+    if (missed_key_hashes_.size() == kMaxMissedKeyCount) missed_key_hashes_.clear();
+    const bool is_new = missed_key_hashes_.insert(std::hash<std::string>()(key)).second;
+    missed_key_charge_.SetSize(missed_key_hashes_.size() * 2 * sizeof(uint32_t));
+    return !is_new;
+  }
+
   void StartRun() {
     stored_rows_ = nullptr;
     next_row_index_ = 0;
@@ -120,7 +131,8 @@ class MemoizingOperator final : public Operator {
         return;
       }
       const size_t size_bytes = kEntryOverheadBytes + key->size();
-      recording_ = Recording{.key = *std::move(key), .size_bytes = size_bytes};
+      if (RecordMiss(*key))
+        recording_ = Recording{.key = *std::move(key), .size_bytes = size_bytes};
     }
     if (!subplan_) subplan_ = CreateOperator(node_, state_);
   }
@@ -148,6 +160,8 @@ class MemoizingOperator final : public Operator {
   ExecutionState& state_;
   std::unordered_map<std::string, std::vector<Row>> results_;  // By encoded parameters.
   MemoryCharge memory_charge_;
+  HashSet<uint32_t> missed_key_hashes_;
+  MemoryCharge missed_key_charge_;
   OperatorPtr subplan_;
 
   // Of the current run.

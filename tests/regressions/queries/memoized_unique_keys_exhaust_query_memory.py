@@ -1,6 +1,5 @@
 """Forty concurrent reports with six correlated aggregates each fail with 53200, because they store results for keys that never repeat.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: L12, Q13. The manual allows 53200 above a transaction's share, but here only results that are never reused exceed it.
