@@ -7,6 +7,6 @@ Found by a model-run tester of recent changes (promise, ordinary fault). 78f3819
 - Cause, from the code: the rollback of the failed statement leaves a `ReleaseConfirmation` in `TransactionBlock::row_lock_release_`. Its call has lost a link, so `IsConfirmed()` stays false
   within that term. `ROLLBACK TO` fails with `40001` before it replaces the object, and the report of that error awaits it again.
 
-Fix: none yet.
+Fix: a wait removes the calls that it has accepted, so a later wait does not judge them again.
 
 Test: `tests/regressions/transactions/rollback_to_savepoint_after_outage_closes_connection.py`.

@@ -24,9 +24,11 @@ Task<bool> ReleaseConfirmation::WaitForGroups(std::chrono::milliseconds timeout)
   // Only the group is unreachable then. If it still serves others, it has noticed the loss of the
   // link by now, and has learned the outcome from the manager.
   const bool ignores_closed_links = is_timed_out && proxy_.IsConnected();
-  co_return std::ranges::all_of(calls_, [&](const Call& call) {
+  // A later wait must not judge these calls again, when their links may be open.
+  calls_.remove_if([&](const Call& call) {
     return call.IsConfirmed() || (ignores_closed_links && !call.IsLinkOpen());
   });
+  co_return calls_.empty();
 }
 
 void ReleaseConfirmation::Call::SendRequest() {

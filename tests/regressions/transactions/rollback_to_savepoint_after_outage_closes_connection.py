@@ -1,6 +1,5 @@
 """After a partition of a group from the other nodes has ended, ROLLBACK TO SAVEPOINT closes the connection with 57P01 instead of failing with 40001.
 
-Open: the connection is closed although all nodes are reachable.
 Severity: promise
 Trigger: ordinary fault
 Promise: docs/locks.md closes the connection only "if the manager is unreachable too, or a link is only slow".
