@@ -4,6 +4,10 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
+- From reading: a retry at READ COMMITTED whose request locks other rows than before ignores that request's wait. An open transaction does not notice a new function that shadows a built-in one.
+- A revoked `EXECUTE` on an extension's function is not enforced in a row policy, nor for `public.gen_random_uuid()`. `set_config('timezone')` in a select list does not reach a subquery of the same row.
+- `ALTER INDEX ... ATTACH` accepts an index that an equal index of the parent has, and a backup does not keep that exchange. The adoption of a partition's foreign key drops its comment.
+- Three `pg_dump` round trips of partitions differed, probably in the firing order of a cascading and a plain foreign key on one column.
 - From reading: if all nodes restart while the managers lack the archive, a promotion takes the restart for the archive's end.
 - From reading: if the clock was behind by less than the time since the previous base backup, and that one has expired, a `--time` just before the retention period can restore a later state.
 - Grants on an extension's functions cover all overloads, are not checked for stored defaults, checks or indexes, and are not in a `pg_dump`. A `REVOKE` of one can apply late to a running transaction.
@@ -65,6 +69,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Seeds 7100074 and 9100050 of `RandomFeedTest` once stalled in a queue of 12 to 15 DDL statements of about 5 s each ([details](bugs/global_locks/table_lock_starves_behind_waiting_writers.md)). They pass now, but no change addressed that queue.
 - A standby stops at a resize. Only the manager's primary completes base backups, so none may follow if only its host loses the archive.
 - After a pause of over 60 s across a `remove-group`, a report's read of the removed group waited 30 s and got 57P03 instead of 40001.
+- Beside 100 to 160 transactions of 2 MiB a second on moving rows, the copy of a resize started again and again, and ended only after them.
+- A primary that alone gets 53100 from the archive revokes the base backups of its standby.
 - With 60 to 70% packet loss on one coordinator, DDL on the others took 20 to 24 s.
 - Transactions that lock hot rows in opposite orders commit about 70 times a second. `lock_timeout` and `pg_terminate_backend()` abort the transactions that have taken over their victim's locks.
 - From reading: a session that waits for the backlog of its notifications ignores cancel requests and `statement_timeout`.
