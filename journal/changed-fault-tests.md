@@ -198,3 +198,16 @@ A model-labelled review. The reviewer did not write the change. It read the test
 - **The new test is as strict.** It has the same 12 cases, seed, counter position and assertions. Under both setups, the `40001` is the one for a changed sequence, so the new read of `t` does not cause it.
 - No case calls an outdated definition after a draw in the same transaction. The lock now excludes that, unless the manager session has expired or the value was cached during the DDL.
   `sequence_then_table_migration_aborts_writer.py` covers the wait.
+
+## Review of two scripts' races (adb91312)
+
+A model-labelled review. The reviewer did not write the change. It read both versions, and ran the new ones once per binary at a load average of 80 to 120. It did not rerun the old ones.
+
+- `archive/interrupted_restore_cannot_be_repeated`: **the old test was wrong, and the new one is as strict.** The old one polled for a path, so a descheduled script missed the window, and ended without a verdict.
+  The new one kills the restore at the same rename, fails if that never happens, and has the same assertions. It shows the violation on 3f5e11b6, and passes with the fix. Its control passes on 3f5e11b6.
+  It always stops after the first member's store, whereas the old one stopped at an arbitrary later point.
+- `partitions/partition_fragments_overflow_link_cache`: **the old test was wrong, and the new one is as strict for this bug.** The 15 s included 600 logins, which took 5 to 6 s here, and a missing rate counted as 0.
+  That the logins caused the reported 0 commits/s is plausible but unconfirmed, because the old script kept no output. A baseline of 0 also disabled the comparison, and is now an error.
+  The clients, the statements and all three limits are the same. On 78f3819f it fails with 154 against 17,622 commits/s and a delay of 8.8 s. With the fix it has 18,864 against 17,769.
+- **The partition script is weaker in one case:** with the fix, each load lasts about 2 s after the logins instead of about 10 s, so it would miss a slower growth of memory or a rarer stall.
+  With the bug it takes over 4 minutes, and below 90 commits/s it would fail by its timeout instead of a violation.
