@@ -7,6 +7,6 @@ send the insertion first. Its key is a duplicate for a consumer that has the old
 
 Cause: `AssignRounds()` sends the changes of a table that has left before those of all remaining tables. But a remaining default partition can have had the same key earlier.
 
-Fix: none yet.
+Fix: the deletions of rows that consumers have from before the commit are sent in the first round. From reading, a transient row of the default partition can still follow the insertion of its key.
 
 Test: `tests/regressions/change_feed/insertion_precedes_default_partition_deletion.py`.

@@ -1,6 +1,5 @@
 """If a transaction moves a row from the default partition to a new one and then detaches that, the stream has the insertion before the deletion of the same key.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: R1, R3

@@ -144,6 +144,8 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
     table.round = ended.round;
     round_ = std::max(round_, ended.round);
   }
+  first_round_ = round_;
+  initial_routes_ = routes.initial_routes;
   std::vector<const sql::TableDefinition*> truncated_tables;
   for (const auto& [id, catalog] : routes.truncations) {
     truncated_tables.push_back(catalog->Find<sql::TableDefinition>(id));
@@ -151,6 +153,14 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
   }
   if (!truncated_tables.empty()) writer_.WriteTruncate(truncated_tables);
   return {};
+}
+
+size_t ChangeDecoder::GetRound(const Table& table, StorageId storage_id,
+                               const RowWrite& write) const {
+  const bool deletes_initial_row = !write.value &&
+                                   write.change.kind == RowChange::Kind::kCommittedRow &&
+                                   initial_routes_.contains({storage_id, table.route.target->id});
+  return deletes_initial_row ? first_round_ : table.round;
 }
 
 void ChangeDecoder::StartRound() {
@@ -186,6 +196,7 @@ void ChangeDecoder::FinishPass() {
     return StartRound();
   }
   writer_.FinishTransaction();
+  initial_routes_.clear();
   ResetContainer(undecodable_tables_);
   ResetContainer(former_tables_);
 }
@@ -232,7 +243,7 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     const Table* table = FindTable(storage_id, write.change);
     // It is of another publication, precedes a sent truncation, or is in a new table's earlier
     // storage.
-    if (table == nullptr || table->round != round_) continue;
+    if (table == nullptr || GetRound(*table, storage_id, write) != round_) continue;
     RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(*table, write)
                     : is_spilled              ? DecodeSpilledWrite(*table, write)
                                               : DecodeWrite(*table, write));

@@ -82,6 +82,7 @@ class ChangeDecoder {
   const Table* FindTable(StorageId storage_id, const RowChange& change) const;
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
+  size_t GetRound(const Table& table, StorageId storage_id, const RowWrite& write) const;
   void StartRound();
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
 
@@ -112,6 +113,8 @@ class ChangeDecoder {
   HashMap<StorageId, std::vector<Table>> former_tables_;
 
   size_t round_ = 0;  // Each EndedRoute::round has its own passes.
+  size_t first_round_ = 0;
+  decltype(CommitRoutes::initial_routes) initial_routes_;
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;
   std::vector<SpillRollback> spill_rollbacks_;

@@ -132,6 +132,18 @@ class RouteTracker {
     }
     for (const auto& [index, ended] : routes_by_index)
       ended->round = round_count + 1 - ended->round;
+    if (round_count > 0) RecordInitialRoutes();
+  }
+
+  void RecordInitialRoutes() {
+    const auto record_route = [&](const EndedRoute& route) {
+      if (route.route.target != nullptr && HasSameTarget(*old_catalog_, route))
+        result_.initial_routes.emplace(route.storage_id, route.route.target->id);
+    };
+    std::ranges::for_each(result_.ended_routes, record_route);
+    for (const TableDefinition* table : catalog_->List<TableDefinition>())
+      record_route(
+          {catalog_, table, table->storage_id, FindStreamRoute(filter_, *catalog_, *table)});
   }
 
   void RemoveContinuedRoutes(const TableDefinition& table, const StreamRoute& route) {

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sql/catalog/catalog.h"
@@ -47,6 +49,9 @@ struct CommitRoutes {
   std::vector<EndedRoute> ended_routes;
   // The tables whose truncation is sent, by ID, each with the catalog that describes it.
   std::map<ObjectId, std::shared_ptr<const sql::Catalog>> truncations;
+  // If there are several rounds: each storage and target ID whose rows consumers have under that
+  // name from before the commit. Any other table can take the keys that it deletes.
+  std::set<std::pair<StorageId, ObjectId>> initial_routes;
 };
 
 // `change` turns `old_image`, which is decoded as `old_catalog`, into `catalog`.
