@@ -1,6 +1,5 @@
 """The TRUNCATE of a published table is omitted if its transaction has created it, so a subscriber keeps the rows of the table that had its name.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: R1, R3

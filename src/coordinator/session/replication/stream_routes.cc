@@ -46,7 +46,9 @@ class RouteTracker {
     if (route.target == nullptr) return;
     if (entry.is_truncated && SendsTruncation(route, *table)) {
       truncation_indexes_[table->id] = catalog_index;
-      if (old_catalog_->Find<TableDefinition>(table->id) != nullptr)
+      // A consumer can also have the rows of an earlier table with that name.
+      if (old_catalog_->Find<TableDefinition>(table->id) != nullptr ||
+          old_catalog_->FindRelation(table->schema_id, table->name).Exists())
         result_.truncations[table->id] = catalog;
     }
     if (table->IsPartitioned()) return;
