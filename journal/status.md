@@ -20,7 +20,7 @@ Known limits without a script or a new attempt: three damaged stores are not mer
 
 ## Fixed
 
-Of the 74 scripts that were open at 78f3819f, 61 pass. So do 47 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
+Of the 74 scripts that were open at 78f3819f, 61 pass. So do 49 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
 
 CI now builds 3f5e11b6 and f82de28, runs the scripts that need them, and rolls real processes from 3f5e11b6 to version 5. It has resizes among its faults, simulations at both versions, and random tests of routines, DDL and parallel reports that each fail on 3f5e11b6.
 
@@ -49,9 +49,9 @@ These results are weaker than a full fix:
 | Of the fixes: resizes, archive | 37 resizes, 5 runs with a standby | Three regressions, fixed |
 | Of the fixes: feed | 785 random transactions with DDL | Six regressions: four fixed, of which three sent wrong changes; two open |
 | Of the fixes: plans | 760 statements, 4,198 steps on partitions | One regression, fixed; one slowdown |
-| Of the fixes of those finds | Two testers, for about 13 minutes each instead of 30 | Two regressions, one fixed |
+| Of the fixes of those finds | Two testers, for 13 and 7 minutes instead of 30 | Three regressions, two fixed; one older omission in the feed, fixed |
 
-No new tester has tried 25fc58e8, 182a46ff, 555fe6da, 76e994f2, 660c6a40, 3dd7e254, 5a8dc49c or 064ba88d. No history was recorded on the final commit.
+No new tester has tried 25fc58e8, 182a46ff, 555fe6da, 76e994f2, 660c6a40, 3dd7e254, 5a8dc49c, 064ba88d, or the fixes of those last two finds in the feed. No history was recorded on the final commit.
 
 ## Costs
 
@@ -77,7 +77,7 @@ No new tester has tried 25fc58e8, 182a46ff, 555fe6da, 76e994f2, 660c6a40, 3dd7e2
 | `test_every_library_in_the_program_has_its_license_notice` | One file included the system's RocksDB headers; fixed |
 | `test_a_statement_is_not_repeated_after_two_primaries_were_lost` | A regression that closed the connection during a group's outage; fixed |
 | `interrupted_restore_cannot_be_repeated` | It polled for a rename, and missed it under load. It now forces the kill ([review](changed-fault-tests.md)) |
-| `partition_fragments_overflow_link_cache` | Its 600 logins count toward the duration of pgbench. A shorter duration reproduces the output. It now counts transactions |
+| `partition_fragments_overflow_link_cache` | Its 600 logins count toward the duration of pgbench. A shorter duration reproduces the output. It now counts transactions, so its load lasts about 2 s instead of 10 s |
 | `read_before_fee_transfer_stops_commits` | 1 of 6 runs at a load average above 120. A pause of 1.2 s gives similar counts, but **the cause is unconfirmed**, and the logs were not kept |
 | `test_databases.py::test_statements_have_the_results_of_postgresql` | 55P03 under a `lock_timeout` of 77 ms, at a load average near 100. **The cause is unconfirmed** |
 | A coordinator's SIGSEGV in a development build | Its sources had changed during the build. It did not recur after a recompilation |

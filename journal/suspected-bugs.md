@@ -8,6 +8,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A revoked `EXECUTE` on an extension's function is not enforced in a row policy, nor for `public.gen_random_uuid()`. `set_config('timezone')` in a select list does not reach a subquery of the same row.
 - `ALTER INDEX ... ATTACH` accepts an index that an equal index of the parent has, and a backup does not keep that exchange. The adoption of a partition's foreign key drops its comment.
 - Three `pg_dump` round trips of partitions differed, probably in the firing order of a cascading and a plain foreign key on one column.
+- The feed omits the writes to a table that one transaction creates and drops, even under the name of an earlier published table. PostgreSQL sends them.
 - From reading: if all nodes restart while the managers lack the archive, a promotion takes the restart for the archive's end.
 - From reading: if the clock was behind by less than the time since the previous base backup, and that one has expired, a `--time` just before the retention period can restore a later state.
 - Grants on an extension's functions cover all overloads, are not checked for stored defaults, checks or indexes, and are not in a `pg_dump`. A `REVOKE` of one can apply late to a running transaction.
