@@ -72,13 +72,12 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
         may_miss_holder)
       RequestConfirmation();
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
-    if (needs_current_definitions && HasUsedDefinitionChanged()) {
-      action = RepetitionPolicy::Action::kRepeatWithoutLocks;
-    } else if (!(uses_cached_snapshot_ || needs_current_catalog) || !HasCatalogChanged()) {
+    if ((needs_current_definitions && HasUsedDefinitionChanged()) ||
+        ((uses_cached_snapshot_ || needs_current_catalog) && HasCatalogChanged())) {
+      action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
+    } else {
       if (!may_miss_holder || AreTablesUnused(run.shared_read_table_ids)) co_return true;
       action = RepetitionPolicy::Action::kRepeatWithLocks;
-    } else {
-      action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
     }
   }
   has_kept_locks_ = action == RepetitionPolicy::Action::kRepeatWithLocks;
