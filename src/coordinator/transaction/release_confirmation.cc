@@ -28,7 +28,8 @@ Task<bool> ReleaseConfirmation::WaitForGroups(std::chrono::milliseconds timeout)
   calls_.remove_if([&](const Call& call) {
     return call.IsConfirmed() || (ignores_closed_links && !call.IsLinkOpen());
   });
-  co_return calls_.empty();
+  const bool is_confirmed = calls_.empty();
+  co_return is_confirmed;
 }
 
 void ReleaseConfirmation::Call::SendRequest() {
