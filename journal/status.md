@@ -80,10 +80,12 @@ No new tester has tried 25fc58e8, 182a46ff, 555fe6da, 76e994f2, 660c6a40, 3dd7e2
 | `partition_fragments_overflow_link_cache` | Its 600 logins count toward the duration of pgbench. A shorter duration reproduces the output. It now counts transactions, so its load lasts about 2 s instead of 10 s |
 | `read_before_fee_transfer_stops_commits` | 1 of 6 runs at a load average above 120. A pause of 1.2 s gives similar counts, but **the cause is unconfirmed**, and the logs were not kept |
 | `test_databases.py::test_statements_have_the_results_of_postgresql` | 55P03 under a `lock_timeout` of 77 ms, at a load average near 100. **The cause is unconfirmed** |
+| clang-tidy, and then `test_every_mutation_changes_the_source` | Two equal branches; their merge changed the text of a mutation entry. Both are fixed |
 | A coordinator's SIGSEGV in a development build | Its sources had changed during the build. It did not recur after a recompilation |
 
 ## Not checked
 
+- One uninterrupted `.ci/run` on the final commit. On its parent it stopped at that mutation entry, so the test stages were then run separately, on the same build. With a cold compiler cache, it probably exceeds 30 minutes.
 - ASan, TSan, the whole fault catalog and the whole mutation run. Several new rules have no mutation entry.
 - 20,000 new seeds of each simulation, and an hour's soak. The new random tests ran 1,400, 230 and 45 seeds, before the last fixes.
 - The queue of DDL that stalled the feed's seeds 7100074 and 9100050, and seed 133 of `RandomStandbyTest`.
