@@ -211,3 +211,20 @@ A model-labelled review. The reviewer did not write the change. It read both ver
   The clients, the statements and all three limits are the same. On 78f3819f it fails with 154 against 17,622 commits/s and a delay of 8.8 s. With the fix it has 18,864 against 17,769.
 - **The partition script is weaker in one case:** with the fix, each load lasts about 2 s after the logins instead of about 10 s, so it would miss a slower growth of memory or a rarer stall.
   With the bug it takes over 4 minutes, and below 90 commits/s it would fail by its timeout instead of a violation.
+
+## The probes have their own process
+
+`test_writes_resume_after_the_loss_of_a_zone` failed in CI on d0d242a9: the five probes of the restarted coordinator resumed after 4.8 to 5.3 s, against a limit of 3 s. The other coordinators' outages were 0.5 and 1.4 s.
+
+The test was wrong. Those probes shared an event loop with about 28 other clients, which all reconnect at once, and asyncpg computes the 4,096 SCRAM iterations of each login in Python, in 50 to 100 ms.
+So the measured outage was the recorder's CPU time. Above 3 s, every login also reached its timeout and started again. CI kept no logs, so the evidence is a reproduction, with one run for each cell:
+
+| Recorder | Nothing forced | The other clients' process shares a core with a busy loop | The probes' process does |
+|---|---|---|---|
+| One process for each coordinator | 2.1 s | 6.0 to 8.1 s, with the same five gaps as in CI | The same process |
+| The probes in a second process | | 0.9 s | 1.8 s |
+
+The clients, their timeouts, the faults and the limits are the same. A first attempt gave the password a verifier with one iteration, but SQL cannot change the configured role.
+
+The run with 0.9 s failed another check, at a load average of 94 on 32 cores: 4 s after the last fault, a primary handed over because its round trips were slower than its standbys', which aborted one open writer.
+That is the [rule for a degraded host](primary-placement.md), which an overloaded machine can trigger.

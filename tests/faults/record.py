@@ -33,22 +33,24 @@ SEQUENCE_PAUSE = 0.1
 
 
 class Recorder:
-    """The clients of one coordinator, in their own process.
+    """Either the probes or the other clients of one coordinator, in their own process.
 
-    Authentication blocks the event loop, so clients that reconnect would otherwise delay the probes
-    of healthy coordinators.
+    Each login blocks the event loop for 50 ms or more, because asyncpg computes SCRAM in Python.
+    In a shared process, the other clients' logins would count toward the probes' outages.
     """
 
-    def __init__(self, options, keys_by_group, coordinator, stop_flag):
+    def __init__(self, options, keys_by_group, coordinator, runs_probes, stop_flag):
         self.options = options
         self.urls = options.urls
         self.isolation_level = options.isolation_level
         self.keys_by_group = keys_by_group
         self.coordinator = coordinator
+        self.runs_probes = runs_probes
         self.stop_flag = stop_flag
         self.start_time = None
         self.values = itertools.count(coordinator, len(self.urls))
-        self.writer = HistoryWriter(options.output / f"clients-{coordinator}.jsonl")
+        file_prefix = "probes" if runs_probes else "clients"
+        self.writer = HistoryWriter(options.output / f"{file_prefix}-{coordinator}.jsonl")
         self.pending_ids = [set() for _ in self.urls]
 
     def allocate_value(self):
@@ -74,6 +76,13 @@ class Recorder:
     def list_clients(self):
         """Yields the arguments of repeat_step() for each client."""
         coordinator, pause = self.coordinator, self.options.pause
+        slots = itertools.count(coordinator * (2 + HELD_WRITER_COUNT))
+        schema_change_slot, probe_slot = next(slots), next(slots)
+        if self.runs_probes:
+            for group in self.keys_by_group:
+                yield (workloads.run_counter_write, 0, Client(self, coordinator), "probe", group,
+                       probe_slot)
+            return
         for index in range(self.options.clients):
             timeout = SHORT_TIMEOUT if index % 2 else RESPONSE_TIMEOUT
             other_client = Client(self, (coordinator + 1) % len(self.urls), SHORT_TIMEOUT)
@@ -92,13 +101,8 @@ class Recorder:
         yield workloads.run_sequence_draw, SEQUENCE_PAUSE, Client(self, coordinator)
         yield workloads.run_total, pause, Client(self, coordinator)
         yield workloads.run_report, 0, Client(self, coordinator)
-        slots = itertools.count(coordinator * (2 + HELD_WRITER_COUNT))
         yield (workloads.run_schema_change, SCHEMA_CHANGE_PAUSE, Client(self, coordinator),
-               next(slots))
-        probe_slot = next(slots)
-        for group in self.keys_by_group:
-            yield (workloads.run_counter_write, 0, Client(self, coordinator), "probe", group,
-                   probe_slot)
+               schema_change_slot)
         first_index = coordinator * HELD_WRITER_COUNT
         for group in itertools.islice(itertools.cycle(self.keys_by_group), first_index,
                                       first_index + HELD_WRITER_COUNT):
@@ -124,7 +128,8 @@ class Recorder:
         self.start_time = get_time()
         clients = asyncio.gather(*itertools.starmap(self.repeat_step, steps))
         await asyncio.gather(clients, *(self.query_statuses(coordinator, clients)
-                                        for coordinator in range(len(self.urls))))
+                                        for coordinator in range(len(self.urls))
+                                        if not self.runs_probes))
 
 
 def run_process(start_barrier, *arguments):
@@ -159,10 +164,11 @@ def main():
     keys_by_group = schema.create_tables(options.urls[0])
     stop_flag = multiprocessing.RawValue("b", False)
     signal.signal(signal.SIGTERM, lambda *_: setattr(stop_flag, "value", True))
-    start_barrier = multiprocessing.Barrier(len(options.urls) + 1)
+    start_barrier = multiprocessing.Barrier(2 * len(options.urls) + 1)
     processes = [multiprocessing.Process(
-        target=run_process, args=(start_barrier, options, keys_by_group, coordinator, stop_flag))
-        for coordinator in range(len(options.urls))]
+        target=run_process,
+        args=(start_barrier, options, keys_by_group, coordinator, runs_probes, stop_flag))
+        for runs_probes in (False, True) for coordinator in range(len(options.urls))]
     for process in processes:
         process.start()
     start_barrier.wait(START_TIMEOUT)
