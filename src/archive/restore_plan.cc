@@ -52,26 +52,42 @@ Result<Manifest> LoadBackup(const GroupArchive& archive, const RestoreTarget& ta
                    FormatTimestamp(backups.front().time), FormatTarget(target));
 }
 
-// The step at `jump_index` is the first after `target_time`, and the clock has jumped to it.
-// Returns the index of the step at which the clock passed that time, or `jump_index` if it never
-// returned.
-Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, LogIndex jump_index,
+// A step after the target time whose predecessor is not.
+struct TimeCrossing {
+  LogIndex index = 0;
+  Timestamp previous_time = 0;
+  Timestamp time = 0;
+
+  Timestamp GetInterval() const { return time - previous_time; }
+};
+
+// `crossing` is the first one, and may be a jump of the clock that was corrected later. Returns the
+// index of the crossing with the shortest interval, at which the clock has shown `target_time`.
+Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing crossing,
                                    Timestamp target_time) {
-  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, jump_index));
+  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, crossing.index));
+  const auto is_jump = [&] { return crossing.GetInterval() > kMaxStepIntervalUs; };
   std::optional<Timestamp> last_earlier_time;
+  Timestamp previous_time = crossing.time;
   while (reader.GetIndex() < reader.GetEndIndex()) {
     const Result<std::string_view> payload = reader.ReadEntry();
-    if (IsDamage(payload.GetStatus())) break;  // It must not prevent a restore of an earlier step.
+    if (IsDamageOrLoss(payload.GetStatus())) break;  // It must not prevent an earlier restore.
     RETURN_IF_ERROR(payload.GetStatus());
     const std::optional<Timestamp> time = FindStepTime(manager::DecodeStep(*payload));
     if (!time) continue;
+    // A jump within the crossing, and so its correction, is at most the crossing's interval.
+    if (!is_jump() &&
+        std::max(*time - target_time, previous_time - *time) > crossing.GetInterval() &&
+        previous_time > target_time)
+      return crossing.index;
     if (*time <= target_time) {
       last_earlier_time = time;
-    } else if (last_earlier_time && *time - *last_earlier_time <= kMaxStepIntervalUs) {
-      return reader.GetIndex();
+    } else if (previous_time <= target_time && *time - previous_time < crossing.GetInterval()) {
+      crossing = {reader.GetIndex(), previous_time, *time};
     }
+    previous_time = *time;
   }
-  if (!last_earlier_time) return jump_index;
+  if (!last_earlier_time || (!is_jump() && previous_time > target_time)) return crossing.index;
   return MakeError(sql_state::kInvalidParameterValue,
                    "the manager primary's clock has jumped across {} in both directions; the last "
                    "step before that time has {}",
@@ -108,10 +124,17 @@ class Planner {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     ASSIGN_OR_RETURN(const bool has_reached_target, ReplaySteps(reader, reader.GetEndIndex()));
     // The jump may be the correction of a clock that had passed the target before it was set back.
-    if (has_jumped_across_target_ && !plan_.target.backup_number) {
+    if ((has_jumped_across_target_ || is_backup_after_target_) && !plan_.target.backup_number) {
       ASSIGN_OR_RETURN(const auto number, FindBackupBeforeRegression(archive_, plan_.backup_number,
                                                                      *plan_.target.time));
       if (number) return BuildPlanFrom(*number);
+    }
+    if (is_backup_after_target_) {
+      return MakeError(sql_state::kInvalidParameterValue,
+                       "the archive starts at {}, after {}: the manager primary's clock was behind "
+                       "during base backup {}",
+                       FormatTimestamp(max_time_before_backup_), FormatTarget(plan_.target),
+                       plan_.backup_number);
     }
     if (is_cut_before_switch_) return MakeSwitchError();
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
@@ -164,6 +187,7 @@ class Planner {
     ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
     plan_.backup_number = backup.number;
     plan_.time = backup.time;
+    max_time_before_backup_ = state_.GetChangeLog().GetTimeUs();
     plan_.group_incarnations = backup.group_incarnations;
     map_version_ = backup.map_version;
     for (GroupId group = 0; group < backup.group_count; ++group) {
@@ -206,10 +230,8 @@ class Planner {
       const std::vector<manager::Command> commands = manager::DecodeStep(payload);
       const std::optional<Timestamp> time = FindStepTime(commands);
       const bool is_later = target.time && time > target.time;
-      if (is_later && target_index == 0 && *time - plan_.time > kMaxStepIntervalUs) {
-        ASSIGN_OR_RETURN(target_index,
-                         FindStepAfterTime(archive_, reader.GetIndex(), *target.time));
-        has_jumped_across_target_ = target_index == reader.GetIndex();
+      if (is_later && target_index == 0) {
+        ASSIGN_OR_RETURN(target_index, FindTargetIndex({reader.GetIndex(), plan_.time, *time}));
       }
       if (is_later && reader.GetIndex() >= target_index) {
         if (is_time_known) return true;
@@ -235,6 +257,17 @@ class Planner {
     }
     if (reader.GetIndex() == reader.GetEndIndex()) RETURN_IF_ERROR(DescribeGap(reader.GetGap()));
     return false;
+  }
+
+  // Returns the index of the first step after the target time, given the first crossing.
+  Result<LogIndex> FindTargetIndex(const TimeCrossing& crossing) {
+    const Timestamp target_time = *plan_.target.time;
+    ASSIGN_OR_RETURN(const LogIndex index, FindStepAfterTime(archive_, crossing, target_time));
+    if (index != crossing.index) return index;
+    has_jumped_across_target_ = crossing.GetInterval() > kMaxStepIntervalUs;
+    is_backup_after_target_ =
+        target_time < max_time_before_backup_ && max_time_before_backup_ <= crossing.time;
+    return index;
   }
 
   // Returns false, and changes nothing, if a group's archived log ends before the state needs.
@@ -339,7 +372,10 @@ class Planner {
   SnapshotVersion map_version_ = 0;
   SnapshotVersion cut_version_ = 0;
   SnapshotVersion overdue_version_ = 0;
+  Timestamp max_time_before_backup_ = 0;
   bool has_jumped_across_target_ = false;
+  // The crossing has only returned the clock to a time that it had shown before the base backup.
+  bool is_backup_after_target_ = false;
   bool follows_switch_ = !plan_.target.is_standby;  // A standby keeps the map of its base backup.
   bool is_cut_before_switch_ = false;
   bool is_source_standby_ = false;  // At the cut.

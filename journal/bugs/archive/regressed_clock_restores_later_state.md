@@ -11,6 +11,6 @@ An expiry keeps those: the first retained base backup never has a time below a p
 
 Cost: a target within a stop of the cluster reads the managers' whole retained log. A clock that was behind extends the retention by about that time.
 
-Limit: if the clock was behind by less than the time since the previous base backup, and that one has expired, nothing shows it. A target just before the retention period can then restore the state at the correction, instead of being refused.
+[A clock that was only slightly behind](expiry_hides_regressed_clock.md) needed a further rule.
 
 Test: `tests/regressions/archive/regressed_clock_restores_later_state.py`, and `BaseBackupTest.TheFirstRetainedOneHasNoRegressedTime`.

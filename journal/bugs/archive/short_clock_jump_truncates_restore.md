@@ -9,6 +9,9 @@ Result: exit status 0, and only row 1. With a jump of 6 s instead of 4 s, the re
 Cause: Planner::ReplaySteps() calls FindStepAfterTime() only if the first step after the target follows its predecessor by over kMaxStepIntervalUs (5 s). A smaller jump counts as ordinary
 time, so the restore ends at the jump.
 
-Fix: none yet.
+Fix: every restore by time reads past the first step after the target, by the length of that step's interval, which bounds a jump there. If the clock returns, the crossing with the shortest interval counts.
+A correction that exceeds the interval is not that of a jump there, so the first crossing stays.
+
+Limit: a jump that is shorter than the time between two steps of an idle cluster cannot be told from such a time.
 
 Test: `tests/regressions/archive/short_clock_jump_truncates_restore.py`.

@@ -1,6 +1,5 @@
 """If the clock was behind during the oldest retained base backup, `archive restore --time` can restore commits after the target.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare fault
 Promise: R7, G1; continuous-backup.md: `--time T` has no commit "that was requested after it".
@@ -34,6 +33,8 @@ def reproduce(is_control):
             archive_support.run_archive_command("backup", location)
             set_clock_offset(CLOCK_OFFSET_S)
             assert support.wait_until(lambda: not list(location.glob("*/manager/base/*01"))), "base backup 1 has not expired"
+            connection.execute("SELECT pg_current_xact_id()")  # A step with the corrected time.
+            time.sleep(archive_support.UPLOAD_DELAY_S)
 
             with archive_support.manage_new_cluster() as restored:
                 result = archive_support.run_archive_command("restore", location, "--dir", restored.directory, "--time", target_time,

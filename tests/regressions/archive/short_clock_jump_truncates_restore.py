@@ -1,6 +1,5 @@
 """After the manager primary's clock has been up to 5 s ahead for a moment, `archive restore --time` silently omits the next commits.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: R7, G1; continuous-backup.md: `--time T` has "every commit that was acknowledged before T ... If that clock jumped past T and was
