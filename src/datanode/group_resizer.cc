@@ -10,6 +10,8 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(5);
 constexpr Duration kHoldInterval = std::chrono::milliseconds(100);
 // As long as a coordinator waits for a group without a primary.
 constexpr std::chrono::seconds kMapTimeout{30};
+// While a source is unavailable, the commits on a target's own buckets must not pile up in memory.
+constexpr Duration kMaxCleanupDeferral = std::chrono::seconds(5);
 constexpr Duration kFreeSpaceInterval = std::chrono::milliseconds(50);
 // A copy leaves this part of the space that was free at its start, for commits and compactions.
 constexpr uint64_t kReservedSpaceDivisor = 4;
@@ -39,6 +41,7 @@ GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state,
       readiness_(context_, log, request_heartbeat_),
       received_revision_(state.GetLayout().revision),
       received_map_version_(state.GetLayout().map.version),
+      map_receipt_time_(environment.loop.GetTime()),
       is_importing_(!state.GetResizeState().import_cursors.empty()),
       advance_call_(environment.loop, TurnPhase::kBatch, [this] { Advance(); }),
       timer_(environment.loop.CreateTimer([this] { RunPeriodicWork(); })) {
@@ -54,10 +57,10 @@ void GroupResizer::AcceptImportLink(std::unique_ptr<Link> link) {
   import_links_.try_emplace(peer, context_, std::move(link));
 }
 
-Task<Status> GroupResizer::WaitForMap(SnapshotVersion map_version) {
-  if (map_version > received_revision_) request_heartbeat_();
+Task<Status> GroupResizer::WaitForMap(const data_protocol::Execute& request) {
+  if (request.map_version > received_revision_) request_heartbeat_();
   const TimePoint deadline = context_.environment.loop.GetTime() + kMapTimeout;
-  while (!state_.CanServeMap(map_version)) {
+  while (!state_.CanServeMap(request.map_version, request.source_groups)) {
     if (context_.environment.loop.GetTime() >= deadline) {
       co_return MakeError(sql_state::kCannotConnectNow,
                           "group {} has waited {} s for the last rows of a resize", group_,
@@ -115,8 +118,10 @@ void GroupResizer::AdvanceHold() {
 }
 
 bool GroupResizer::DefersCleanup() const {
-  return is_importing_ &&
-         (readiness_.IsSwitchImminent() || !state_.CanServeMap(received_map_version_));
+  if (!is_importing_) return false;
+  return readiness_.IsSwitchImminent() ||
+         (!state_.CanServeMap(received_map_version_) &&
+          context_.environment.loop.GetTime() < map_receipt_time_ + kMaxCleanupDeferral);
 }
 
 bool GroupResizer::NeedsSeal() const {
@@ -168,7 +173,9 @@ void GroupResizer::HandleHeartbeatReply(const group_protocol::HeartbeatReply& re
   }
   if (reply.layout != nullptr && reply.layout->revision > received_revision_) {
     received_revision_ = reply.layout->revision;
-    received_map_version_ = reply.layout->map.version;
+    if (std::exchange(received_map_version_, reply.layout->map.version) !=
+        reply.layout->map.version)
+      map_receipt_time_ = context_.environment.loop.GetTime();
     unlogged_layout_ = reply.layout;
     const std::optional<Resize>& resize = reply.layout->resize;
     is_importing_ = resize && resize->IsTransferring() && !resize->ListSources(group_).empty();

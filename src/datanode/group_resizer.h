@@ -6,6 +6,7 @@
 #include "datanode/bucket_export.h"
 #include "datanode/import_link.h"
 #include "datanode/switch_readiness.h"
+#include "txn/data_protocol.h"
 #include "txn/group_protocol.h"
 
 namespace snapshard::datanode {
@@ -27,12 +28,12 @@ class GroupResizer {
   // Whether rows of dropped storage can still arrive.
   bool IsImporting() const { return is_importing_; }
   // Whether the horizon must not advance, because the last imports would wait for the write-back
-  // that it starts.
+  // that it starts. That ends a few seconds after the switch.
   bool DefersCleanup() const;
   SwitchReadiness& GetReadiness() { return readiness_; }
   const SwitchReadiness& GetReadiness() const { return readiness_; }
-  // Returns once GroupState::CanServeMap() holds, or 57P03 after 30 s.
-  Task<Status> WaitForMap(SnapshotVersion map_version);
+  // Returns once GroupState::CanServeMap() holds for `request`, or 57P03 after 30 s.
+  Task<Status> WaitForMap(const data_protocol::Execute& request);
 
  private:
   // Starts the work of the applied layout.
@@ -58,6 +59,7 @@ class GroupResizer {
   std::shared_ptr<const BucketLayout> unlogged_layout_;
   SnapshotVersion received_revision_;
   SnapshotVersion received_map_version_;
+  TimePoint map_receipt_time_;
   bool is_importing_;
   // The resize and the phase for which the exports and the task were started.
   std::optional<std::pair<SnapshotVersion, ResizePhase>> started_phase_;

@@ -287,7 +287,10 @@ void GroupState::ApplyRecord(const LayoutRecord& record) {
 void GroupState::ApplyRecord(const ImportRecord& record) {
   if (IsReplaying() || !progress_.resize.AcceptsImport(record)) return;
   progress_.resize.import_cursors[record.source] = record.cursor;
-  if (record.cursor.state == ImportCursor::State::kComplete) required_edit_index_ = applied_index_;
+  if (record.cursor.state == ImportCursor::State::kComplete) {
+    required_edit_index_ = applied_index_;
+    CacheLayout();
+  }
   QueueEdit({.rows = std::string(record.rows)});
 }
 
@@ -322,7 +325,12 @@ void GroupState::CacheLayout() {
   const GroupId group = environment_.node_id.group;
   layout_ = progress_.resize.layout != nullptr ? progress_.resize.layout
                                                : CreateInitialLayout(environment_.group_count);
-  buckets_ = std::make_shared<BucketSet>(layout_->map.ListBuckets(group));
+  BucketSet buckets = layout_->map.ListBuckets(group);
+  for (const auto& [source, cursor] : progress_.resize.import_cursors) {
+    if (cursor.state != ImportCursor::State::kComplete)
+      buckets &= ~layout_->resize->ListMovedBuckets(source, group);
+  }
+  buckets_ = std::make_shared<BucketSet>(buckets);
   old_buckets_ = std::make_shared<BucketSet>(
       layout_->resize ? layout_->resize->old_map.ListBuckets(group) : BucketSet());
 }
@@ -331,10 +339,19 @@ void GroupState::NotifyResizeListener() {
   if (resize_listener_ && (layout_->resize || last_edit_index_ > stored_index_)) resize_listener_();
 }
 
-bool GroupState::CanServeMap(SnapshotVersion map_version) const {
+bool GroupState::CanServeMap(SnapshotVersion map_version,
+                             const std::optional<std::vector<GroupId>>& source_groups) const {
   if (map_version > layout_->map.version || stored_index_ < required_edit_index_) return false;
-  return !layout_->IsInPhase(ResizePhase::kSwitched) || map_version < layout_->map.version ||
-         progress_.resize.AreImportsComplete();
+  if (!layout_->IsInPhase(ResizePhase::kSwitched) || map_version < layout_->map.version ||
+      progress_.resize.AreImportsComplete())
+    return true;
+  const auto is_incomplete = [&](GroupId source) {
+    const auto entry = progress_.resize.import_cursors.find(source);
+    return entry != progress_.resize.import_cursors.end() &&
+           entry->second.state != ImportCursor::State::kComplete;
+  };
+  return source_groups && (*buckets_)[kReplicatedBucket] &&
+         std::ranges::none_of(*source_groups, is_incomplete);
 }
 
 LogIndex GroupState::GetLastCommitIndex() const {

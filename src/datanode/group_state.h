@@ -145,9 +145,12 @@ class GroupState {
   const ResizeState& GetResizeState() const { return progress_.resize; }
   // `listener` may be null. It is called after each entry and each write-back during a resize.
   void SetResizeListener(Function<void()> listener) { resize_listener_ = std::move(listener); }
-  // Whether the group has logged that map or a later one, and has stored all its rows.
-  bool CanServeMap(SnapshotVersion map_version) const;
-  // Returns the tags of the rows that the group serves under the current or the old map.
+  // Whether the group has logged that map or a later one, and has stored all its rows. With
+  // `source_groups`, as in data_protocol::Execute, it may lack the buckets of other sources.
+  bool CanServeMap(SnapshotVersion map_version,
+                   const std::optional<std::vector<GroupId>>& source_groups = std::nullopt) const;
+  // Returns the tags of the rows that the group serves under the current or the old map. They omit
+  // the buckets of incomplete imports. Requires: CanServeMap() holds.
   const std::shared_ptr<const BucketSet>& GetBuckets(SnapshotVersion map_version) const {
     return map_version == layout_->map.version ? buckets_ : old_buckets_;
   }

@@ -34,7 +34,7 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
   fragment_ = std::move(fragment);
   fatal_error_ = JoinTransaction(link_id);
   if (!fatal_error_.IsOk()) return Finish(fatal_error_);
-  if (context_.state.CanServeMap(message.map_version))
+  if (context_.state.CanServeMap(message.map_version, message.source_groups))
     buckets_ = context_.state.GetBuckets(message.map_version);
   RecentWriters& writers = context_.transactions.GetWriters();
   writers.RecordManagerVersion(std::max(message.snapshot.version, message.latest_version));
@@ -157,8 +157,7 @@ void Request::EndTrialRun(const Result<ResultChunk>& result) {
 Task<> Request::Run() {
   while (fragment_ != nullptr && !snapshot_) co_await signal_.Wait();
   if (fragment_ != nullptr && !buckets_) {
-    if (Status status = co_await context_.resizer.WaitForMap(message_.map_version);
-        !status.IsOk()) {
+    if (Status status = co_await context_.resizer.WaitForMap(message_); !status.IsOk()) {
       // It has not had its turn, so its failure would not stop the transaction's later requests.
       if (transaction_ != nullptr) fatal_error_ = status;
       co_return Finish(std::move(status));

@@ -4,6 +4,7 @@
 // Views point into the received message.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -101,9 +102,10 @@ struct Execute {
   // NOWAIT and SKIP LOCKED wait for a lock holder that had committed by this version or the
   // snapshot's.
   SnapshotVersion latest_version = 0;
-  CommandId read_command_offset = 0;  // As in FragmentRequest.
-  SnapshotVersion map_version = 0;    // Of the snapshot's BucketMap.
-  bool is_serializable = false;       // Its responses have `accesses`.
+  CommandId read_command_offset = 0;                  // As in FragmentRequest.
+  SnapshotVersion map_version = 0;                    // Of the snapshot's BucketMap.
+  bool is_serializable = false;                       // Its responses have `accesses`.
+  std::optional<std::vector<GroupId>> source_groups;  // As in FragmentRequest.
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
@@ -112,6 +114,7 @@ struct Execute {
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
                    skipped_row_count, fragment_id, arguments, history_position, latest_version,
                    read_command_offset, map_version, is_serializable)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(source_groups))
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from

@@ -74,6 +74,9 @@ struct FragmentRequest {
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
   // Of the map that chose `group`. The request fails with 40001 unless its snapshot has that map.
   SnapshotVersion map_version = 0;
+  // If it is set, the request needs only replicated rows, buckets that have stayed on `group`, and
+  // those that the switch to its map has moved from these groups. It waits for no other source.
+  std::optional<std::vector<GroupId>> source_groups;
 };
 
 // The result of a request. Destroying it early cancels a read. A request that acquires locks must
@@ -154,6 +157,10 @@ class Transaction {
   // Returns the map of `retained_snapshot`, or for null that of the transaction's snapshot.
   virtual std::shared_ptr<const BucketMap> GetBucketMap(
       const RetainedSnapshot* retained_snapshot) const = 0;
+  // Returns the map that `map` has replaced, or null unless its groups may still await moved rows.
+  virtual std::shared_ptr<const BucketMap> FindPreviousBucketMap(const BucketMap& /*map*/) const {
+    return nullptr;
+  }
   GroupId GetGroupCount() const { return GetBucketMap(nullptr)->group_count; }
   // Returns the group for a request that any replica of a replicated table can serve.
   virtual GroupId ChooseReplicaGroup(GroupId group_count) const { return GetId() % group_count; }

@@ -6,6 +6,6 @@ Cause: the coordinator's 30 s apply only to a group without an open link, and th
 
 Fix: that wait fails with 57P03 after 30 s. A locking request then aborts its transaction, because it fails out of turn. No cost.
 
-The target's own buckets still wait with the moved ones (C18 of [bucket-moves](../../bucket-moves.md)).
+A [later fix](unavailable_source_blocks_remaining_group.md) exempts the requests that need no bucket of that source.
 
 Test: `tests/regressions/resize/statement_waits_for_lost_source_without_timeout.py`.

@@ -48,6 +48,14 @@ std::shared_ptr<const BucketMap> DistributedTransaction::GetBucketMap(
              : static_cast<const SharedSnapshot*>(retained_snapshot)->bucket_map;
 }
 
+std::shared_ptr<const BucketMap> DistributedTransaction::FindPreviousBucketMap(
+    const BucketMap& map) const {
+  const BucketLayout& layout = cluster_.snapshots.GetLayout();
+  if (!layout.IsInPhase(ResizePhase::kSwitched) || map.version != layout.map.version)
+    return nullptr;
+  return cluster_.snapshots.ShareBucketMap(layout.resize->old_map.version);
+}
+
 GroupId DistributedTransaction::ChooseReplicaGroup(GroupId group_count) const {
   // The attempt depends on its participants anyway. The first one also has all the locks that
   // earlier requests took on a single replica.
@@ -55,6 +63,10 @@ GroupId DistributedTransaction::ChooseReplicaGroup(GroupId group_count) const {
     const GroupId group = participant.client->GetRoute().group;
     if (group < group_count) return group;
   }
+  // A new group may still await the replicated rows.
+  if (const BucketLayout& layout = cluster_.snapshots.GetLayout();
+      layout.IsInPhase(ResizePhase::kSwitched))
+    group_count = std::min(group_count, layout.resize->old_map.group_count);
   const GroupId default_group = Transaction::ChooseReplicaGroup(group_count);
   for (GroupId offset = 0; offset < group_count; ++offset) {
     const GroupId group = (default_group + offset) % group_count;

@@ -36,6 +36,7 @@ class DistributedTransaction final : public Transaction {
 
   std::shared_ptr<const BucketMap> GetBucketMap(
       const RetainedSnapshot* retained_snapshot) const override;
+  std::shared_ptr<const BucketMap> FindPreviousBucketMap(const BucketMap& map) const override;
   GroupId ChooseReplicaGroup(GroupId group_count) const override;
 
   CommandId StartCommand() override { return ++last_command_id_; }

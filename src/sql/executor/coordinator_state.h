@@ -52,6 +52,10 @@ struct CoordinatorState {
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
   // Routes all requests of the execution.
   std::shared_ptr<const BucketMap> bucket_map = transaction.GetBucketMap(retained_snapshot.get());
+  std::shared_ptr<const BucketMap> previous_bucket_map =
+      transaction.FindPreviousBucketMap(*bucket_map);
+  // The groups that have lost the bucket of a key that GetGroupOfKey() has routed.
+  std::vector<GroupId> source_groups;
   Function<void()> handle_last_request;  // May be null.
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.

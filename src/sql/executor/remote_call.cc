@@ -34,14 +34,39 @@ void AddAffectedRows(const ResultChunk& chunk, bool is_result_used, ExecutionSta
     state.affected_row_count += chunk.affected_row_count;
 }
 
+// A plan is valid under every map. So a fragment that goes to the groups of some keys, or to one
+// replica, cannot depend on the other buckets that those groups happen to have.
+std::optional<std::vector<GroupId>> ListSourceGroups(const Route& route,
+                                                     const CoordinatorState& coordinator) {
+  if (coordinator.previous_bucket_map == nullptr) return std::nullopt;
+  switch (route.kind) {
+    case RouteKind::kKey:
+    case RouteKind::kKeyArray:
+    case RouteKind::kAnyReplica:
+    case RouteKind::kFirstReplica:
+      return coordinator.source_groups;
+    case RouteKind::kAllGroups:
+    case RouteKind::kEveryReplica:  // It also deletes the entries of a stale index.
+      break;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-GroupId GetGroupOfKey(const Value& key, const CoordinatorState& coordinator) {
-  return coordinator.bucket_map->GetGroup(GetBucket(key));
+GroupId GetGroupOfKey(const Value& key, CoordinatorState& coordinator) {
+  const BucketId bucket = GetBucket(key);
+  const GroupId group = coordinator.bucket_map->GetGroup(bucket);
+  if (coordinator.previous_bucket_map != nullptr) [[unlikely]] {
+    const GroupId source = coordinator.previous_bucket_map->GetGroup(bucket);
+    if (source != group && std::ranges::count(coordinator.source_groups, source) == 0)
+      coordinator.source_groups.push_back(source);
+  }
+  return group;
 }
 
 Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state) {
-  const CoordinatorState& coordinator = *state.coordinator;
+  CoordinatorState& coordinator = *state.coordinator;
   GroupId group = 0;
   switch (route.kind) {
     case RouteKind::kAllGroups:
@@ -64,7 +89,7 @@ Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state
 }
 
 Result<std::vector<Row>> PartitionKeyArray(const Route& route, const ExecutionState& state) {
-  const CoordinatorState& coordinator = *state.coordinator;
+  CoordinatorState& coordinator = *state.coordinator;
   std::vector<Row> keys_by_group(coordinator.bucket_map->group_count);
   ASSIGN_OR_RETURN(const Value array, Evaluate(**route.key, {}, state.context));
   if (array.IsNull()) return keys_by_group;
@@ -119,7 +144,8 @@ std::unique_ptr<ResultStream> SendRequest(const PhysicalNode& node,
        .is_statement_non_waiting = call.acquires_locks && HasNonWaitingLock(*coordinator.plan),
        .is_shared_write = coordinator.is_shared_write,
        .retained_snapshot = coordinator.retained_snapshot,
-       .map_version = coordinator.bucket_map->version});
+       .map_version = coordinator.bucket_map->version,
+       .source_groups = ListSourceGroups(call.route, coordinator)});
 }
 
 Result<ResultChunk> GroupStream::AcceptChunk(Result<ResultChunk> chunk, ExecutionState& state) {

@@ -20,7 +20,8 @@ struct GroupRange {
   GroupId end = 0;
 };
 
-GroupId GetGroupOfKey(const Value& key, const CoordinatorState& coordinator);
+// Every key that routes a request must pass through this, which updates `source_groups`.
+GroupId GetGroupOfKey(const Value& key, CoordinatorState& coordinator);
 // Evaluates `route` for the current parameters. A kKeyArray route gives all groups.
 Result<GroupRange> EvaluateRoute(const Route& route, const ExecutionState& state);
 // Returns the non-null elements of a kKeyArray route by group.

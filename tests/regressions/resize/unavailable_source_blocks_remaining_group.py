@@ -1,6 +1,5 @@
 """If a leaving group loses its majority during the drain before the switch, all statements on the healthy group fail after 30 s.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare fault
 Promise: G6, O16; docs/guarantees.md: "A transaction that needs only healthy groups is not delayed by another group's failure",
