@@ -34,6 +34,14 @@ struct ForgetSession {
   SNAPSHARD_FIELDS(session_id)
 };
 
+// Replicates the part of an expired session's grace period that has passed, for later primaries.
+struct RecordOverdueTime {
+  SessionId session_id = 0;
+  uint32_t overdue_ms = 0;
+  SNAPSHARD_FIELDS(session_id, overdue_ms)
+  SNAPSHARD_ADDED_IN(5)
+};
+
 // Ignored unless the term is above the group's registered one.
 struct RegisterPrimary {
   Route route;
@@ -98,7 +106,8 @@ struct ChangeLayout {
 // An entry of the manager's log is a step: one or more encoded commands, one after the other.
 using Command = std::variant<OpenSession, Batch, ExpireSession, ForgetSession, RegisterPrimary,
                              ForgetDroppedStorage, ForgetOutcomes, RecordStateLoss, RecordHistoryId,
-                             RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot>;
+                             RecordRestoreBounds, ChangeLayout, change_log_protocol::ChangeSlot,
+                             RecordOverdueTime>;
 
 // Appends the encoding of a Command that holds the Batch whose encoding is `encoded_batch`.
 inline void AppendEncodedBatch(std::string_view encoded_batch, std::string& step) {

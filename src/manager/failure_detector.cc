@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
+
 namespace snapshard::manager {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr int64_t kRedirectedSessionExtraTicks = 4s / kTickInterval;
 // A proxy that gets no replies repeats its batches. Its unknown outcomes must settle within 30 s.
 constexpr int64_t kStuckSessionTicks = 20s / kTickInterval;
 constexpr int64_t kPinGraceTicks = 60s / kTickInterval;
+// Each failover prolongs that period by up to this much.
+constexpr int64_t kOverdueRecordTicks = 1s / kTickInterval;
 constexpr int64_t kRecentContactTicks = 1s / kTickInterval;
 // A node that rotates through the members spends up to 2 s on an unreachable primary.
 constexpr int64_t kRecentRedirectTicks = 2500ms / kTickInterval;
@@ -107,6 +111,11 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
     standby.better_connected_tick_count = is_better ? standby.better_connected_tick_count + 1 : 0;
   }
 
+  for (const auto& [session_id, session] : state.GetSessions()) {
+    if (session.overdue_ms == 0) continue;
+    const TickCount logged_tick_count = session.overdue_ms * 1ms / kTickInterval;
+    sessions_.try_emplace(session_id, SessionHealth{.expiry_tick = tick_ - logged_tick_count});
+  }
   ShortenInheritedTimeouts(state);
   std::vector<Command> commands;
   for (const auto& [session_id, session] : state.GetSessions()) {
@@ -126,6 +135,10 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
       commands.emplace_back(ExpireSession{session_id, !health.is_disconnected});
     } else if (overdue_tick_count > kPinGraceTicks) {
       commands.emplace_back(ForgetSession{session_id});
+    } else if (session.is_expired && overdue_tick_count > 0 &&
+               overdue_tick_count % kOverdueRecordTicks == 0 && GetActiveClusterVersion() >= 5) {
+      const auto overdue_ms = static_cast<uint32_t>(overdue_tick_count * kTickInterval / 1ms);
+      commands.emplace_back(RecordOverdueTime{session_id, overdue_ms});
     }
   }
   return commands;

@@ -17,8 +17,8 @@ namespace snapshard::manager {
 inline constexpr std::chrono::milliseconds kTickInterval{100};
 
 // The manager primary's judgement of who has failed. It affects progress only, is not replicated,
-// and starts afresh in each term. It counts ticks and not time, so that a pause of the manager
-// itself makes nobody look silent.
+// and starts afresh in each term, except for the logged Session::overdue_ms. It counts ticks and
+// not time, so that a pause of the manager itself makes nobody look silent.
 class FailureDetector {
  public:
   // A proxy has sent a request, or has been sent a reply.
@@ -33,7 +33,7 @@ class FailureDetector {
   // The time since the previous tick, which reveals a pause of this primary.
   void RecordTickDelay(std::chrono::nanoseconds delay);
 
-  // Advances by kTickInterval. Returns the expiries that are due.
+  // Advances by kTickInterval. Returns the commands that are due.
   std::vector<Command> Tick(const ManagerState& state);
 
   // Whether most live sessions report that they cannot reach the primary of `route`.

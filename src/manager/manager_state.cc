@@ -169,6 +169,11 @@ void ManagerState::Apply(const ForgetSession& command, Step& /*step*/) {
   if (FindLiveSession(command.session_id) == nullptr) sessions_.erase(command.session_id);
 }
 
+void ManagerState::Apply(const RecordOverdueTime& command, Step& /*step*/) {
+  const auto entry = sessions_.find(command.session_id);
+  if (entry != sessions_.end()) entry->second.overdue_ms = command.overdue_ms;
+}
+
 void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
   if (command.route.term <= GetRegisteredTerm(command.route.group)) return;
   routes_[command.route.group] = {.route = command.route, .version = step.version};

@@ -28,6 +28,7 @@ struct Session {
   std::deque<BatchResult> recent_results;  // Up to last_sequence; for batches that are resent.
   Retention retention;
   std::vector<ExportedSnapshot> exported_snapshots;  // Oldest first. `retention` contains them.
+  uint32_t overdue_ms = 0;                           // Of the last RecordOverdueTime.
 
   const BatchResult* FindResult(uint64_t sequence) const {
     const uint64_t age = last_sequence - sequence;
@@ -35,7 +36,7 @@ struct Session {
   }
 
   SNAPSHARD_FIELDS(proxy, is_expired, last_sequence, recent_results, retention)
-  SNAPSHARD_ADDED_FIELDS(exported_snapshots)
+  SNAPSHARD_ADDED_FIELDS(exported_snapshots, AddedIn<5>(overdue_ms))
 };
 
 // Positions in the log of a data group.
@@ -148,6 +149,7 @@ class ManagerState {
   void Apply(const Batch& batch, Step& step);
   void Apply(const ExpireSession& command, Step& step);
   void Apply(const ForgetSession& command, Step& step);
+  void Apply(const RecordOverdueTime& command, Step& step);
   void Apply(const RegisterPrimary& command, Step& step);
   void Apply(const ForgetDroppedStorage& command, Step& step);
   void Apply(const ForgetOutcomes& command, Step& step);

@@ -1,6 +1,5 @@
 """The snapshot of a lost coordinator stays retained, and blocks the end of a resize, for as long as the manager's primary changes once a minute.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: rare fault
 Promise: B7, O32, O40; src/manager/README.md: "A session's snapshots outlive it by 60 s"
