@@ -199,7 +199,7 @@ A slice now has at most a tenth of a second's rows, versions from the overlay co
 
 - The archive restores no point between a switch and the next base backup if an added group [had archived no checkpoint](bugs/archive/group_added_during_outage_is_unrestorable.md).
 - Writes to replicated tables wait for every source's seal (C18), also that of a leaving group.
-- Bulk loads that commit faster than their key ranges are scanned [keep a copy from ending](bugs/resize/steady_bulk_inserts_prevent_switch.md).
+- Bulk loads of over 128 MiB on a group that commit faster than their key ranges are scanned [keep a copy from ending](bugs/resize/steady_bulk_inserts_prevent_switch.md).
 - A copy that starts again after the switch keeps the buckets down. That takes a target without a majority from the switch until its source's backlog overflows.
 - An online index build that spans the switch gets 40001 like any writer (C22).
 - During the copy, only the free space of each target's primary is checked.

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/cluster_version.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -95,42 +96,59 @@ bool ExportBatch::AddCommits(const GroupState& state) {
     rows_.clear();
     return false;
   }
-  const LogIndex previous_index = cursor_.commit_index;
-  const bool has_all_commits = AddWriteSets(state);
-  for (const auto& [decision_index, key_range] : resize.committed_loads) {
-    if (decision_index > previous_index && decision_index <= cursor_.commit_index)
-      AddScanRange(key_range);
-  }
+  const bool has_all_commits = AddLogEntries(state);
   if (cursor_.HasUnscannedKeys()) return false;
   if (resize.seal_index != 0 && cursor_.commit_index >= resize.seal_index)
     cursor_.state = ImportCursor::State::kComplete;
   return has_all_commits;
 }
 
-bool ExportBatch::AddWriteSets(const GroupState& state) {
+bool ExportBatch::AddLogEntries(const GroupState& state) {
   const GroupState::CommittedTransactions& commits = state.GetCommittedTransactions();
+  const std::vector<ResizeState::CommittedLoad>& loads = state.GetResizeState().committed_loads;
   const auto get_index = [](const auto& commit) { return commit->decision_index; };
-  uint64_t segment_index = 0;  // Among the commits of one log entry.
-  size_t examined_size = 0;
-  for (auto commit = std::ranges::upper_bound(commits, cursor_.commit_index, {}, get_index);
-       commit != commits.end(); ++commit) {
-    for (const std::string& segment : (*commit)->write_set.segments) {
-      if (segment_index++ < cursor_.segment_count) continue;
-      const bool is_wide = segment.size() > max_size_;
-      if (examined_size >= max_size_ || (is_wide && !rows_.empty())) return false;
-      VisitRecords<RowWrite>(segment, [&](const RowWrite& write) {
-        if (buckets_[write.bucket])
-          Encoder(rows_).Write(RowEdit{(*commit)->write_set.transaction_id, write});
-      });
-      examined_size += segment.size();
-      ++cursor_.segment_count;
+  auto commit = std::ranges::upper_bound(commits, cursor_.commit_index, {}, get_index);
+  auto load = std::ranges::upper_bound(loads, cursor_.commit_index, {},
+                                       &ResizeState::CommittedLoad::decision_index);
+  while (commit != commits.end() || load != loads.end()) {
+    LogIndex index = load != loads.end() ? load->decision_index : get_index(*commit);
+    if (commit != commits.end()) index = std::min(index, get_index(*commit));
+
+    const std::vector<Spill>* spills =
+        GetActiveClusterVersion() >= 5 ? state.GetHeldSpills().FindCommittedSpills(index) : nullptr;
+    // If a member without the spills has sent a segment, they would now overwrite newer rows.
+    while (spills != nullptr && cursor_.segment_count == 0 &&
+           cursor_.spill_count < spills->size()) {
+      const Spill& spill = (*spills)[cursor_.spill_count];
+      if (!AddWrites(spill.transaction_id, *spill.rows)) return false;
+      ++cursor_.spill_count;
     }
-    const auto next_commit = std::next(commit);
-    if (next_commit != commits.end() && get_index(*next_commit) == get_index(*commit)) continue;
-    cursor_.commit_index = get_index(*commit);
-    cursor_.segment_count = segment_index = 0;
+    for (uint64_t segment_index = 0; commit != commits.end() && get_index(*commit) == index;
+         ++commit) {
+      for (const std::string& segment : (*commit)->write_set.segments) {
+        if (segment_index++ < cursor_.segment_count) continue;
+        if (!AddWrites((*commit)->write_set.transaction_id, segment)) return false;
+        ++cursor_.segment_count;
+      }
+    }
+    for (; load != loads.end() && load->decision_index == index; ++load) {
+      const KeyRange& key_range = load->key_range;
+      if (spills == nullptr || cursor_.spill_count < spills->size()) AddScanRange(key_range);
+    }
+    cursor_.commit_index = index;
+    cursor_.segment_count = cursor_.spill_count = 0;
   }
   cursor_.commit_index = state.GetAppliedIndex();
+  return true;
+}
+
+bool ExportBatch::AddWrites(TransactionId writer_id, std::string_view writes) {
+  const bool is_wide = writes.size() > max_size_;
+  if (examined_size_ >= max_size_ || (is_wide && !rows_.empty())) return false;
+  VisitRecords<RowWrite>(writes, [&](const RowWrite& write) {
+    if (buckets_[write.bucket]) Encoder(rows_).Write(RowEdit{writer_id, write});
+  });
+  examined_size_ += writes.size();
   return true;
 }
 

@@ -37,7 +37,9 @@ class ExportBatch {
  private:
   void AddScannedRow(std::string_view key, const RowVersion& version);
   // Returns whether it has reached the applied index.
-  bool AddWriteSets(const GroupState& state);
+  bool AddLogEntries(const GroupState& state);
+  // Adds a segment or a spill. Returns false if it must wait for the next batch.
+  bool AddWrites(TransactionId writer_id, std::string_view writes);
   void AddScanRange(KeyRange range);
 
   ImportCursor cursor_;
@@ -46,6 +48,7 @@ class ExportBatch {
   const uint64_t max_row_count_;  // Of the stored rows, and of the recent versions.
   KeyRange slice_;
   uint64_t slice_row_count_ = 0;
+  size_t examined_size_ = 0;  // By AddWrites(), in bytes.
   std::string recent_rows_;
   std::string last_recent_key_;
   std::string rows_;

@@ -113,6 +113,7 @@ void GroupState::ResetTo(Progress progress) {
   committed_.clear();
   first_spill_indexes_.clear();
   held_spill_sizes_.clear();
+  held_spills_ = {};
   for (StoredPrepare& prepare : progress_.prepares) {
     applied_index_ = prepare.index;
     VisitRecords<PrepareRecord>(prepare.record, [&](const auto& record) { ApplyRecord(record); });
@@ -176,6 +177,9 @@ void GroupState::ApplyRecord(const DecisionRecord& record) {
     if (record.is_committed && progress_.resize.hold_index) {
       progress_.resize.committed_loads.push_back(
           {applied_index_, bulk_loads_.ExportLoads().at(record.transaction_id).key_range});
+      held_spills_.CommitLoad(record.transaction_id, applied_index_);
+    } else {
+      held_spills_.DropLoad(record.transaction_id);
     }
     bulk_loads_.Decide(record.transaction_id, record.is_committed);
     if (record.is_committed)
@@ -236,16 +240,20 @@ void GroupState::ApplyRecord(const SpillRecord& record) {
     last_key = std::max(last_key, write.key);
   });
   CHECK(first_key.has_value());
+  if (progress_.resize.hold_index && !bulk_loads_.IsUndecided(record.transaction_id))
+    held_spills_.StartLoad(record.transaction_id);
   bulk_loads_.AddRows(record.transaction_id, record.transaction_id - record.age_offset, *first_key,
                       last_key);
   progress_.bulk_load_positions[record.transaction_id] = record.history_position;
   QueueSpill(record.transaction_id, record.command_id, record.rows);
+  held_spills_.AddSpill(spills_.back());
 }
 
 void GroupState::ApplyRecord(const SpillRollbackRecord& record) {
   RecordWrite();
   if (applied_index_ <= progress_.spill_index) return;
   bulk_loads_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
+  held_spills_.RollBack(record.transaction_id, record.first_command_id, record.last_command_id);
   QueueSpill(record.transaction_id, /*command_id=*/0, /*rows=*/{});
 }
 
@@ -280,7 +288,10 @@ void GroupState::ApplyRecord(const LayoutRecord& record) {
     required_edit_index_ = std::max(required_edit_index_, last_tag_index_);
   QueueEdit({.removes_all_rows = progress_.resize.ApplyLayout(
                  record.layout, environment_.node_id.group, applied_index_)});
-  if (!progress_.resize.hold_index) held_spill_sizes_.clear();
+  if (!progress_.resize.hold_index) {
+    held_spill_sizes_.clear();
+    held_spills_ = {};
+  }
   CacheLayout();
 }
 
@@ -303,6 +314,7 @@ void GroupState::ApplyRecord(const StoreEditRecord& record) {
 void GroupState::ApplyRecord(const ExportHoldRecord& record) {
   if (!IsReplaying()) progress_.resize.AdvanceHold(record.index);
   std::erase_if(held_spill_sizes_, [&](const auto& spill) { return spill.first <= record.index; });
+  held_spills_.ReleaseThrough(record.index);
 }
 
 void GroupState::ApplyRecord(const SealRecord& /*record*/) {

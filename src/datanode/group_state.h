@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "datanode/held_spills.h"
 #include "datanode/log_record.h"
 #include "datanode/resize_state.h"
 #include "replication/replicated_log.h"
@@ -68,12 +69,6 @@ class GroupState {
  public:
   using PreparedTransactions = HashMap<TransactionId, std::unique_ptr<LoggedTransaction>>;
   using CommittedTransactions = std::deque<std::unique_ptr<LoggedTransaction>>;
-
-  struct Spill {
-    TransactionId transaction_id = kInvalidTransactionId;
-    CommandId command_id = 0;
-    std::shared_ptr<const std::string> rows;  // Encoded RowWrites. Empty for a rollback.
-  };
 
   struct ExportBacklog {
     size_t size = 0;                 // In bytes.
@@ -143,6 +138,7 @@ class GroupState {
 
   const BucketLayout& GetLayout() const { return *layout_; }
   const ResizeState& GetResizeState() const { return progress_.resize; }
+  const HeldSpills& GetHeldSpills() const { return held_spills_; }
   // `listener` may be null. It is called after each entry and each write-back during a resize.
   void SetResizeListener(Function<void()> listener) { resize_listener_ = std::move(listener); }
   // Whether the group has logged that map or a later one, and has stored all its rows. With
@@ -291,6 +287,7 @@ class GroupState {
   LogIndex required_edit_index_ = 0;  // No request runs until the store has this one.
   // The log index and the bytes of each spill after ResizeState::hold_index, in log order.
   std::vector<std::pair<LogIndex, size_t>> held_spill_sizes_;
+  HeldSpills held_spills_;  // Empty without a hold.
   GroupStateListener* listener_ = nullptr;
 
   LogIndex applied_index_ = 0;

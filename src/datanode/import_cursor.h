@@ -29,10 +29,14 @@ struct ImportCursor {
   uint64_t segment_count = 0;
   LogIndex source_index = 0;  // The highest applied index at which a source has built a batch.
   KeyRange scan_range;        // The keys whose stored rows remain to be copied.
-  KeyRange next_scan_range;   // Those that bulk loads have written since their scan.
+  KeyRange next_scan_range;   // Those of later bulk loads whose spills were not sent.
   uint64_t row_count = 0;     // Of the scanned rows that were copied.
+  // The target has this many of the HeldSpills of the next log entry with a commit. They precede
+  // that entry's segments.
+  uint64_t spill_count = 0;
   SNAPSHARD_FIELDS(sequence, state, commit_index, segment_count, source_index, scan_range.begin,
                    scan_range.end, next_scan_range.begin, next_scan_range.end, row_count)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(spill_count))
 };
 
 // A request, and the record that the target logs for it. It has no effect unless its cursor is the

@@ -32,7 +32,7 @@ class InheritedSpills {
   Task<> WaitUntilStored();
 
  private:
-  std::deque<GroupState::Spill> spills_;
+  std::deque<Spill> spills_;
   absl::btree_set<std::string_view> keys_;  // They point into spills_.
   size_t indexed_count_ = 0;
   size_t stored_count_ = 0;

@@ -3,14 +3,14 @@
 Suspected from a model's reading, and reproduced at 78f3819f in a model-run test (hang, plain use). Beside one INSERT of 3,000 rows a second, a copy of 600,000 rows and index entries had sent 2.5 million after 25 s, and had not switched.
 With statements of 1,000 rows, it switches. Writes are not delayed, and the resize can be cancelled.
 
-Cause: the export learns only the key range of a bulk load, and with an index that range covers most of the table.
+Cause: the export learned only the key range of a bulk load, and with an index that range covers most of the table.
 
-Fix: none yet. Two designs were assessed, and neither was built.
+Fix: during an export, each member keeps the spills of new bulk loads in memory (`HeldSpills`), without those of rolled-back commands. A batch sends them before the write sets of the log entry that commits the load,
+and `ImportCursor::spill_count` is the position within them. A member that lacks one of them, after a restart or because the load preceded the resize, adds the key range as before. So no member depends on that memory.
 
-- Spill later during an export. That only moves the threshold, takes about 400 bytes of memory per row, and gives such loads 40001 at the switch, which now waits for them.
-- Export a load's rows like those of a commit. Members would keep the spills after the hold, and a batch would send them before the load's write set, in log order. The cursor cannot describe a
-  position within a load, so that needs a new field and cluster version 5. A load beyond the backlog's limit, or with rolled-back commands, would still add its range. This is the design to build.
+Spilling later during an export was rejected. That only moves the threshold, takes about 400 bytes of memory per row, and gives such loads 40001 at the switch, which waits for them.
 
-An idle transaction with a bulk load also delays the switch, as docs/operations.md says.
+Cost: up to 128 MiB of memory on each member of a source, and a field of cluster version 5. A load that exceeds that limit, and any load under version 4, is still scanned.
+An open transaction with a bulk load still delays the switch, as docs/operations.md says.
 
-Test: `tests/regressions/resize/steady_bulk_inserts_prevent_switch.py`.
+Tests: `tests/regressions/resize/steady_bulk_inserts_prevent_switch.py`, and `ResizeTest.SendsTheFinalRowsOfABulkLoadWithoutAScan`.

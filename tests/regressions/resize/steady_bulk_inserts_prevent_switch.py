@@ -1,6 +1,5 @@
 """An INSERT of a few thousand rows every second keeps a resize from switching, if a scan of its table takes longer than that.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: O40; docs/operations.md: "The cluster serves while its buckets move"
