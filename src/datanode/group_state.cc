@@ -225,6 +225,8 @@ void GroupState::ApplyRecord(const CleanupRecord& record) {
     progress_.dropped_through_version = record.dropped_through_version;
     std::ranges::copy(record.dropped_storage_ids, std::back_inserter(dropped_storage_ids_));
   }
+  if (!IsReplaying())
+    std::ranges::copy(record.early_removed_storage_ids, std::back_inserter(dropped_storage_ids_));
 }
 
 void GroupState::ApplyRecord(const SpillRecord& record) {
@@ -500,7 +502,7 @@ bool GroupState::WouldFreeVersions(const CleanupRecord& record) const {
                              record.retention.GetOldestVersion() >= map_version;
   return (record.retention.horizon > horizon && !committed_.empty()) || permits_purge ||
          ReleasesPinnedSnapshot(progress_.retention, record.retention) ||
-         !record.dropped_storage_ids.empty();
+         !record.dropped_storage_ids.empty() || !record.early_removed_storage_ids.empty();
 }
 
 void GroupState::RequestFlush() {

@@ -48,7 +48,10 @@ struct CleanupRecord {
   Retention retention;
   SnapshotVersion dropped_through_version = 0;
   std::vector<StorageId> dropped_storage_ids;
+  // Dropped storage of which imports can still bring rows. A later record removes it again.
+  std::vector<StorageId> early_removed_storage_ids;
   SNAPSHARD_FIELDS(retention, dropped_through_version, dropped_storage_ids)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(early_removed_storage_ids))
 };
 
 // Rows that one command has inserted. They go to the row store at once.

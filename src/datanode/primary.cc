@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "storage/key_range.h"
 
@@ -226,6 +227,7 @@ void Primary::RecordReportedAbort(TransactionId transaction_id) {
 void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
   CleanupRecord record{std::move(reply.retention), reply.dropped_through_version,
                        std::move(reply.dropped_storage_ids)};
+  SelectEarlyRemovals(record);
   // A version that is written back after the removal of its storage would stay there forever.
   const auto is_removal_blocked = [&] {
     return transactions_.IsRestoring() || resizer_.IsImporting() ||
@@ -248,6 +250,18 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
     }
   }
   if (state_.WouldFreeVersions(record)) log_writer_.Append(std::move(record));
+}
+
+void Primary::SelectEarlyRemovals(CleanupRecord& record) {
+  if (!resizer_.IsImporting()) return early_removed_storage_ids_.clear();
+  if (transactions_.IsRestoring() || GetActiveClusterVersion() < 5) return;
+  for (const StorageId storage_id : record.dropped_storage_ids) {
+    if (early_removed_storage_ids_.contains(storage_id) ||
+        transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id)))
+      continue;
+    early_removed_storage_ids_.insert(storage_id);
+    record.early_removed_storage_ids.push_back(storage_id);
+  }
 }
 
 void Primary::RunPeriodicWork() {

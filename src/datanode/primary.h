@@ -49,6 +49,8 @@ class Primary {
   void RecordHistoryPosition(HistoryPosition position);
   void RecordReportedAbort(TransactionId transaction_id);
   void ProposeCleanup(group_protocol::HeartbeatReply reply);
+  // Fills `early_removed_storage_ids` from `dropped_storage_ids`, once for each storage.
+  void SelectEarlyRemovals(CleanupRecord& record);
   void RunPeriodicWork();
   bool IsBlockedByStore() const;
   void SendDeadlockProbe(uint64_t link_id, const data_protocol::Probe& probe);
@@ -76,6 +78,7 @@ class Primary {
   bool is_registered_ = false;
   TimePoint last_reply_time_;
   CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.
+  HashSet<StorageId> early_removed_storage_ids_;  // During the current imports.
   TimePoint next_handover_time_;
   std::optional<TimePoint> drain_start_time_;
   std::array<std::optional<ManagerProbe>, kMemberCount> probes_;

@@ -4,7 +4,8 @@ Suspected from a model's reading, and reproduced at 78f3819f in a model-run test
 
 Cause: invariant 10 of [resizing](../../../src/datanode/resizing.md). Rows of the dropped storage can still arrive, and nothing would remove them later.
 
-Fix: none yet. The target could delete the storage at once without advancing `dropped_through_version`, so that the manager keeps the list, and delete it again after its imports.
-A `CleanupRecord` removes storage only with a higher version, so that needs a new record and cluster version 5.
+Fix: the target deletes the storage at once (`CleanupRecord::early_removed_storage_ids`) without advancing `dropped_through_version`. So the manager keeps its list, and the target deletes the storage again after its imports.
 
-Test: `tests/regressions/resize/target_keeps_dropped_tables_during_copy.py`.
+Cost: a field of cluster version 5, and a second range deletion. The rows that arrive between the two, until the source has removed the storage too, stay until the end of the imports.
+
+Tests: `tests/regressions/resize/target_keeps_dropped_tables_during_copy.py`; `ResizeTest.LateImportsOfADroppedTableAreRemoved` covers the second deletion.

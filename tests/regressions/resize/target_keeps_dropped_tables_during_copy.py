@@ -1,6 +1,5 @@
 """During the copy of remove-group, a remaining group frees the space of no dropped or truncated table.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: O40; docs/operations.md: "The cluster serves while its buckets move"
