@@ -292,6 +292,8 @@ void FragmentStream::HandleFragmentFinished(data_protocol::OrderTimestamp timest
 }
 
 void FragmentStream::HandleFailure(const Status& status) {
+  // A group leaves only once no retained snapshot has a map that names it.
+  if (!GetClient().IsActive()) return Fail(MakeOutdatedMapError(), /*is_fatal=*/true);
   const bool was_running = !std::exchange(is_fetch_due_, false);
   const bool is_link_lost = status.HasCode(sql_state::kSerializationFailure);
   // A request that waits for a contended row or for its vote has not caused the loss.

@@ -152,12 +152,16 @@ void GroupClient::HandleTimer() {
   timer_->Start(std::clamp((now - outage_start_time_) / 8, kMinReconnectDelay, kMaxReconnectDelay));
   if (link_ == nullptr) Connect();
 
-  while (!queued_calls_.empty() && now - queued_calls_.front().queue_time_ >= kTimeout) {
+  // No link opens to an inactive group. Its timeout is positive, because a call can start again.
+  const Duration timeout = is_active_ ? kTimeout : kMinReconnectDelay;
+  while (!queued_calls_.empty() && now - queued_calls_.front().queue_time_ >= timeout) {
     GroupCall& call = queued_calls_.front();
     call.Finish();
-    call.HandleFailure(MakeError(sql_state::kCannotConnectNow,
-                                 "group {} has had no reachable primary for {} s", route_.group,
-                                 kTimeout.count()));
+    call.HandleFailure(is_active_ ? MakeError(sql_state::kCannotConnectNow,
+                                              "group {} has had no reachable primary for {} s",
+                                              route_.group, kTimeout.count())
+                                  : MakeError(sql_state::kCannotConnectNow,
+                                              "group {} has been removed", route_.group));
   }
 }
 
