@@ -202,6 +202,5 @@ A slice now has at most a tenth of a second's rows, versions from the overlay co
 - Bulk loads of over 128 MiB on a group that commit faster than their key ranges are scanned [keep a copy from ending](bugs/resize/steady_bulk_inserts_prevent_switch.md).
 - A copy that starts again after the switch keeps the buckets down. That takes a target without a majority from the switch until its source's backlog overflows.
 - An online index build that spans the switch gets 40001 like any writer (C22).
-- During the copy, only the free space of each target's primary is checked.
 - Each target has its own scan, so a source with many targets reads its store many times.
 - No test has run on several machines.

@@ -6,6 +6,7 @@
 #include "common/metrics.h"
 #include "datanode/built_in_fragments.h"
 #include "datanode/group_state.h"
+#include "datanode/import_space_monitor.h"
 #include "datanode/manager_probe.h"
 #include "datanode/primary.h"
 #include "datanode/published_write_server.h"
@@ -45,6 +46,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   Status Start(const ReplicationOptions& options) {
     ASSIGN_OR_RETURN(log_, ReplicatedLog::Open(environment_, options, *this));
     HoldEntriesForSlots();
+    space_monitor_.Update();
     published_write_server_.emplace(environment_, *state_, *log_);
     environment_.network.Listen(
         Service::kData, [this](std::unique_ptr<Link> link) { AcceptLink(std::move(link)); });
@@ -98,6 +100,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   void Apply(LogIndex index, std::string_view payload) override {
     state_->Apply(index, payload);
     HoldEntriesForSlots();
+    space_monitor_.Update();
   }
   void HandlePromotion(Term term) override {
     primary_.emplace(environment_, term, *state_, *log_, read_workers_, fragment_decoder_,
@@ -119,6 +122,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
            read_workers_.GetSlowReadTime() >= kStandbyStallTime ||
            environment_.loop.GetTime() < backoff_end_time_;
   }
+  bool LacksFreeSpace() const override { return space_monitor_.LacksFreeSpace(); }
   LogIndex GetDurableIndex() const override { return state_->GetDurableIndex(); }
   LogIndex GetRequiredIndex() const override { return state_->GetRequiredIndex(); }
   Status ScrubFiles(uint64_t max_bytes_per_second) override {
@@ -143,6 +147,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   std::unique_ptr<GroupState> state_;
   ReplicaReader replica_reader_{environment_, *state_};
   ReadWorkers read_workers_;
+  ImportSpaceMonitor space_monitor_{environment_, *state_, read_workers_.move_worker};
   FragmentDecoder fragment_decoder_;
   const DataNodeOptions options_;
   std::unique_ptr<ReplicatedLog> log_;

@@ -12,10 +12,6 @@ constexpr Duration kHoldInterval = std::chrono::milliseconds(100);
 constexpr std::chrono::seconds kMapTimeout{30};
 // While a source is unavailable, the commits on a target's own buckets must not pile up in memory.
 constexpr Duration kMaxCleanupDeferral = std::chrono::seconds(5);
-constexpr Duration kFreeSpaceInterval = std::chrono::milliseconds(50);
-// A copy leaves this part of the space that was free at its start, for commits and compactions.
-constexpr uint64_t kReservedSpaceDivisor = 4;
-constexpr uint64_t kMaxReservedSpace = uint64_t{16} << 30;
 
 Counter purged_row_counter(
     "data_purged_rows_total",
@@ -36,9 +32,9 @@ GroupResizer::GroupResizer(NodeEnvironment& environment, GroupState& state,
                            Function<void()> request_heartbeat)
     : state_(state),
       group_(environment.node_id.group),
-      context_(environment, state, log_writer, transactions, worker),
+      context_(environment, state, log, log_writer, transactions, worker),
       request_heartbeat_(std::move(request_heartbeat)),
-      readiness_(context_, log, request_heartbeat_),
+      readiness_(context_, request_heartbeat_),
       received_revision_(state.GetLayout().revision),
       received_map_version_(state.GetLayout().map.version),
       map_receipt_time_(environment.loop.GetTime()),
@@ -84,9 +80,6 @@ void GroupResizer::Advance() {
       phase_task_ = RunPhase();
       phase_task_.Start();
     }
-    context_.lacks_free_space = false;
-    free_space_task_ = MonitorFreeSpace();
-    free_space_task_.Start();
     timer_->Start(kTickInterval);
     request_heartbeat_();
   }
@@ -238,23 +231,6 @@ Task<> GroupResizer::RestartInvalidImports(const Resize& resize) {
       phase_work_.clear();
     }
     co_await context_.changed.Wait();
-  }
-}
-
-Task<> GroupResizer::MonitorFreeSpace() {
-  if (!is_importing_ || !state_.GetLayout().IsInPhase(ResizePhase::kCopying)) co_return;
-  NodeEnvironment& environment = context_.environment;
-  const auto get_size = [&file_system = environment.file_system,
-                         directory = environment.data_directory] {
-    return file_system.GetAvailableSize(directory);
-  };
-  for (std::optional<uint64_t> reserved_size;;) {
-    if (const Result<uint64_t> size = co_await context_.RunOnWorker(get_size); size.IsOk()) {
-      if (!reserved_size)
-        reserved_size = std::min(*size / kReservedSpaceDivisor, kMaxReservedSpace);
-      context_.lacks_free_space = *size < *reserved_size;
-    }
-    co_await Sleep(environment.loop, kFreeSpaceInterval);
   }
 }
 

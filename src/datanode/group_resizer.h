@@ -46,7 +46,6 @@ class GroupResizer {
   ResizeReport BuildReport() const;
 
   Task<> RunPhase();
-  Task<> MonitorFreeSpace();
   Task<> PurgeMovedRows(const Resize& resize);
   Task<> RestartInvalidImports(const Resize& resize);
   Task<> PurgeBuckets(BucketSet buckets);
@@ -72,7 +71,6 @@ class GroupResizer {
   DeferredCall advance_call_;
   std::unique_ptr<Timer> timer_;
   Task<> phase_task_;
-  Task<> free_space_task_;
 };
 
 }  // namespace snapshard::datanode

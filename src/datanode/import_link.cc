@@ -46,7 +46,7 @@ void ImportLink::HandleMessage(std::string_view message) {
   LogIndex& index = context_.proposed_import_indexes[record->source];
   // Behind an unapplied batch, the first record of LogImport() would have no effect, and the second
   // would move the cursor past its rows.
-  if (index <= context_.state.GetAppliedIndex() && !context_.lacks_free_space &&
+  if (index <= context_.state.GetAppliedIndex() && !context_.LacksFreeSpace() &&
       context_.state.GetResizeState().AcceptsImport(*record)) {
     LogImport(context_.log_writer, *record);
     index = context_.log_writer.GetLastIndex();
@@ -62,7 +62,7 @@ void ImportLink::HandleMessage(std::string_view message) {
 Task<> ImportLink::ReplyAfter(LogIndex index, SnapshotVersion resize_id, GroupId source) {
   co_await context_.WaitForStore();
   // The source repeats a batch that was not logged at once.
-  if (context_.lacks_free_space) co_await Sleep(context_.environment.loop, kRefusalDelay);
+  if (context_.LacksFreeSpace()) co_await Sleep(context_.environment.loop, kRefusalDelay);
   while (context_.state.GetAppliedIndex() < index) co_await context_.changed.Wait();
   if (link_ != nullptr) link_->Send(context_.state.GetResizeState().FindCursor(resize_id, source));
 }

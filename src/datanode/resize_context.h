@@ -14,10 +14,11 @@ namespace snapshard::datanode {
 // What the exports, imports and purges of a primary share.
 class ResizeContext {
  public:
-  ResizeContext(NodeEnvironment& environment, const GroupState& state, LogWriter& log_writer,
-                TransactionTable& transactions, Worker& worker)
+  ResizeContext(NodeEnvironment& environment, const GroupState& state, const ReplicatedLog& log,
+                LogWriter& log_writer, TransactionTable& transactions, Worker& worker)
       : environment(environment),
         state(state),
+        log(log),
         log_writer(log_writer),
         transactions(transactions),
         changed(environment.loop),
@@ -43,6 +44,11 @@ class ResizeContext {
   // Returns once `record` is in the store.
   Task<> LogEdits(StoreEditRecord record);
 
+  // A target then accepts no batch.
+  bool LacksFreeSpace() const {
+    return state.GetLayout().IsInPhase(ResizePhase::kCopying) && log.DoesAnyMemberLackSpace();
+  }
+
   // These enforce ResizeOptions::max_rows_per_second. A change of that ends the current delay.
   bool IsWithinRateLimit() const;
   uint64_t GetMaxSliceRowCount() const;
@@ -50,6 +56,7 @@ class ResizeContext {
 
   NodeEnvironment& environment;
   const GroupState& state;
+  const ReplicatedLog& log;
   LogWriter& log_writer;
   TransactionTable& transactions;
   // Notified when the ResizeState or the store changes, on each reply, and periodically.
@@ -57,7 +64,6 @@ class ResizeContext {
   // Null until a scan has met an untagged row, and the manager has sent its catalog.
   std::shared_ptr<const BucketResolver> resolver;
   bool needs_catalog = false;
-  bool lacks_free_space = false;  // A target then accepts no batch.
   // By source, the log index of the last ImportRecord that an ImportLink has proposed.
   std::map<GroupId, LogIndex> proposed_import_indexes;
   // The switch waits until all three members have the imports up to this index: every scanned row,

@@ -42,10 +42,10 @@ bool SwitchReadiness::IsWaitingForWriteBack() const {
 }
 
 std::string_view SwitchReadiness::FindPendingWork() const {
-  if (context_.lacks_free_space) return "lacks free disk space";
+  if (context_.LacksFreeSpace()) return "lacks free disk space";
   if (HasLargeUndecidedWrites()) return "waits for the end of a large transaction";
   if (IsWaitingForWriteBack()) return "writes back a backlog of commits";
-  if (IsCopyingTarget() && log_.GetReplicatedIndex() < context_.required_replicated_index)
+  if (IsCopyingTarget() && context_.log.GetReplicatedIndex() < context_.required_replicated_index)
     return "waits until every member has the copied rows";
   return {};
 }

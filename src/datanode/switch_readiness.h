@@ -15,9 +15,8 @@ inline constexpr size_t kMaxSwitchBacklogSize = size_t{16} << 20;
 // keeps that report true until the manager has received the next one.
 class SwitchReadiness {
  public:
-  SwitchReadiness(ResizeContext& context, const ReplicatedLog& log,
-                  Function<void()>& request_heartbeat)
-      : context_(context), log_(log), request_heartbeat_(request_heartbeat) {}
+  SwitchReadiness(ResizeContext& context, Function<void()>& request_heartbeat)
+      : context_(context), request_heartbeat_(request_heartbeat) {}
 
   // As ResizeReport::pending_work. Requires: the applied layout is in the phase kCopying.
   std::string_view FindPendingWork() const;
@@ -43,7 +42,6 @@ class SwitchReadiness {
   bool HasLargeUndecidedWrites() const;
 
   ResizeContext& context_;
-  const ReplicatedLog& log_;
   Function<void()>& request_heartbeat_;
   // The last proposed index when the switch became imminent, or nothing if it is not.
   std::optional<LogIndex> imminent_index_;

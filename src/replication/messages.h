@@ -126,9 +126,11 @@ struct AppendReply {
   int64_t flush_time_us = 0;  // The duration of the flush that has just ended, or 0.
   StoreHealth store_health = StoreHealth::kIntact;
   ErasureProgress erasure;
+  bool lacks_free_space = false;
 
   SNAPSHARD_FIELDS(flushed_index, is_recovering, is_stalled, send_time_us, flush_time_us,
                    store_health, erasure)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(lacks_free_space))
 };
 
 struct AppendRejection {

@@ -107,6 +107,7 @@ class Raft {
   void SetTime(Duration now) { now_ = now; }
   // As in ReplicatedStateMachine::IsStalled().
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  void SetLacksFreeSpace(bool lacks_free_space) { lacks_free_space_ = lacks_free_space; }
   void SetStoreHealth(StoreHealth health) { store_health_ = health; }
   void SetErasureProgress(ErasureProgress progress) { erasure_ = progress; }
   // As in AppendRequest.
@@ -169,8 +170,9 @@ class Raft {
   LogIndex GetSynchronousIndex() const;
   // Without a second_standby_wait, counts the standbys that are current.
   int CountSynchronousStandbys() const;
-  // As in ReplicatedLog.
+  // These two are as in ReplicatedLog.
   bool AreAllStandbysAvailable() const;
+  bool DoesAnyMemberLackSpace() const;
   // On a primary, returns an available standby whose store is neither damaged nor stalled.
   std::optional<MemberIndex> FindIntactStandby() const;
   // On a standby, returns the primary if that lets it fetch a checkpoint for a repair.
@@ -197,6 +199,7 @@ class Raft {
     bool is_reading = false;
     bool is_recovering = true;
     bool is_stalled = false;
+    bool lacks_free_space = false;
     StoreHealth store_health = StoreHealth::kIntact;
     bool may_repair = false;
     ErasureProgress erasure;
@@ -303,6 +306,7 @@ class Raft {
   const bool is_lost_position_exact_;
   bool has_seen_primary_ = false;  // Since the start of this incarnation.
   bool is_stalled_ = false;
+  bool lacks_free_space_ = false;
   StoreHealth store_health_ = StoreHealth::kIntact;
   bool may_repair_ = false;  // As in the last AppendRequest.
   ErasureProgress erasure_;

@@ -182,6 +182,7 @@ void Raft::HandleAppendReply(Peer& peer, const AppendReply& reply) {
   progress.round_trip_time = UpdateRoundTripTime(progress.round_trip_time, round_trip_time);
   placement_.RecordAppendReply(&peer - peers_.data(), round_trip_time, reply.flush_time_us * 1us);
   progress.is_stalled = reply.is_stalled;
+  progress.lacks_free_space = reply.lacks_free_space;
   progress.store_health = reply.store_health;
   progress.erasure = reply.erasure;
   UpdateRepairPermission(peer);
@@ -239,6 +240,12 @@ bool Raft::IsStandbyAvailable(const Peer& peer) const {
 bool Raft::AreAllStandbysAvailable() const {
   return IsPrimary() &&
          std::ranges::all_of(peers_, [&](const Peer& peer) { return IsStandbyAvailable(peer); });
+}
+
+bool Raft::DoesAnyMemberLackSpace() const {
+  return lacks_free_space_ || std::ranges::any_of(peers_, [](const Peer& peer) {
+           return peer.is_connected && peer.progress.lacks_free_space;
+         });
 }
 
 std::optional<MemberIndex> Raft::FindIntactStandby() const {

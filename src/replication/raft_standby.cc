@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/cluster_version.h"
 #include "replication/raft.h"
 
 namespace snapshard::replication {
@@ -93,7 +94,8 @@ void Raft::AcknowledgeEntries(Duration flush_time) {
   Send(GetPeer(*primary_index_),
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),
-                   flush_time / std::chrono::microseconds(1), store_health_, erasure_});
+                   flush_time / std::chrono::microseconds(1), store_health_, erasure_,
+                   lacks_free_space_ && GetActiveClusterVersion() >= 5});
 }
 
 }  // namespace snapshard::replication

@@ -62,6 +62,7 @@ class GroupMember final : public ReplicatedLog,
   void ExpediteBatch() override { raft_.ExpediteBatch(); }
   MemberState GetState() const override;
   bool AreAllStandbysAvailable() const override { return raft_.AreAllStandbysAvailable(); }
+  bool DoesAnyMemberLackSpace() const override { return raft_.DoesAnyMemberLackSpace(); }
   LogIndex GetSynchronousIndex() const override {
     return std::max(synchronous_index_, raft_.GetSynchronousIndex());
   }
@@ -365,6 +366,7 @@ void GroupMember::Step(Input input) {
   if (is_stopped_) return;
   AdvanceClock();
   raft_.SetStalled(state_machine_.IsStalled() || IsRebuildingState());
+  raft_.SetLacksFreeSpace(state_machine_.LacksFreeSpace());
   input();
   ReportFlush();
   UpdateStateMachine();

@@ -45,6 +45,8 @@ class ReplicatedStateMachine {
   virtual bool IsBacklogged() const { return false; }
   // While this is true, the primary does not choose this member as its successor. It is polled.
   virtual bool IsStalled() const { return false; }
+  // Only for ReplicatedLog::DoesAnyMemberLackSpace(). It is polled.
+  virtual bool LacksFreeSpace() const { return false; }
 
   // The state up to this index survives a power loss, so the log may be truncated up to it.
   virtual LogIndex GetDurableIndex() const = 0;
@@ -61,7 +63,7 @@ class ReplicatedStateMachine {
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
   // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
   // directory. Its index may be below the applied one. No other call is made until `done`, apart
-  // from GetDurableIndex(), IsStalled() and ScrubFiles().
+  // from GetDurableIndex(), IsStalled(), LacksFreeSpace() and ScrubFiles().
   virtual void InstallCheckpoint(const Path& directory, Function<void(Status)> done) = 0;
   // As in KeyValueStore. Unlike all other calls, it is made on a worker.
   virtual Status ScrubFiles(uint64_t /*max_bytes_per_second*/) { return {}; }
@@ -183,6 +185,8 @@ class ReplicatedLog {
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
   // Whether this member is the primary, and each standby is connected, current and not recovering.
   virtual bool AreAllStandbysAvailable() const = 0;
+  // On a primary, whether it or, from cluster version 5 on, a connected standby LacksFreeSpace().
+  virtual bool DoesAnyMemberLackSpace() const = 0;
   // Starts a handover to `member_index`, or to the most current standby that is not stalled.
   // No effect on a standby.
   virtual void TransferPrimary(std::optional<uint16_t> member_index) = 0;
