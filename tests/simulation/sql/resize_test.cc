@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/session/harness/sql_cluster.h"
+#include "sql/types/comparison.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::simulation {
@@ -45,6 +46,53 @@ class ResizeTest : public testing::Test {
     for (uint16_t index = 0; index < kMemberCount; ++index)
       cluster_.simulation.Block(cluster_.GetNode(sender),
                                 cluster_.GetNode(GetDataNodeId(group, index)));
+  }
+  // Starts a resize, and kills the members of `source` between its last report and the switch.
+  void SwitchWithoutSource(GroupId group_count, GroupId source) {
+    CHECK_OK(cluster_
+                 .SendResizeRequest({ResizeRequest::Action::kStart,
+                                     GetLayout().revision,
+                                     group_count,
+                                     {.drain_ms = 150}})
+                 .GetStatus());
+    WaitForPhase(ResizePhase::kCopying);
+    while (!std::ranges::all_of(cluster_.SendResizeRequest({})->reports,
+                                &ResizeReport::expects_switch))
+      cluster_.simulation.RunFor(1ms);
+    cluster_.simulation.RunFor(50ms);
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster_.GetNode(GetDataNodeId(source, index)).Kill();
+    WaitForPhase(ResizePhase::kSwitched);
+    cluster_.simulation.RunFor(3s);
+  }
+  // Expects that exactly the rows of `t` that `source` had are unavailable until it returns.
+  void ExpectOutageOfSourceOnly(GroupId source) {
+    const BucketMap old_map = GetLayout().resize->old_map;
+    int update_count = 0;
+    client_->RunQuery("SET statement_timeout = 300");
+    for (int id = 1; id <= 40; ++id) {
+      SCOPED_TRACE(id);
+      const bool is_available =
+          old_map.GetGroup(sql::GetBucket(sql::Value::FromInteger(id))) != source;
+      update_count += is_available ? 1 : 0;
+      const auto expect_reply = [&](std::string_view statement, std::string_view reply) {
+        EXPECT_THAT(client_->RunQuery(fmt::format(fmt::runtime(statement), id)),
+                    HasSubstr(is_available ? reply : "57014"))
+            << statement;
+      };
+      expect_reply("SELECT FROM t WHERE id = {}", "SELECT 1;");
+      expect_reply("SELECT FROM t WHERE id = ANY ('{{{}}}')", "SELECT 1;");
+      expect_reply("SELECT FROM r JOIN t ON t.id = r.v + {}", "SELECT 1;");
+      expect_reply("INSERT INTO t VALUES ({}, 1, 1)", "23505");
+      expect_reply("UPDATE t SET v = 2 WHERE id = {}", "UPDATE 1;");
+      EXPECT_THAT(client_->RunQuery("SELECT FROM r"), HasSubstr("SELECT 1;"));
+    }
+    EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("57014"));
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      CHECK_OK(cluster_.GetNode(GetDataNodeId(source, index)).Start());
+    WaitForPhase(std::nullopt);
+    EXPECT_THAT(other_client_->RunQuery(kTotals),
+                HasSubstr(fmt::format("300/{};", 300 + update_count)));
   }
   size_t CountStoredRows(GroupId group) {
     cluster_.simulation.RunFor(10s);
@@ -95,6 +143,35 @@ TEST_F(ResizeTest, CopiesABulkLoadBehindTheScan) {
   StartResize(1);
   WaitForPhase(std::nullopt);
   EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("3300/3300;"));
+}
+
+TEST_F(ResizeTest, ScansABulkLoadThatPrecedesTheResize) {
+  other_client_->RunQuery("BEGIN; INSERT INTO t SELECT generate_series(-3000, -1), NULL, 1");
+  StartResize(1);
+  cluster_.simulation.RunFor(3s);
+  EXPECT_EQ(other_client_->RunQuery("COMMIT"), "COMMIT;Z;");
+  WaitForPhase(std::nullopt);
+  EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("3300/3300;"));
+}
+
+TEST_F(ResizeTest, SendsTheFinalRowsOfABulkLoadWithoutAScan) {
+  SimulatedNode& target_member = cluster_.GetNode(GetDataNodeId(0, 2));
+  target_member.Kill();  // Delays the switch.
+  StartResize(1);
+  cluster_.simulation.RunFor(3s);
+  const uint64_t scanned_row_count = cluster_.SendResizeRequest({})->reports.at(1).copied_row_count;
+  EXPECT_THAT(client_->RunQuery(
+                  "BEGIN; INSERT INTO t SELECT generate_series(-3000, -1), NULL, 1; SAVEPOINT s;"
+                  "INSERT INTO t SELECT generate_series(1001, 4000), NULL, 1; ROLLBACK TO s;"
+                  "DELETE FROM t WHERE id BETWEEN -100 AND -1;"
+                  "UPDATE t SET v = 2 WHERE id BETWEEN -200 AND -101; COMMIT"),
+              HasSubstr("COMMIT;"));
+  client_->RunQuery("BEGIN; INSERT INTO t SELECT generate_series(5001, 8000), NULL, 1; ROLLBACK");
+  cluster_.simulation.RunFor(5s);
+  EXPECT_EQ(cluster_.SendResizeRequest({})->reports.at(1).copied_row_count, scanned_row_count);
+  CHECK_OK(target_member.Start());
+  WaitForPhase(std::nullopt);
+  EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("3200/3300;"));
 }
 
 TEST_F(ResizeTest, CopyStartsAgainAfterALongOutageOfTheTarget) {
@@ -225,6 +302,31 @@ TEST_F(ResizeTest, SourceWithoutAMajorityPreventsTheSwitch) {
   CHECK_OK(target_member.Start());
   cluster_.simulation.RunFor(10s);
   EXPECT_TRUE(GetLayout().IsInPhase(ResizePhase::kCopying));
+}
+
+TEST_F(ResizeTest, LostLeavingGroupDelaysOnlyItsOwnRows) {
+  StartResize(3);
+  WaitForPhase(std::nullopt);
+  SwitchWithoutSource(/*group_count=*/1, /*source=*/2);
+  ExpectOutageOfSourceOnly(2);
+}
+
+TEST_F(ResizeTest, LostSourceOfANewGroupDelaysOnlyItsOwnRows) {
+  SwitchWithoutSource(/*group_count=*/3, /*source=*/1);
+  ExpectOutageOfSourceOnly(1);
+}
+
+TEST_F(ResizeTest, NewGroupServesNothingWithoutTheReplicatedRows) {
+  SwitchWithoutSource(/*group_count=*/3, /*source=*/0);
+  const BucketMap map = GetLayout().map;
+  client_->RunQuery("SET statement_timeout = 300");
+  for (int id = 1; id <= 40; ++id) {
+    const bool is_available = map.GetGroup(sql::GetBucket(sql::Value::FromInteger(id))) == 1;
+    EXPECT_THAT(
+        client_->RunQuery(fmt::format("SELECT FROM t JOIN r ON r.id = t.r WHERE t.id = {}", id)),
+        HasSubstr(is_available ? "SELECT 1;" : "57014"));
+    EXPECT_THAT(client_->RunQuery("SELECT FROM r"), HasSubstr("SELECT 1;"));
+  }
 }
 
 TEST_F(ResizeTest, BulkLoadAfterTheLastReportLeavesNoScanForTheSwitch) {
