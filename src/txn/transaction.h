@@ -208,8 +208,7 @@ class Transaction {
   // NOWAIT or SKIP LOCKED ignore the locks of those commits.
   virtual Task<Status> TakeLatestSnapshot() = 0;
   // Replaces the snapshot by an older one with the same catalog, which another transaction has kept
-  // from cleanup so far. Also calls ExposeId(). Requires: no request so far, and none that acquires
-  // locks.
+  // from cleanup so far. Requires: no request so far, none that acquires locks, and no Retry().
   virtual void ImportSnapshot(Snapshot snapshot) = 0;
   // Undoes the writes and locks of `command_id` and all later commands. Fails if the transaction
   // was aborted as a whole, for example because a participant was lost.

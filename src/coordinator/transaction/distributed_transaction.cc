@@ -179,7 +179,6 @@ Task<Status> DistributedTransaction::TakeLatestSnapshot() {
 }
 
 void DistributedTransaction::ImportSnapshot(Snapshot snapshot) {
-  ExposeId();
   auto bucket_map = cluster_.snapshots.ShareBucketMap(snapshot.GetVersion());
   attempt_.snapshot.ImportSnapshot(std::move(snapshot), std::move(bucket_map));
   cluster_.proxy.PinImportedSnapshot({GetSnapshot().GetVersion(), GetSnapshot().GetXmax()},

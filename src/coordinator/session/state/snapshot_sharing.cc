@@ -19,6 +19,12 @@ Status CheckHasOneSnapshot(const TransactionBlock& block) {
                    "REPEATABLE READ");
 }
 
+// Transaction::ExposeId() would also make a report's commit depend on its manager session.
+void FixSharedSnapshot(SessionState& session) {
+  session.block.RecordQuery(/*accesses_tables=*/true);
+  session.connection.RemoveCheckpoint();  // A retry would take another snapshot.
+}
+
 // Asks the exporter, and the manager if the exporter's coordinator has failed.
 Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
                                                           std::string_view identifier) {
@@ -53,10 +59,8 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
 Result<std::string> ExportSnapshot(SessionState& session) {
   RETURN_IF_ERROR(CheckHasOneSnapshot(session.block));
   RETURN_IF_ERROR(session.block.EndWhole());
-  Transaction& transaction = session.block.GetTransaction();
-  session.block.RecordQuery(/*accesses_tables=*/true);
-  transaction.ExposeId();  // A retry would take another snapshot.
-  return FormatIdentifier(session.identity.process_id, transaction.GetId());
+  FixSharedSnapshot(session);
+  return FormatIdentifier(session.identity.process_id, session.block.GetTransaction().GetId());
 }
 
 Task<Result<std::string>> ExportSnapshotDurably(SessionState& session) {
@@ -95,7 +99,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
                         "the schema has changed since the snapshot was exported");
   }
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, Decode<Snapshot>(exported->bytes));
-  session.block.RecordQuery(/*accesses_tables=*/true);
+  FixSharedSnapshot(session);
   block.GetTransaction().ImportSnapshot(std::move(snapshot));
   co_return Status();
 }
