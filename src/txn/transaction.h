@@ -135,6 +135,8 @@ class RepeatableStatement {
   // `definitions` are the routines, views and domains that it has used, with their catalog
   // versions.
   virtual void RecordIrreversibleEffect(std::map<ObjectId, SnapshotVersion> definitions) = 0;
+  // Whether the writes of routines may be part of the next run, instead of having their own.
+  virtual bool MayShareRun() const = 0;
   // Returns true if `outcome` counts. On false, the run's writes are undone, and the caller repeats
   // it after Transaction::ConfirmSnapshot(). Requires: the run has no outstanding request.
   virtual Task<Result<bool>> FinishRun(Status outcome) = 0;
@@ -264,8 +266,11 @@ class Transaction {
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;
   // Its commit then requires that no other such transaction has changed what it reads afterwards.
   virtual void SetSerializable(bool /*is_serializable*/) {}
-  // While it is whole, its reads must then see every transaction for whose row locks it has waited.
+  // While it is whole, its reads must then see every transaction for whose row locks it has waited,
+  // and every earlier holder of the row locks of its earlier commands.
   virtual void SetReadCommitted(bool /*is_read_committed*/) {}
+  // Whether an earlier attempt has failed that check, so that this one should not be whole.
+  virtual bool NeedsStatementSnapshots() const { return false; }
   // Makes pending and later reads of streams fail with `reason`, until ClearInterrupt(). It has no
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;

@@ -5,6 +5,7 @@ Found by a model-run tester of the fixes for READ COMMITTED, in a comparison wit
 Fix: `SnapshotValidity` counts the responses to each command's locking requests on each group. An attempt ignores a wait only if an attempt whose rows it has inherited has received that response.
 So each request causes at most one retry by its wait, and the pauses of trials on hot rows still cause no endless retries.
 
-Cost: one more attempt for such a wait. A retry whose request locks other rows than its predecessor's, because its keys are random for example, still ignores that request's wait.
+Cost: one more attempt for such a wait. A retry whose request locks other rows than its predecessor's, because its keys are random for example, still ignored that request's wait,
+so [a later fix](retry_with_other_rows_ignores_wait.md) has replaced the counts.
 
 Test: `tests/regressions/read_committed/retried_transaction_misses_key_share_holder.py`.

@@ -234,12 +234,14 @@ Status DistributedTransaction::RollBackOnGroups(CommandId command_id, uint32_t r
 }
 
 std::unique_ptr<RepeatableStatement> DistributedTransaction::StartRepeatableStatement() {
-  auto roll_back = [this, command_id = StartCommand()](uint32_t repetition_number) {
+  const CommandId command_id = StartCommand();
+  auto roll_back = [this, command_id](uint32_t repetition_number) {
     // A deadlock can pass through a row that an earlier attempt has reserved.
     if (repetition_number == 0) reservations_.Release();
     return RollBackOnGroups(command_id, repetition_number);
   };
-  return std::make_unique<ReadCommittedStatement>(cluster_, attempt_, context_, roll_back);
+  return std::make_unique<ReadCommittedStatement>(cluster_, attempt_, context_, locks_, command_id,
+                                                  roll_back);
 }
 
 void DistributedTransaction::EndStatement() {
@@ -376,8 +378,7 @@ Task<Status> DistributedTransaction::BeginClientRetry() {
 
 void DistributedTransaction::StartAttempt(TransactionStart start) {
   attempt_.id = start.id;
-  attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional,
-                                 has_inherited_rows_);
+  attempt_.snapshot.StartAttempt(std::move(start.shared_snapshot), start.is_provisional);
   needs_dry_run_ = context_.retry_policy.NeedsDryRun();
   context_.retry_policy.StartAttempt();
   commit_.StartAttempt();

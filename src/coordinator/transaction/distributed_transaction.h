@@ -94,6 +94,9 @@ class DistributedTransaction final : public Transaction {
   void SetReadCommitted(bool is_read_committed) override {
     attempt_.snapshot.SetReadCommitted(is_read_committed);
   }
+  bool NeedsStatementSnapshots() const override {
+    return attempt_.snapshot.NeedsStatementSnapshots();
+  }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = locks_.LimitLockTimeout(timeout);
   }

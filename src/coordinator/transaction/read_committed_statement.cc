@@ -20,9 +20,15 @@ bool MayDependOnRows(const Status& outcome) {
 }  // namespace
 
 ReadCommittedStatement::ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt,
-                                               WaitContext& context,
+                                               WaitContext& context, TransactionLocks& locks,
+                                               CommandId first_command_id,
                                                Function<Status(uint32_t)> roll_back)
-    : cluster_(cluster), attempt_(attempt), context_(context), roll_back_(std::move(roll_back)) {
+    : cluster_(cluster),
+      attempt_(attempt),
+      context_(context),
+      locks_(locks),
+      first_command_id_(first_command_id),
+      roll_back_(std::move(roll_back)) {
   if (!is_nested_) cluster_.probe_forwarders.at(attempt_.age)->StartStatement(has_earlier_locks_);
 }
 
@@ -67,7 +73,7 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
         (MayDependOnRows(outcome) || (run.has_read_catalog && is_repeatable_));
     const bool needs_current_definitions = !used_definitions_.empty() && run.has_newer_version;
     const bool may_miss_holder =
-        !run.shared_read_table_ids.empty() && is_repeatable_ && !has_kept_locks_ && outcome.IsOk();
+        !run.shared_read_table_ids.empty() && is_repeatable_ && may_share_run_ && outcome.IsOk();
     if (run.needs_later_snapshot || needs_current_catalog || needs_current_definitions ||
         may_miss_holder)
       RequestConfirmation();
@@ -76,17 +82,23 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
         ((uses_cached_snapshot_ || needs_current_catalog) && HasCatalogChanged())) {
       action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
     } else {
-      if (!may_miss_holder || AreTablesUnused(run.shared_read_table_ids)) co_return true;
+      if (!may_miss_holder || attempt_.snapshot.AreTablesUnused(run.shared_read_table_ids)) {
+        if (outcome.IsOk())
+          CO_RETURN_IF_ERROR(co_await locks_.ReleaseUndoneLocks(first_command_id_));
+        co_return true;
+      }
       action = RepetitionPolicy::Action::kRepeatWithLocks;
     }
   }
-  has_kept_locks_ = action == RepetitionPolicy::Action::kRepeatWithLocks;
+  // The next run can lock other rows, so its snapshot may precede their holders too.
+  may_share_run_ &= run.shared_read_table_ids.empty();
   confirmation_task_ = {};
   repetition_counter.Increment();
   // The next run takes its remaining locks after those that this one keeps.
   attempt_.has_overlapping_requests &= is_nested_;
   attempt_.has_overlapping_requests |= action == RepetitionPolicy::Action::kRepeatWithLocks;
   CO_RETURN_IF_ERROR(roll_back_(policy_.RecordRepetition(action)));
+  locks_.MarkLocksUndone(first_command_id_);
   if (!run.lost_lock || !outcome.HasCode(sql_state::kDeadlockDetected)) co_return false;
   co_return !co_await WaitAfterDeadlock(*std::move(run.lost_lock));
 }
@@ -126,13 +138,6 @@ bool ReadCommittedStatement::HasCatalogChanged() const {
 bool ReadCommittedStatement::HasUsedDefinitionChanged() const {
   return std::ranges::any_of(used_definitions_, [&](const auto& use) {
     return cluster_.snapshots.GetCatalog()->HasChangedSince(use.first, use.second);
-  });
-}
-
-bool ReadCommittedStatement::AreTablesUnused(const std::set<ObjectId>& table_ids) const {
-  return std::ranges::all_of(table_ids, [&](ObjectId id) {
-    return id != kUnknownTableId &&
-           cluster_.proxy.GetTableUses().IsUnusedSince(id, attempt_.snapshot.GetVersion());
   });
 }
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/repetition_policy.h"
+#include "coordinator/transaction/transaction_locks.h"
 
 namespace snapshard::coordinator {
 
@@ -14,7 +14,9 @@ namespace snapshard::coordinator {
 class ReadCommittedStatement final : public RepeatableStatement {
  public:
   // `roll_back` undoes all runs so far. Its argument is as in data_protocol::RollBackToCommand.
+  // The runs have `first_command_id` and later commands.
   ReadCommittedStatement(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context,
+                         TransactionLocks& locks, CommandId first_command_id,
                          Function<Status(uint32_t repetition_number)> roll_back);
   ~ReadCommittedStatement() override;
 
@@ -23,6 +25,7 @@ class ReadCommittedStatement final : public RepeatableStatement {
     is_repeatable_ = false;
     used_definitions_ = std::move(definitions);
   }
+  bool MayShareRun() const override { return may_share_run_; }
   Task<Result<bool>> FinishRun(Status outcome) override;
 
  private:
@@ -36,12 +39,12 @@ class ReadCommittedStatement final : public RepeatableStatement {
   // Also true after a change of the BucketMap.
   bool HasCatalogChanged() const;
   bool HasUsedDefinitionChanged() const;
-  // Whether no commit since the run's snapshot has written or locked their rows.
-  bool AreTablesUnused(const std::set<ObjectId>& table_ids) const;
 
   const ClusterAccess& cluster_;
   Attempt& attempt_;
   WaitContext& context_;
+  TransactionLocks& locks_;
+  const CommandId first_command_id_;
   Function<Status(uint32_t)> roll_back_;
   const bool has_earlier_locks_ = !attempt_.participants.empty();
   const bool is_nested_ = attempt_.snapshot.HasSuspendedRun();
@@ -50,7 +53,7 @@ class ReadCommittedStatement final : public RepeatableStatement {
   Task<> confirmation_task_;
   std::map<ObjectId, SnapshotVersion> used_definitions_;  // Empty while `is_repeatable_`.
   bool uses_cached_snapshot_ = false;
-  bool has_kept_locks_ = false;  // Of the previous run, so the snapshot follows them.
+  bool may_share_run_ = true;
   bool is_repeatable_ = true;
   bool is_running_ = false;
 };

@@ -11,23 +11,39 @@ Error MakeOutdatedReadError() {
               "so a read may have missed its writes."};
 }
 
+void AddScannedTables(const FragmentRequest& request, std::set<ObjectId>& table_ids) {
+  const std::vector<ObjectId>& scanned_ids = request.code->scanned_table_ids;
+  table_ids.insert(scanned_ids.begin(), scanned_ids.end());
+  if (scanned_ids.empty()) table_ids.insert(kUnknownTableId);
+}
+
 }  // namespace
 
 void SnapshotValidity::StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot,
-                                    bool is_provisional, bool inherits_rows) {
+                                    bool is_provisional) {
   if (shared_snapshot_ != nullptr) {
     const bool allows_stable_reads = allows_stable_reads_ && AreStableTablesUnused();
     const bool is_read_committed = is_read_committed_;
-    auto response_counts = std::move(response_counts_);
-    for (auto& [key, counts] : response_counts)
-      counts = {.inherited = std::max(counts.current, counts.inherited)};
+    const bool needs_statement_snapshots = needs_statement_snapshots_ || MayRepeatOutdatedRead();
     *this = SnapshotValidity(*table_uses_);
-    if (inherits_rows) response_counts_ = std::move(response_counts);
+    needs_statement_snapshots_ = needs_statement_snapshots;
     is_read_committed_ = is_read_committed;
     allows_stable_reads_ = allows_stable_reads;
   }
   shared_snapshot_ = std::move(snapshot);
   is_provisional_ = is_provisional;
+}
+
+bool SnapshotValidity::MayRepeatOutdatedRead() const {
+  if (!is_whole_ || !is_read_committed_ || IsConfirmed()) return false;
+  // A provisional snapshot fails a read that a confirmed one accepts if its table stays unused.
+  return (HasUnlockedRead() && !is_provisional_) || !AreTablesUnused(reads_.unlocked_table_ids);
+}
+
+bool SnapshotValidity::AreTablesUnused(const std::set<ObjectId>& table_ids) const {
+  return std::ranges::all_of(table_ids, [&](ObjectId id) {
+    return id != kUnknownTableId && table_uses_->IsUnusedSince(id, GetVersion());
+  });
 }
 
 Status SnapshotValidity::EndWhole() {
@@ -146,9 +162,15 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordResponse(
   return effect;
 }
 
-bool SnapshotValidity::CountLockingResponse(const FragmentRequest& request) {
-  ResponseCounts& counts = response_counts_[{request.command_id, request.group}];
-  return ++counts.current > counts.inherited;
+bool SnapshotValidity::RecordCommandOrder(const FragmentRequest& request, bool has_unlocked_read) {
+  if (request.acquires_locks)
+    reads_.first_locking_command_id = std::min(reads_.first_locking_command_id, request.command_id);
+  if (has_unlocked_read && !request.uses_latest_snapshot) {
+    reads_.last_unlocked_read_command_id =
+        std::max(reads_.last_unlocked_read_command_id, request.command_id);
+    AddScannedTables(request, reads_.unlocked_table_ids);
+  }
+  return reads_.first_locking_command_id < reads_.last_unlocked_read_command_id;
 }
 
 SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
@@ -158,12 +180,12 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
   const bool has_new_predecessor = AddPredecessors(response.predecessor_ids);
   // The victim of a deadlock has not seen its holder end.
   const bool has_waited = response.lock_wait_us > 0 && !IsConflict(response.status);
-  // The snapshot shows the holders of inherited rows. A request that reports a wait for those has
-  // only paused in a trial, as it would in each further attempt.
-  const bool has_new_locks = is_whole_ && is_read_committed_ && request.acquires_locks &&
-                             (has_attempt_failed || CountLockingResponse(request));
-  if (mode.locks_first &&
-      (has_new_predecessor || required_version > 0 || (has_waited && has_new_locks))) {
+  // No version shows an earlier holder if it or this transaction has used FOR KEY SHARE. A command
+  // must see it after its own wait, and a later command even without one.
+  const bool may_miss_holder =
+      is_whole_ && is_read_committed_ &&
+      (RecordCommandOrder(request, has_unlocked_read) || (has_waited && request.acquires_locks));
+  if (mode.locks_first && (has_new_predecessor || required_version > 0 || may_miss_holder)) {
     reads_.needs_new_snapshot = true;
     ++newer_response_count_;
     // No later snapshot is known to give the results that were sent, or whose locks were released.
@@ -176,11 +198,8 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
     return {};
   if (run_) {
     run_->has_waited |= has_waited;
-    if (request.is_shared_write && has_unlocked_read) {
-      const std::vector<ObjectId>& table_ids = request.code->scanned_table_ids;
-      run_->shared_read_table_ids.insert(table_ids.begin(), table_ids.end());
-      if (table_ids.empty()) run_->shared_read_table_ids.insert(kUnknownTableId);
-    }
+    if (request.is_shared_write && has_unlocked_read)
+      AddScannedTables(request, run_->shared_read_table_ids);
     run_->has_several_keys |= std::exchange(run_->has_response, true) || has_several_keys;
     if (IsDeadlockAfterReordering(mode, response))
       run_->lost_lock = {{request.group, response.conflict_key}, response.conflict_mode};
@@ -212,8 +231,11 @@ SnapshotValidity::ResponseEffect SnapshotValidity::RecordCurrentResponse(
 
 bool SnapshotValidity::RecordStableRead(const FragmentRequest& request, const ReadMode& mode) {
   const std::vector<ObjectId>& table_ids = request.code->scanned_table_ids;
+  // At READ COMMITTED even an uncontended attempt needs a new snapshot, and its retry would be
+  // slow.
+  const bool accepts_recent_use = is_read_committed_ && !is_provisional_;
   const auto is_stable = [&](ObjectId table_id) {
-    return table_uses_->IsRarelyUsed(table_id) &&
+    return (accepts_recent_use || table_uses_->IsRarelyUsed(table_id)) &&
            table_uses_->IsUnusedSince(table_id, mode.shared_snapshot->snapshot.GetVersion());
   };
   if (!mode.locks_first || !is_whole_ || !allows_stable_reads_ || table_ids.empty() ||

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <set>
@@ -72,10 +72,8 @@ class SnapshotValidity {
   // `table_uses` outlives this object. StartAttempt() precedes every other call.
   explicit SnapshotValidity(const TableUseHistory& table_uses) : table_uses_(&table_uses) {}
 
-  // Forgets the previous attempt, except that one of its stable reads has become outdated. With
-  // `inherits_rows`, the rows that it has locked are reserved for the new one.
-  void StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot, bool is_provisional,
-                    bool inherits_rows = false);
+  // Forgets the previous attempt, except that one of its reads has become outdated.
+  void StartAttempt(std::shared_ptr<const SharedSnapshot> snapshot, bool is_provisional);
 
   const SharedSnapshot& GetShared() const { return *shared_snapshot_; }
   SnapshotVersion GetVersion() const { return shared_snapshot_->snapshot.GetVersion(); }
@@ -95,8 +93,9 @@ class SnapshotValidity {
   void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
   void RecordCatalogRead() { reads_.has_read_catalog = true; }
 
-  // READ COMMITTED. The first five are as in Transaction.
+  // READ COMMITTED. The first six are as in Transaction.
   void SetReadCommitted(bool is_read_committed) { is_read_committed_ = is_read_committed; }
+  bool NeedsStatementSnapshots() const { return needs_statement_snapshots_; }
   void SuspendRun();
   void ResumeRun();
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const { return shared_snapshot_; }
@@ -113,6 +112,8 @@ class SnapshotValidity {
   void ForgetNestedWaits(CommandId command_id);
   // Whether an earlier run has read a version that the loop's newest snapshot may not see.
   bool HasUnconfirmedVersion() const;
+  // Whether no commit since the snapshot has written or locked their rows.
+  bool AreTablesUnused(const std::set<ObjectId>& table_ids) const;
 
   ReadMode ChooseReadMode(const FragmentRequest& request) const;
   // `mode` is the request's result of ChooseReadMode(). After `has_attempt_failed`, no result
@@ -171,8 +172,8 @@ class SnapshotValidity {
     std::optional<SnapshotVersion> unlocked_version;
     bool has_read_catalog = false;
     SnapshotVersion catalog_checked_version = 0;  // The catalog is known to be unchanged up to it.
-    // Rarely used tables that it has read while it was whole. Those reads do not count as unlocked:
-    // they hold under a later snapshot if the tables stay unused.
+    // Unused tables that it has read while it was whole. Those reads do not count as unlocked: they
+    // hold under a later snapshot if the tables stay unused.
     session_protocol::TableIds stable_table_ids;
     // The oldest snapshot that is known to see the earlier holders of its locks, and the row that
     // needs it.
@@ -184,6 +185,10 @@ class SnapshotValidity {
     CommandId last_locking_command_id = 0;
     // Such a command was rolled back. For the locks that follow, its reads count as unlocked.
     bool has_released_read = false;
+    // Only for a whole transaction at READ COMMITTED. Stable reads count as unlocked here.
+    CommandId first_locking_command_id = std::numeric_limits<CommandId>::max();
+    CommandId last_unlocked_read_command_id = 0;
+    std::set<ObjectId> unlocked_table_ids;  // May include kUnknownTableId.
   };
 
   struct Run {
@@ -208,14 +213,12 @@ class SnapshotValidity {
     std::optional<Run> run;
   };
 
-  // Of the responses to one command's locking requests on one group.
-  struct ResponseCounts {
-    uint32_t current = 0;
-    uint32_t inherited = 0;  // The maximum of the attempts whose rows it has inherited.
-  };
-
-  // Returns whether no attempt whose rows it has inherited has received the corresponding response.
-  bool CountLockingResponse(const FragmentRequest& request);
+  // For a whole transaction at READ COMMITTED. Returns whether any command has read without a lock
+  // after an earlier one has locked.
+  bool RecordCommandOrder(const FragmentRequest& request, bool has_unlocked_read);
+  // Whether the attempt is whole at READ COMMITTED, and has an outdated read that another whole
+  // attempt would probably have too.
+  bool MayRepeatOutdatedRead() const;
   void SwapRun(SuspendedRun& other);
   // As RecordResponse(), unless the request belongs to a suspended run.
   ResponseEffect RecordCurrentResponse(const FragmentRequest& request, const ReadMode& mode,
@@ -225,7 +228,7 @@ class SnapshotValidity {
   void RecordUnlockedRead(SnapshotVersion version) {
     reads_.unlocked_version = std::min(reads_.unlocked_version.value_or(version), version);
   }
-  // Returns false, and records nothing, unless `request` has scanned only rarely used tables.
+  // Returns false, and records nothing, unless `request` has scanned only unused tables.
   bool RecordStableRead(const FragmentRequest& request, const ReadMode& mode);
   bool AreStableTablesUnused() const;
 
@@ -240,8 +243,7 @@ class SnapshotValidity {
   std::vector<SuspendedRun> suspended_runs_;  // The innermost one last.
   uint64_t run_count_ = 0;
   bool is_read_committed_ = false;
-  // Only for a whole transaction at READ COMMITTED.
-  std::map<std::pair<CommandId, GroupId>, ResponseCounts> response_counts_;
+  bool needs_statement_snapshots_ = false;
   bool has_unconfirmed_version_ = false;
   bool has_ended_statement_ = false;
   uint64_t newer_response_count_ = 0;  // Of the responses that have set `needs_new_snapshot`.

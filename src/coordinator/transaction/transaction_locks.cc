@@ -288,8 +288,23 @@ void TransactionLocks::RecordOwner(const GlobalLockRequest& request) {
   }
 }
 
+void TransactionLocks::ReuseUndoneLock(const GlobalLockRequest& request, CommandId command_id) {
+  std::vector<HeldLock>& locks = explicit_->locks;
+  const auto lock = std::ranges::find_if(locks, [&](const HeldLock& held) {
+    return held.is_undone && held.parameters.mode == request.mode &&
+           held.parameters.keys == request.keys;
+  });
+  if (lock == locks.end()) return;
+  lock->is_undone = false;
+  lock->command_id = command_id;
+  lock->parameters.owner_command_id = request.owner_command_id;
+  std::rotate(lock, lock + 1, locks.end());
+}
+
 Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
                                                       CommandId command_id) {
+  if (HasExplicitLocks() && !request.keys.empty() && IsHeld(request.keys[0], request))
+    ReuseUndoneLock(request, command_id);
   if (request.owner_command_id != 0 && IsHeld(request.keys[0], request)) RecordOwner(request);
   std::erase_if(request.keys, [&](const GlobalLockKey& key) { return IsHeld(key, request); });
   // The client may rely on its lock for work that no commit validates.
@@ -670,13 +685,39 @@ void TransactionLocks::RollBackToCommand(CommandId command_id) {
   for (auto lock = locks.end(); lock != locks.begin();) {
     --lock;
     if (lock->command_id < command_id) break;
-    const GlobalLockRequest& parameters = lock->parameters;
-    if (parameters.owner_command_id != 0 && parameters.owner_command_id < command_id) continue;
-    for (const GlobalLockKey& key : parameters.keys)
-      explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
-    lock = locks.erase(lock);
-    explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
+    if (lock->IsAcquiredSince(command_id)) lock = ReleaseLock(lock);
   }
+}
+
+std::vector<TransactionLocks::HeldLock>::iterator TransactionLocks::ReleaseLock(
+    std::vector<HeldLock>::iterator lock) {
+  const GlobalLockRequest& parameters = lock->parameters;
+  for (const GlobalLockKey& key : parameters.keys)
+    explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
+  explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
+  return explicit_->locks.erase(lock);
+}
+
+void TransactionLocks::MarkLocksUndone(CommandId command_id) {
+  if (!HasExplicitLocks()) return;
+  for (HeldLock& lock : explicit_->locks)
+    lock.is_undone |= lock.IsAcquiredSince(command_id) && !IsTableLock(lock.parameters);
+}
+
+Task<Status> TransactionLocks::ReleaseUndoneLocks(CommandId command_id) {
+  if (!HasExplicitLocks()) co_return Status();
+  std::vector<HeldLock>& locks = explicit_->locks;
+  const size_t lock_count = locks.size();
+  for (auto lock = locks.end(); lock != locks.begin();) {
+    --lock;
+    if (lock->command_id < command_id) break;
+    if (!lock->is_undone) continue;
+    lock->request->is_used = false;
+    lock = ReleaseLock(lock);
+  }
+  if (locks.size() == lock_count) co_return Status();
+  // Other sessions must find them free once the statement has returned.
+  co_return (co_await SendRequest({})).GetStatus();
 }
 
 void TransactionLocks::ReleaseAll() {

@@ -57,6 +57,10 @@ class TransactionLocks {
   std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const;
   // Implicit locks stay.
   void RollBackToCommand(CommandId command_id);
+  // A repeated statement keeps the advisory locks of `command_id` and later commands during its
+  // next runs. The second method releases those that its last run has not requested again.
+  void MarkLocksUndone(CommandId command_id);
+  Task<Status> ReleaseUndoneLocks(CommandId command_id);
   // Requires: the attempt has ended.
   void ReleaseAll();
   void RecordRetryStart() {
@@ -114,6 +118,13 @@ class TransactionLocks {
     std::unique_ptr<Request> request;
     std::chrono::milliseconds lock_timeout{0};
     bool precedes_row_locks = false;
+    bool is_undone = false;  // Only an undone run of a statement has requested it.
+
+    // Whether a rollback to `first_command_id` releases it.
+    bool IsAcquiredSince(CommandId first_command_id) const {
+      return command_id >= first_command_id &&
+             (parameters.owner_command_id == 0 || parameters.owner_command_id >= first_command_id);
+    }
   };
 
   struct ExplicitLocks {
@@ -142,6 +153,9 @@ class TransactionLocks {
   bool IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const;
   // Gives the held lock the `owner_command_id` of `request`, unless it has an earlier one.
   void RecordOwner(const GlobalLockRequest& request);
+  // Passes the undone lock that equals `request`, if there is one, to `command_id`.
+  void ReuseUndoneLock(const GlobalLockRequest& request, CommandId command_id);
+  std::vector<HeldLock>::iterator ReleaseLock(std::vector<HeldLock>::iterator lock);
   // Tells the manager of the attempt's implicit locks, for the lifetime of the result.
   std::list<Request> ReportImplicitLocks(uint32_t client_id);
   // Waits for the same locks as any writer, but with requests by which the manager finds deadlocks.

@@ -1,6 +1,5 @@
 """At READ COMMITTED, a whole transaction's write by primary key misses the row of a FOR KEY SHARE holder that committed between its snapshot and its lock.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: I1 and I5

@@ -102,22 +102,38 @@ TEST_F(SnapshotValidityTest, OutdatedWholeStatementTakesAllItsLocksBeforeItFails
   EXPECT_TRUE(IsConflict(validity_.CheckReads()));
 }
 
-TEST_F(SnapshotValidityTest, EachAwaitedRequestRetriesAWholeTransactionOnce) {
+TEST_F(SnapshotValidityTest, AwaitedRequestEndsTheWholeAttemptsAtReadCommitted) {
   validity_.SetReadCommitted(true);
-  const auto run_attempt = [&](bool inherits_rows, int request_count) {
-    validity_.StartAttempt(MakeSnapshot(kFirstVersion), /*is_provisional=*/false, inherits_rows);
-    validity_.MarkWhole();
-    command_id_ = 0;
-    ScanTable();
-    const FragmentRequest request = MakeRequest(/*acquires_locks=*/true);
-    for (int index = 0; index < request_count; ++index) RunRequest(request, {.lock_wait_us = 1});
-    return validity_.CheckReads();
-  };
-  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/false, 1)));
-  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/true, 2)));
-  EXPECT_TRUE(run_attempt(/*inherits_rows=*/true, 1).IsOk());
-  EXPECT_TRUE(run_attempt(/*inherits_rows=*/true, 2).IsOk());
-  EXPECT_TRUE(IsConflict(run_attempt(/*inherits_rows=*/false, 1)));
+  table_use_version_ = kNewerVersion;
+  StartWholeAttempt(/*is_provisional=*/false);
+  ScanTable();
+  LockRow(0);
+  EXPECT_TRUE(validity_.CheckReads().IsOk());
+  RunRequest(MakeRequest(/*acquires_locks=*/true), {.lock_wait_us = 1});
+  EXPECT_TRUE(IsConflict(validity_.CheckReads()));
+  EXPECT_FALSE(validity_.NeedsStatementSnapshots());
+  for (int index = 0; index < 2; ++index) {
+    StartAttempt(/*is_provisional=*/false);
+    EXPECT_TRUE(validity_.NeedsStatementSnapshots());
+  }
+}
+
+TEST_F(SnapshotValidityTest, ReadAfterALockNeedsAnUnusedTableAtReadCommitted) {
+  validity_.SetReadCommitted(true);
+  StartWholeAttempt(/*is_provisional=*/true);
+  EXPECT_TRUE(IsConflict(ScanTable().status));
+
+  StartWholeAttempt(/*is_provisional=*/false);
+  EXPECT_FALSE(validity_.NeedsStatementSnapshots());
+  const FragmentRequest lock_request = MakeRequest(/*acquires_locks=*/true);
+  ScanTable();  // Its response overtakes that of the earlier command.
+  RunRequest(lock_request, {});
+  EXPECT_TRUE(validity_.CheckReads().IsOk());
+  EXPECT_THAT(BuildCommit().read_table_ids, ElementsAre(kTableId));
+  table_use_version_ = kNewerVersion;
+  EXPECT_TRUE(IsConflict(validity_.CheckReads()));
+  StartAttempt(/*is_provisional=*/false);
+  EXPECT_TRUE(validity_.NeedsStatementSnapshots());
 }
 
 TEST_F(SnapshotValidityTest, ProvisionalSnapshotAllowsNoUnlockedReadAndNoInteraction) {

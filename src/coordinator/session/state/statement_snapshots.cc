@@ -90,7 +90,8 @@ Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement
     // The statements of its routines add to those of the outermost one.
     if (run_depth_ == 1) used_definitions_.clear();
     statement->StartRun(source);
-    const ScopedValue run_state(run_state_, RunState::kStarted);
+    const ScopedValue run_state(run_state_,
+                                statement->MayShareRun() ? RunState::kStarted : RunState::kResumed);
     const Status outcome = co_await run();
     if (!MayRepeatStatement()) statement->RecordIrreversibleEffect(used_definitions_);
     CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishRun(outcome));

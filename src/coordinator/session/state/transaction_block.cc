@@ -138,7 +138,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     co_return status;
   }
   is_whole_ = false;
-  if (is_whole) MarkWhole();
+  if (is_whole && !transaction_->NeedsStatementSnapshots()) MarkWhole();
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;

@@ -234,6 +234,7 @@ class TransactionBlock {
   bool MayRepeatStatement() const { return repeatable_run_count_ > 0; }
   // Whether a run of RunRepeatably() is in progress, and is not suspended.
   bool IsInRun() const { return run_state_ != RunState::kNone; }
+  // Whether no further write of a routine may share that run.
   bool IsInResumedRun() const { return run_state_ == RunState::kResumed; }
 
   // Fails with 54000 beyond kSavepointLimits.
