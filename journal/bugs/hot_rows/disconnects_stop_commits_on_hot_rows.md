@@ -4,7 +4,7 @@ Found at 3f5e11b6 by the model-run tests of the area `stress` (hang, ordinary fa
 
 Fix: once a whole transaction may have passed a lock on, it needs no further lock or input, so its session lets it commit. A disconnect takes effect after that commit,
 as it already did during one, and after at most 10 s. A cancel request or `statement_timeout` waits for at most 1 s. An error of the transaction ends both delays.
-`pg_terminate_backend()` and `lock_timeout` still abort it at once. This is also the likely cause of the fee load's stop in [failures at peak](../../failures-at-peak.md).
+`lock_timeout` still aborts it at once, and [so did `pg_terminate_backend()`](terminations_abort_chain_successors.md). This is also the likely cause of the fee load's stop in [failures at peak](../../failures-at-peak.md).
 
 With 1,500 clients and a `lock_timeout` of a tenth of their latency, 8,906 timeouts caused 2,876 retries of others. The rate returned as soon as the timeout was removed.
 A `statement_timeout` of half their latency aborted no other transaction, but left only 8% of the rate, probably because most transactions spend their timeout in the queue.

@@ -5,6 +5,9 @@ Found by a model-run tester of the fixes for hot rows.
 
 Cause: `SessionState::Terminate()` does not wait for the commit of a chain member, as a disconnect does.
 
-Fix: none yet.
+Fix: `pg_terminate_backend()` and `DROP DATABASE ... WITH (FORCE)` go through `PostponedAbort`, with the 1 s of a cancel request. The `FATAL` error is postponed too,
+so the client never gets it before a commit that has yet to start. The session starts no further transaction. The script then shows no retry and no dependent abort.
 
-Test: `tests/regressions/hot_rows/terminations_abort_chain_successors.py`.
+Cost: a terminated session can live up to 1 s longer, and its transaction can commit meanwhile.
+
+Test: `tests/regressions/hot_rows/terminations_abort_chain_successors.py`, and `WholeLockOrderTest.TerminationsAbortNoOtherTransaction`.

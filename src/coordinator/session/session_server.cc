@@ -136,8 +136,8 @@ SessionReply SessionServer::HandleRequest(const SessionRequest& request) {
                           : is_permitted(state);
   reply.is_denied = !reply.is_signaled;
   if (reply.is_signaled && request.kind == Kind::kTerminate) {
-    state.Terminate(MakeError(sql_state::kAdminShutdown,
-                              "terminating connection due to administrator command"));
+    state.RequestTermination(MakeError(sql_state::kAdminShutdown,
+                                       "terminating connection due to administrator command"));
   } else if (reply.is_signaled) {
     state.Cancel(MakeError(sql_state::kQueryCanceled, "canceling statement due to user request"));
   }

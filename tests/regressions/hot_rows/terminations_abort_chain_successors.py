@@ -1,6 +1,5 @@
 """Each pg_terminate_backend() of a client that sends transfers with fee accounts makes several transfers of other clients run again.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: one client's abort or disconnect does not cost many others their transactions again and again; P5; G20

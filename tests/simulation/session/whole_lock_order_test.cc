@@ -1,5 +1,7 @@
 // Whole transactions that all lock two hot accounts in one order, and clients that give up.
 
+#include <map>
+
 #include "common/cluster_version.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/session/contention_fixture.h"
@@ -88,6 +90,37 @@ class FeeTraffic {
     client->SendQuery(GenerateTransfer());
   }
 
+  // Terminates a session during its transfer, and starts another on a spare one. Another spare
+  // session sends the request, because a wait for its result would pause all clients.
+  void TerminateRandomClient() {
+    if (spare_clients_.size() < 2) return;
+    const size_t index = GetRandom().GenerateBelow(clients_.size());
+    used_clients_.push_back(std::move(spare_clients_.back()));
+    spare_clients_.pop_back();
+    used_clients_.back()->SendQuery(
+        fmt::format("SELECT pg_terminate_backend({})", process_ids_.at(clients_[index].get())));
+    used_clients_.push_back(std::exchange(clients_[index], std::move(spare_clients_.back())));
+    spare_clients_.pop_back();
+    clients_[index]->SendQuery(GenerateTransfer());
+  }
+  void ExpectTerminatedSessions() {
+    simulation_.RunFor(200ms);
+    EXPECT_FALSE(used_clients_.empty());
+    for (size_t index = 1; index < used_clients_.size(); index += 2) {
+      EXPECT_NE(used_clients_[index]->TakeReplies().find("57P01"), std::string::npos);
+      EXPECT_FALSE(used_clients_[index]->IsOpen());
+    }
+  }
+  // Lets the running transfers finish, and starts new ones.
+  void RecordProcessIds() {
+    for (const auto& client : clients_) client->AwaitReplies();
+    for (const auto* clients : {&clients_, &spare_clients_}) {
+      for (const auto& client : *clients)
+        process_ids_[client.get()] = std::stoi(client->RunQuery("SELECT pg_backend_pid()"));
+    }
+    for (const auto& client : clients_) client->SendQuery(GenerateTransfer());
+  }
+
   void ExpectBalancedAccounts() {
     EXPECT_EQ(cluster_.LogIn()->RunQuery("SELECT sum(balance) FROM accounts"), "0;SELECT 1;Z;");
   }
@@ -107,6 +140,8 @@ class FeeTraffic {
   size_t login_count_ = 0;
   std::vector<std::unique_ptr<SqlClient>> clients_;
   std::vector<std::unique_ptr<SqlClient>> spare_clients_;
+  std::vector<std::unique_ptr<SqlClient>> used_clients_;  // Each operator precedes its target.
+  std::map<const SqlClient*, int> process_ids_;
 };
 
 class WholeLockOrderTest : public testing::Test {
@@ -178,6 +213,22 @@ TEST_F(WholeLockOrderTest, DisconnectsAbortNoOtherTransaction) {
       if (traffic.GetRandom().IsOneIn(20)) traffic.ReplaceRandomClient();
     });
     EXPECT_EQ(counts.dependent_abort_count, 0);
+    traffic.ExpectBalancedAccounts();
+  });
+}
+
+TEST_F(WholeLockOrderTest, TerminationsAbortNoOtherTransaction) {
+  ForEachSeed(2, [&](uint64_t seed) {
+    SCOPED_TRACE(seed);
+    FeeTraffic traffic(seed);
+    traffic.AddSpareClients(200);
+    traffic.RecordProcessIds();
+    traffic.RunTransfers(200ms);
+    const TrafficCounts counts = traffic.RunTransfers(500ms, [&] {
+      if (traffic.GetRandom().IsOneIn(20)) traffic.TerminateRandomClient();
+    });
+    EXPECT_EQ(counts.dependent_abort_count, 0);
+    traffic.ExpectTerminatedSessions();
     traffic.ExpectBalancedAccounts();
   });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <utility>
@@ -22,14 +23,20 @@ class PostponedAbort {
            block_.FindTransaction()->MayHaveDependents();
   }
   // Calls `abort` once !MayHaveDependents(), possibly at once, or after `timeout`. A call that is
-  // already pending takes its place.
+  // already pending takes its place, with the earlier of the two deadlines.
   void RequestAbort(Duration timeout, Function<void()> abort) {
     if (!MayHaveDependents()) return abort();
+    const TimePoint deadline = loop_.GetTime() + timeout;
+    deadline_ = IsPending() ? std::min(deadline_, deadline) : deadline;
     if (IsPending()) return;
     abort_ = std::move(abort);
-    deadline_ = loop_.GetTime() + timeout;
     if (timer_ == nullptr) timer_ = loop_.CreateTimer([this] { HandleTimer(); });
     timer_->Start(kPollInterval);
+  }
+  // Makes the pending call, if there is one, unless it must still wait.
+  void AbortIfDue() {
+    if (IsPending() && (!MayHaveDependents() || loop_.GetTime() >= deadline_))
+      std::exchange(abort_, nullptr)();
   }
   bool IsPending() const { return abort_ != nullptr; }
   void Clear() { abort_ = nullptr; }
@@ -38,9 +45,8 @@ class PostponedAbort {
   static constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 
   void HandleTimer() {
-    if (!IsPending()) return;
-    if (MayHaveDependents() && loop_.GetTime() < deadline_) return timer_->Start(kPollInterval);
-    std::exchange(abort_, nullptr)();
+    AbortIfDue();
+    if (IsPending()) timer_->Start(kPollInterval);
   }
 
   EventLoop& loop_;

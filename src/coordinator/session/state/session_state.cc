@@ -204,6 +204,10 @@ void SessionState::Terminate(const Error& reason) {
   Close();
 }
 
+void SessionState::RequestTermination(const Error& reason) {
+  postponed_close_.RequestAbort(kMaxInterruptDelay, [this, reason] { Terminate(reason); });
+}
+
 void SessionState::TerminateAfterReport(const Error& reason) {
   if (!block.IsReadOnlyThroughout()) return Terminate(reason);
   deferred_termination_ = reason;
@@ -214,7 +218,7 @@ void SessionState::HandleDisconnect() {
 }
 
 bool SessionState::ShouldContinue() {
-  if (postponed_close_.IsPending() && !postponed_close_.MayHaveDependents()) Close();
+  postponed_close_.AbortIfDue();
   return connection.IsOpen() || postponed_close_.IsPending();
 }
 

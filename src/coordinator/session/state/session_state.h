@@ -100,13 +100,16 @@ class SessionState final : public sql::FunctionHost,
   void EndRequest();
   // Sends `reason` as a FATAL error and calls Close().
   void Terminate(const Error& reason);
+  // As Terminate(), but it waits up to 1 s for the commit of a transaction that others depend on.
+  void RequestTermination(const Error& reason);
   // As Terminate(), but an open read-only transaction continues. The session then ends at the first
   // statement after that transaction.
   void TerminateAfterReport(const Error& reason);
   // Closes the connection. The session is destroyed once no commit is in progress.
   void Close();
-  // Whether the session handles its next message or statement. After the client has disconnected,
-  // it does so only to commit a transaction that others depend on. A false result is final.
+  // Whether the session handles its next message or statement. After a disconnect or
+  // RequestTermination(), it does so only to commit a transaction that others depend on. A false
+  // result is final.
   bool ShouldContinue();
 
   // These include the error's row values only if the current role may select from their table.
