@@ -16,6 +16,8 @@ using data_protocol::Probe;
 // Probes are repeated, because a link can lose one, and a cycle can close at any time.
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxProbeInterval = 100ms;
+constexpr Duration kMinProbeIntervalAfterCycle = 1ms;
+constexpr Duration kRecentCycleDuration = 1s;
 // A transaction with more locks meets many cycles in turn, so its first probe is not delayed.
 constexpr size_t kMaxLockCountForDelay = 256;
 constexpr Duration kMinWaitTimeForAllBlockers = 50ms;
@@ -37,12 +39,22 @@ DeadlockDetector::Watch::Watch(DeadlockDetector& detector, LockRequest& request,
       request_(request),
       storage_id_(
           boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(row_key.data()))),
+      cycle_expiry_time_(
+          detector.cycle_expiry_times_[request.lock->hash % detector.cycle_expiry_times_.size()]),
       entry_(detector.watches_.emplace(request.owner->age, this)),
       start_time_(detector.loop_.GetTime()),
       first_probe_id_(detector.last_probe_id_ + 1),
       timer_(detector.loop_.CreateTimer([this] { StartProbes(); })) {
-  timer_->Start(request.owner->acquisitions.GetSize() > kMaxLockCountForDelay ? 0s
-                                                                              : kMinProbeInterval);
+  const bool is_large = request.owner->acquisitions.GetSize() > kMaxLockCountForDelay;
+  timer_->Start(is_large || HasRecentCycle() ? 0s : kMinProbeInterval);
+}
+
+bool DeadlockDetector::Watch::HasRecentCycle() const {
+  return detector_.loop_.GetTime() < cycle_expiry_time_;
+}
+
+void DeadlockDetector::Watch::RecordCycle() {
+  cycle_expiry_time_ = detector_.loop_.GetTime() + kRecentCycleDuration;
 }
 
 bool DeadlockDetector::Watch::ConfirmWait() {
@@ -72,7 +84,8 @@ Probe::Wait DeadlockDetector::Watch::DescribeWait(const LockOwner& blocker) cons
 void DeadlockDetector::Watch::StartProbes() {
   if (!ConfirmWait()) return;
   const Duration wait_time = detector_.loop_.GetTime() - start_time_;
-  timer_->Start(std::clamp(wait_time / 4, kMinProbeInterval, kMaxProbeInterval));
+  const Duration min_interval = HasRecentCycle() ? kMinProbeIntervalAfterCycle : kMinProbeInterval;
+  timer_->Start(std::clamp(wait_time / 4, min_interval, kMaxProbeInterval));
   for (const LockOwner* claim : LockTable::ListRevocableClaims(request_)) {
     detector_.send_probe_(
         claim->link_id,
@@ -90,6 +103,7 @@ void DeadlockDetector::Watch::HandleProbe(Probe probe) {
   if (!ConfirmWait()) return;
   if (probe.passes_priority) return LockTable::PrioritizeOwner(request_);
   const std::vector<const LockOwner*> blockers = SelectBlockers();
+  if (probe.has_found_cycle) RecordCycle();
   const auto has_wait = [&](const Probe::Wait& wait) {
     return std::ranges::any_of(
         blockers, [&](const LockOwner* blocker) { return DescribeWait(*blocker) == wait; });
@@ -102,6 +116,7 @@ void DeadlockDetector::Watch::HandleProbe(Probe probe) {
     if (probe.has_found_cycle || !has_wait(probe.initiator) || probe.probe_id < first_probe_id_)
       return;
     probe.has_found_cycle = true;
+    RecordCycle();
     probe.probe_id = ++detector_.last_probe_id_;
   } else if (probe.has_found_cycle && has_wait(probe.victim)) {
     deadlock_counter.Increment();

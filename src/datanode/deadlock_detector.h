@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -18,6 +19,9 @@ namespace snapshard::datanode {
 // coordinator, which forwards it to the groups on which it waits, and so on. A probe never goes to
 // a transaction that is older than its initiator. So the oldest member of a cycle finds it, and a
 // queue in order of age sends nothing. The request of the youngest member fails.
+//
+// A cycle stops the queues of its rows, and their next waiters often form the next one. So a wait
+// for a row that has recently been in a cycle sends its probes without the initial delay.
 //
 // A probe follows the earliest holder of a shared lock, and all of them once the wait has lasted.
 //
@@ -42,6 +46,8 @@ class DeadlockDetector {
     bool ConfirmWait();
     std::vector<const LockOwner*> SelectBlockers();
     data_protocol::Probe::Wait DescribeWait(const LockOwner& blocker) const;
+    bool HasRecentCycle() const;
+    void RecordCycle();
     void StartProbes();
     void HandleProbe(data_protocol::Probe probe);
     void ForwardProbe(data_protocol::Probe probe, const LockOwner& blocker) const;
@@ -49,6 +55,7 @@ class DeadlockDetector {
     DeadlockDetector& detector_;
     LockRequest& request_;
     const StorageId storage_id_;
+    TimePoint& cycle_expiry_time_;
     const std::multimap<TransactionId, Watch*>::iterator entry_;
     const TimePoint start_time_;
     const uint64_t first_probe_id_;
@@ -74,6 +81,8 @@ class DeadlockDetector {
   uint64_t last_probe_id_ = 0;
   size_t extra_blocker_count_ = 0;  // Those that probes have followed besides a wait's first one.
   TimePoint count_reset_time_;
+  // Until when a row counts as recently in a cycle, by its hash. A collision only adds probes.
+  std::array<TimePoint, 1024> cycle_expiry_times_{};
   std::multimap<TransactionId, Watch*> watches_;  // By age.
 };
 

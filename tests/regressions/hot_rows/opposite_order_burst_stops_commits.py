@@ -1,12 +1,11 @@
 """One burst of transfers in both directions between hot accounts nearly stops their commits for over 10 s after the last one was sent.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: when an overload ends, the commit rate returns within 10 s; P5; G23 (a deadlock ends "usually within 0.1 s"); G16
 Expected: the deadlocks are the application's, but each client has sent only one transfer, so all are answered within 10 s.
 Got: 1,000 transfers among 3 accounts take 14 to 15 s, against 1 to 2 s in one order.
-Cause: each cycle stops the queues of its rows until a probe finds it, and a request that has waited for 0.4 s probes only every 100 ms
+Cause: each cycle stops the queues of its rows until a probe finds it, and a request probes at most every 10 ms
   (src/datanode/deadlock_detector.cc). The next waiters then form the next cycle.
 Control: each transfer updates its accounts in ascending order.
 """

@@ -203,6 +203,37 @@ TEST_F(WholeLockOrderTest, StatementsWithListsOfKeysNeverDeadlock) {
   });
 }
 
+// The cycles are the application's. Each stops the queues of its rows until a probe finds it.
+TEST_F(WholeLockOrderTest, BurstInOppositeOrdersEndsWithinTenSeconds) {
+  constexpr int kTransferCount = 1000;
+  ForEachSeed(1, [&](uint64_t seed) {
+    SCOPED_TRACE(seed);
+    SqlCluster cluster(
+        {.simulation = {.seed = seed, .group_count = 4, .packet_delay = {50us, 200us}}});
+    Simulation& simulation = cluster.simulation;
+    RunSuccessfully(*cluster.LogIn(),
+                    "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint);"
+                    "CREATE TABLE entries (id bigserial PRIMARY KEY, amount bigint);"
+                    "INSERT INTO accounts SELECT generate_series(0, 2), 0");
+    std::vector<std::unique_ptr<SqlClient>> clients;
+    while (clients.size() < kTransferCount)
+      clients.push_back(cluster.LogIn(GetCoordinatorId(clients.size() % 2)));
+    const Duration start_time = simulation.GetTime();
+    const uint64_t deadlock_count = GetCounterValue("data_deadlocks_total");
+    for (const auto& client : clients) {
+      const auto source_id = static_cast<int>(simulation.GetRandom().GenerateBelow(3));
+      const int target_id = (source_id + (simulation.GetRandom().IsOneIn(2) ? 1 : 2)) % 3;
+      client->SendQuery(fmt::format("{}; {}; INSERT INTO entries (amount) VALUES (1)",
+                                    FormatAddition(source_id, -1), FormatAddition(target_id, 1)));
+    }
+    for (const auto& client : clients)
+      EXPECT_TRUE(client->AwaitReplies().ends_with("INSERT 0 1;Z;"));
+    EXPECT_LT(simulation.GetTime() - start_time, 10s);
+    EXPECT_GT(GetCounterValue("data_deadlocks_total"), deadlock_count + kTransferCount / 10);
+    EXPECT_EQ(clients[0]->RunQuery("SELECT sum(balance) FROM accounts"), "0;SELECT 1;Z;");
+  });
+}
+
 TEST_F(WholeLockOrderTest, DisconnectsAbortNoOtherTransaction) {
   ForEachSeed(2, [&](uint64_t seed) {
     SCOPED_TRACE(seed);
