@@ -17,12 +17,10 @@ Status StopTrial(LocalTransaction& transaction) {
 }
 
 // Whether its coordinator may run it again with its requests in order, and learns from no Proceed
-// that its locks are contended. A large one is left to the deadlock detector, to keep its work.
+// that its locks are contended.
 bool NeedsWaitReports(const LocalTransaction& transaction) {
   return transaction.is_whole && transaction.policy == ContentionPolicy::kUndecided &&
-         !transaction.owner.IsChained() &&
-         transaction.owner.acquisitions.GetSize() <= CommitChains::kMaxLockCount &&
-         GetActiveClusterVersion() >= 5;
+         !transaction.owner.IsChained() && GetActiveClusterVersion() >= 5;
 }
 
 }  // namespace

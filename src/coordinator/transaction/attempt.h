@@ -39,7 +39,8 @@ struct Participant {
   uint64_t link_epoch = 0;  // Of the link that holds its unprepared state.
   uint32_t locking_request_count = 0;
   uint32_t outstanding_request_count = 0;  // Of the locking requests.
-  // The attempt numbers its locking requests from 1, in the order in which it sends them.
+  // The attempt numbers its locking requests from 1, in the order in which it sends them. Those of
+  // `Attempt::broadcast_command_id` share a number, because its statement gives its rows no order.
   uint32_t last_request_number = 0;
   uint32_t first_waiting_request_number = 0;  // No earlier one can wait, while any is outstanding.
   // As in data_protocol::Probe. The first lasts while a request is outstanding.
@@ -80,12 +81,14 @@ struct Attempt {
   // Locking requests have been outstanding on several groups at once.
   bool has_overlapping_requests = false;
   LockOrder lock_order = LockOrder::kParallel;
-  uint32_t sent_request_count = 0;    // Of the locking requests.
+  uint32_t last_request_number = 0;   // As in Participant.
   uint32_t unsent_request_count = 0;  // Of the locking requests, which wait for a link or are held.
   uint32_t held_request_count = 0;    // Those of them that the RequestSequencer holds back.
   uint32_t incomplete_request_count =
-      0;                               // Of the locking requests, also of those that have failed.
-  bool has_broadcast_request = false;  // With locks.
+      0;  // Of the locking requests, also of those that have failed.
+  std::optional<CommandId> broadcast_command_id;  // Of the last broadcast request with locks.
+  // The withdrawable requests of later commands give no result yet. See RequestSequencer.
+  CommandId readable_command_id = 0;
   bool has_submitted_final_request = false;  // It may still be unsent.
   bool has_sent_final_request = false;
   // It holds a row with many waiters, which it cannot pass on before its outcome.

@@ -98,9 +98,8 @@ bool MayBeAwaited(const Participant& participant) {
   return participant.has_reported_waiter || LocksWithoutClaims(participant);
 }
 
-// Whether others have waited for rows that the attempt has selected by their keys.
-bool HasKeyedContention(const Attempt& attempt) {
-  return !attempt.has_broadcast_request && std::ranges::any_of(attempt.participants, MayBeAwaited);
+bool HasAwaitedRows(const Attempt& attempt) {
+  return std::ranges::any_of(attempt.participants, MayBeAwaited);
 }
 
 bool HasLaterRequest(const Participant& participant, const Participant& waiter) {
@@ -277,8 +276,6 @@ bool HasOvertakenRequest(const Attempt& attempt) {
 }
 
 void HandleWaitReport(Attempt& attempt, WaitContext& context, const data_protocol::Probe& report) {
-  // A scan of all groups would take much longer on one at a time.
-  if (attempt.has_broadcast_request) return;
   for (Participant& participant : attempt.participants) {
     if (participant.client->GetRoute().group != report.initiator.group) continue;
     participant.has_reported_waiter |= report.reports_waiter;
@@ -300,20 +297,20 @@ bool MayHaveSkippedRows(const Attempt& failed_attempt) {
   // The rows of an ordered group do not become reservations.
   if (std::ranges::any_of(failed_attempt.participants, &Participant::IsOrdered)) return true;
   return failed_attempt.lock_order == LockOrder::kParallel &&
-         failed_attempt.incomplete_request_count > 0 && !failed_attempt.has_broadcast_request;
+         failed_attempt.incomplete_request_count > 0 && failed_attempt.last_request_number > 1;
 }
 
 bool WouldReserveInvertedRows(const Attempt& failed_attempt) {
   return MayHaveSkippedRows(failed_attempt) &&
-         (HasKeyedContention(failed_attempt) ||
+         (HasAwaitedRows(failed_attempt) ||
           std::ranges::any_of(failed_attempt.participants, &Participant::IsOrdered));
 }
 
 LockOrder ChooseOrderWithInheritedRows(const Attempt& failed_attempt) {
   const bool needs_further_rows =
       !failed_attempt.has_sent_final_request || failed_attempt.incomplete_request_count > 0;
-  return needs_further_rows && HasKeyedContention(failed_attempt) ? LockOrder::kSequentialLocks
-                                                                  : LockOrder::kParallel;
+  return needs_further_rows && HasAwaitedRows(failed_attempt) ? LockOrder::kSequentialLocks
+                                                              : LockOrder::kParallel;
 }
 
 void ResumePausedRequests(Attempt& attempt, WaitContext& context) {

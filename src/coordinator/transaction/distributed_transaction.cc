@@ -25,7 +25,8 @@ Counter client_retry_counter("coordinator_client_retries_total",
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionId age)
     : cluster_(cluster),
       attempt_{.age = age, .snapshot = SnapshotValidity(cluster.proxy.GetTableUses())},
-      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_, reservations_) {}
+      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_, reservations_,
+                       sequencer_) {}
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
     : DistributedTransaction(cluster, start.id) {
@@ -330,8 +331,7 @@ Task<Status> DistributedTransaction::Retry() {
        .was_aborted_by_global_lock =
            locks_.WasAbortedByTableLock() || locks_.WasAbortedByAdvisoryLock()});
   // The victim of a deadlock must not close the same cycle with parallel requests again.
-  if (policy.GetContendedRow() && attempt_.has_overlapping_requests &&
-      !attempt_.has_broadcast_request)
+  if (policy.GetContendedRow() && attempt_.has_overlapping_requests)
     policy.RaiseLockOrder(LockOrder::kSequentialClaims);
   has_inherited_rows_ = reserves_rows;
   if (!reserves_rows) reservations_.Release();

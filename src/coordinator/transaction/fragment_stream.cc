@@ -66,13 +66,34 @@ void FragmentStream::Send() {
   ScheduleReplicaCheck();
 }
 
+void FragmentStream::Withdraw() {
+  CHECK(IsResultWithheld() && IsSent() && !request_.is_final);
+  if (!std::exchange(status_, {}).IsOk()) {
+    attempt_.request_failure = {};
+    context_.retry_policy.ClearContendedRow();
+  } else if (!is_locking_) {
+    ++attempt_.incomplete_request_count;
+  }
+  request_number_ = 0;
+  Cancel();
+  EndLockingRequest();
+  chunks_.clear();
+  partial_chunk_ = std::string();
+  received_row_count_ = 0;
+  memory_charge_.SetSize(std::ssize(request_.arguments));
+  is_withdrawn_ = true;
+  HoldBack();
+}
+
 Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
   while (true) {
     if (!attempt_.fatal_status.IsOk()) co_return attempt_.fatal_status;
     if (!context_.interrupt.IsOk()) co_return context_.interrupt;
-    if (next_chunk_index_ < chunks_.size()) break;
-    if (!status_.IsOk()) co_return status_;
-    SendDueFetch();
+    if (!IsResultWithheld()) {
+      if (next_chunk_index_ < chunks_.size()) break;
+      if (!status_.IsOk()) co_return status_;
+      SendDueFetch();
+    }
     co_await context_.progress.Wait();
   }
   ResultChunk chunk = std::exchange(chunks_[next_chunk_index_++], {});
@@ -148,7 +169,9 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
   execute.prepares = participant->is_prepare_requested = request_.is_final;
   execute.reports_finish =
       execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
-  participant->last_request_number = request_number_ = ++attempt_.sent_request_count;
+  if (request_.command_id != attempt_.broadcast_command_id) ++attempt_.last_request_number;
+  if (request_.is_broadcast) attempt_.broadcast_command_id = request_.command_id;
+  participant->last_request_number = request_number_ = attempt_.last_request_number;
   if (participant->outstanding_request_count++ == 0) {
     participant->first_waiting_request_number = request_number_;
     participant->has_reported_wait = false;

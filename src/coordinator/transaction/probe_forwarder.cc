@@ -15,12 +15,14 @@ constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 }  // namespace
 
 ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                               WaitContext& context, RowReservations& reservations)
+                               WaitContext& context, RowReservations& reservations,
+                               RequestSequencer& sequencer)
     : forwarders_(forwarders),
       age_(age),
       attempt_(attempt),
       context_(context),
-      reservations_(reservations) {
+      reservations_(reservations),
+      sequencer_(sequencer) {
   forwarders_[age_] = this;
 }
 
@@ -39,10 +41,9 @@ bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
   if (probe.initiator.age == age_ &&
       initiator_substitution_count_ >= kMaxInitiatorSubstitutionCount)
     return false;
-  // The pipelined statements of an interactive transaction get 40001, as they would if the holder
+  // The overlapping requests of an interactive transaction get 40001, as they would if the holder
   // committed a change.
-  if (!is_in_statement_ && !attempt_.has_broadcast_request && HasOvertakenRequest(attempt_))
-    return true;
+  if (!is_in_statement_ && HasOvertakenRequest(attempt_)) return true;
   return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
 }
 
@@ -88,6 +89,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   }
   // A whole attempt waits for the row instead of failing, so it needs no proof of a cycle.
   if (CanYieldReservation(probe) && attempt_.snapshot.IsWhole()) return reservations_.Release();
+  if (sequencer_.WithdrawLaterCommands(now)) return;  // A later probe finds a remaining cycle.
   // A statement that waits between two runs has only the locks of earlier statements.
   const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
   const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||

@@ -1,6 +1,5 @@
 """Two transactions that lock in the same order deadlock, if the one that waits for the first row is an interactive pipeline, has a scan, or locks over 256 rows on a group.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: transactions that lock in one order never deadlock because of the system's own reordering (journal/lock-inversions.md, which lists these cases as limits).

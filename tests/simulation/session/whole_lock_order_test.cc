@@ -187,6 +187,23 @@ TEST_F(WholeLockOrderTest, TransactionsThatLockInOneOrderNeverDeadlock) {
   });
 }
 
+TEST_F(WholeLockOrderTest, TransfersWithAScanNeverDeadlock) {
+  ForEachSeed(2, [&](uint64_t seed) {
+    for (const bool is_scan_first : {true, false}) {
+      SCOPED_TRACE(fmt::format("seed {}, is_scan_first {}", seed, is_scan_first));
+      FeeTraffic traffic(seed);
+      const TrafficCounts counts = traffic.Run(1s, [&] {
+        const std::string scan = "UPDATE entries SET amount = 1 WHERE amount = 0";
+        return is_scan_first ? scan + ";" + traffic.GenerateTransfer()
+                             : traffic.GenerateTransfer() + ";" + scan;
+      });
+      EXPECT_EQ(counts.deadlock_count, 0);
+      EXPECT_GT(counts.commit_count, kClientCount);
+      traffic.ExpectBalancedAccounts();
+    }
+  });
+}
+
 TEST_F(WholeLockOrderTest, StatementsWithListsOfKeysNeverDeadlock) {
   ForEachSeed(2, [&](uint64_t seed) {
     SCOPED_TRACE(seed);
