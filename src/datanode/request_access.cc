@@ -309,8 +309,8 @@ Task<Result<LockedRow>> RequestAccess::Lock(std::string_view key, LockMode mode,
     NewRowReservations::RecordRowLock(transaction, key, request_.GetGroupSnapshot());
   if (const std::optional<CommandId> command_id = newest->undecided_command_id) {
     LockedRow row = DescribeOwnRow(newest->value, *command_id);
-    row.is_published_spill =
-        transaction.spills != nullptr && transaction.spills->HasPublishedRows(*command_id, key);
+    if (transaction.spills != nullptr)
+      row.spill_catalog_index = transaction.spills->FindCatalogIndex(*command_id, key);
     co_return row;
   }
   const bool is_newer = IsNewerThanSnapshot(*newest, mode);
@@ -514,7 +514,13 @@ Status RequestAccess::RecordChange(RowWrite& write) {
     return {};
   }
   LocalTransaction& transaction = *request_.GetTransaction();
-  if (const WriteBuffer::Write* found = transaction.writes.Find(write.key)) {
+  const WriteBuffer::Write* found = transaction.writes.Find(write.key);
+  if (found != nullptr && found->row.change.IsPublished() &&
+      found->row.change.catalog_index < change.catalog_index) {
+    // The two writes can have different routes, so they have no net change.
+    BufferFeedRecord(write,
+                     {.kind = RowChange::Kind::kReplacedWrite, .old_row = Encode(found->row)});
+  } else if (found != nullptr) {
     const RowWrite earlier = found->row;
     const bool logs_replacements = earlier.change.IsPublished() && GetActiveClusterVersion() >= 5;
     if (logs_replacements && !write.value && earlier.value && earlier.change.HasAddedRow())
@@ -534,22 +540,26 @@ Status RequestAccess::RecordChange(RowWrite& write) {
 void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange& removal) {
   // An UPDATE of a moved row only continues that move.
   if (addition.change.is_added_by_update && removal.is_removed_by_update) return;
+  BufferFeedRecord(addition, {.kind = RowChange::Kind::kTransientRow,
+                              .old_row = *addition.value,
+                              .is_removed_by_update = removal.is_removed_by_update,
+                              .is_added_by_update = addition.change.is_added_by_update,
+                              .catalog_index = addition.change.catalog_index});
+}
+
+void RequestAccess::BufferFeedRecord(const RowWrite& row, const RowChange& change) {
   LocalTransaction& transaction = *request_.GetTransaction();
   // No key of a row is a prefix of another one. The suffix is unique within the transaction.
   const uint32_t suffix =
       boost::endian::native_to_big(static_cast<uint32_t>(transaction.writes.GetWriteCount()));
-  std::string key(addition.key);
+  std::string key(row.key);
   key.append(reinterpret_cast<const char*>(&suffix), sizeof(suffix));
-  transaction.change_size += key.size() + addition.value->size();
+  transaction.change_size += key.size() + change.old_row.size();
   transaction.writes.Add({.key = key,
                           .key_writer_offset = RowWrite::kUnlockedEntryOffset,
                           .predecessor = RowWrite::kNoPredecessor,
-                          .bucket = addition.bucket,
-                          .change = {.kind = RowChange::Kind::kTransientRow,
-                                     .old_row = *addition.value,
-                                     .is_removed_by_update = removal.is_removed_by_update,
-                                     .is_added_by_update = addition.change.is_added_by_update,
-                                     .catalog_index = addition.change.catalog_index}},
+                          .bucket = row.bucket,
+                          .change = change},
                          request_.GetMessage().command_id);
 }
 

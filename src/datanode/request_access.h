@@ -119,6 +119,8 @@ class RequestAccess final : public ShardAccess {
   Status RecordChange(RowWrite& write);
   // Logs the row of `addition` for the change feed, because `removal` is about to replace it.
   void RecordTransientRow(const RowWrite& addition, const RowChange& removal);
+  // Buffers `change` as the deletion of a new key next to that of `row`, which no row can have.
+  void BufferFeedRecord(const RowWrite& row, const RowChange& change);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request

@@ -21,8 +21,10 @@ void SpillQueue::Add(CommandId command_id, const RowWrite& row) {
   last_command_id_ = std::max(last_command_id_, command_id);
   LockTable::TransferLastLock(owner_, *open_batch_);
   Encoder(rows_).Write(row);
-  if (row.change.IsPublished())
-    published_commands_.emplace(command_id, row.key.substr(0, sizeof(StorageId)));
+  if (row.change.IsPublished()) {
+    catalog_indexes_[{command_id, std::string(row.key.substr(0, sizeof(StorageId)))}] =
+        row.change.catalog_index;
+  }
   if (rows_.size() >= batch_size_) Seal();
 }
 
@@ -65,6 +67,13 @@ bool SpillQueue::IsFull() const {
 bool SpillQueue::Contains(std::string_view key) const {
   const LockOwner* holder = locks_.FindFirstOwner(key);
   return holder != nullptr && holder != &owner_ && holder->transaction_id == owner_.transaction_id;
+}
+
+std::optional<uint32_t> SpillQueue::FindCatalogIndex(CommandId command_id,
+                                                     std::string_view key) const {
+  const auto entry =
+      catalog_indexes_.find(std::pair(command_id, std::string(key.substr(0, sizeof(StorageId)))));
+  return entry == catalog_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 }  // namespace snapshard::datanode

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -46,11 +47,9 @@ class SpillQueue {
   // Whether a request of `command_id` may run before the queue is empty.
   bool AdmitsCommand(CommandId command_id) const { return command_id == command_id_; }
   bool Contains(std::string_view key) const;
-  // Whether that command has spilled published rows to the storage of `key`.
-  bool HasPublishedRows(CommandId command_id, std::string_view key) const {
-    return published_commands_.contains(
-        std::pair(command_id, std::string(key.substr(0, sizeof(StorageId)))));
-  }
+  // Returns the RowChange::catalog_index of the published rows that this command has spilled to
+  // the storage of `key`, if there are any.
+  std::optional<uint32_t> FindCatalogIndex(CommandId command_id, std::string_view key) const;
 
  private:
   struct SealedBatch {
@@ -69,7 +68,7 @@ class SpillQueue {
   std::unique_ptr<LockOwner> open_batch_;
   std::deque<SealedBatch> sealed_batches_;
   size_t sealed_size_ = 0;
-  HashSet<std::pair<CommandId, std::string>> published_commands_;  // With a key prefix.
+  HashMap<std::pair<CommandId, std::string>, uint32_t> catalog_indexes_;  // With a key prefix.
 };
 
 }  // namespace snapshard::datanode

@@ -19,24 +19,28 @@ namespace snapshard {
 struct IntermediateCatalog {
   struct Table {
     ObjectId id = 0;
-    bool is_truncated = false;
+    StorageId new_storage_id = 0;  // 0 unless the statement truncates it.
 
-    SNAPSHARD_FIELDS(id, is_truncated)
+    SNAPSHARD_FIELDS(id, new_storage_id)
   };
 
   // With an upper bound on the overhead of the encoding.
   size_t ComputeSize() const {
-    size_t size = 16 * (1 + definitions.size() + tables.size());
+    size_t size = 16 * (1 + definitions.size() + tables.size() + split_table_ids.size());
     for (const auto& [id, bytes] : definitions) size += bytes ? bytes->size() : 0;
     return size;
   }
 
   // What differs from the previous one, or from the committed catalog. A partitioned table lacks
-  // the copies of its partitions.
+  // the copies of its partitions. A definition that only TRUNCATE has changed is omitted.
   std::map<ObjectId, std::optional<std::string>> definitions;
   std::vector<Table> tables;  // Those that the statement affects.
+  // Whether a stream can send writes from before the statement that its end would not send.
+  bool is_split = false;
+  // From here on, the writes to these tables have a net change between each two splits.
+  std::vector<ObjectId> split_table_ids;
 
-  SNAPSHARD_FIELDS(definitions, tables)
+  SNAPSHARD_FIELDS(definitions, tables, is_split, split_table_ids)
 };
 
 // The DDL of one transaction, which takes effect in its commit step. CatalogState has the rule by

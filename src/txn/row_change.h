@@ -9,12 +9,16 @@ namespace snapshard {
 struct RowChange {
   enum class Kind : uint8_t {
     kUnpublished,
-    kNewRow,        // The key had no row.
-    kCommittedRow,  // It updates or deletes a row that consumers have from before the transaction.
-    kSpilledRow,    // It updates or deletes a published row that its transaction has spilled.
+    kNewRow,  // The key had no row.
+    // It updates or deletes a row from before the transaction, or from a lower `catalog_index`.
+    kCommittedRow,
+    kSpilledRow,  // It updates or deletes a published row that was spilled at its `catalog_index`.
     // A deletion of a key that no row can have. `old_row` is a whole row that the transaction has
     // added and removed again. Since cluster version 5, as are the flags below.
     kTransientRow,
+    // Also such a deletion. `old_row` is an encoded RowWrite that a write with a higher
+    // `catalog_index` has replaced.
+    kReplacedWrite,
   };
 
   bool IsPublished() const { return kind != Kind::kUnpublished; }
@@ -55,8 +59,8 @@ struct RowChange {
   bool is_removed_by_update = false;  // An UPDATE has moved the old row to another key.
   bool is_added_by_update = false;    // An UPDATE has moved the new row here from another key.
   bool is_reinserted = false;         // The old row was removed, and another one added after that.
-  // If DDL of the transaction had removed the table from a publication before the first write to
-  // this key, the number of its intermediate catalogs by then. None of those routes the write.
+  // For a table that an IntermediateCatalog has split, Catalog::GetSplitIndex() at the write: the
+  // write follows the intermediate catalogs below this index. Otherwise 0.
   uint32_t catalog_index = 0;
 };
 

@@ -52,7 +52,8 @@ struct LockedRow {
   std::optional<std::string_view> value;
   bool is_written_by_current_command = false;
   bool is_written_by_transaction = false;
-  bool is_published_spill = false;  // The transaction has spilled it with a published RowChange.
+  // The RowChange::catalog_index, if the transaction has spilled the row as a published one.
+  std::optional<uint32_t> spill_catalog_index;
 };
 
 // One request's access to the rows of a group. Reads see the transaction's snapshot, and its own

@@ -13,7 +13,7 @@ PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
 
 @contextlib.contextmanager
-def start_postgresql(port):
+def start_postgresql(port, server_options=""):
     """Yields the URL of a server that listens only on a socket in its private directory."""
     user = "postgres" if os.geteuid() == 0 else None  # PostgreSQL refuses to run as root.
     with tempfile.TemporaryDirectory() as directory:
@@ -23,7 +23,7 @@ def start_postgresql(port):
         if user:
             shutil.chown(directory, user)
         run_program("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync")
-        run_program("pg_ctl", "start", "--log=server.log", "-o", f"-h '' -p {port} -k {directory} -c fsync=off")
+        run_program("pg_ctl", "start", "--log=server.log", "-o", f"-h '' -p {port} -k {directory} -c fsync=off {server_options}")
         try:
             yield f"postgresql://postgres@/postgres?host={directory}&port={port}"
         finally:

@@ -6,6 +6,8 @@ Symptom: 3,000 truncations of a table with 200 columns failed at the commit, as 
 
 Cause: DdlEditor::RecordEndedRoutes() adds an intermediate catalog for each truncation, also if every publication sends it, and all count toward that limit.
 
-Fix: none yet.
+Fix: an intermediate catalog names the new storage of each truncated table, and the next one omits the definitions that only `TRUNCATE` has changed. That also covers truncations that are not sent.
 
-Test: `tests/regressions/change_feed/repeated_truncation_exceeds_catalog_limit.py`.
+Cost: a truncation still adds about 10 bytes to the commit for each published table or partition.
+
+Test: `tests/regressions/change_feed/repeated_truncation_exceeds_catalog_limit.py`, and `repeated_unsent_truncation_exceeds_catalog_limit.py` beside it.

@@ -11,7 +11,7 @@ Fix: from cluster version 5 on, a commit carries the catalog before each such st
 
 Rejected: decoding with the catalog before the transaction, which lacks the intermediate storage and types; and sending all writes to the table, which would also send a purge that follows `DETACH PARTITION`.
 
-Limit: the log has one net write for each key. A row that is written both before and after its table leaves has that net change, where PostgreSQL sends only the first part.
+A row that is written both before and after its table leaves needed [a further fix](row_written_after_leaving_sends_net_change.md).
 
 Cost: such a commit also has the definitions that had changed before those statements. They count toward the 128 MiB of all definitions until the commit.
 

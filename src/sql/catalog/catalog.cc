@@ -174,7 +174,7 @@ Result<std::shared_ptr<const Catalog>> Catalog::Decode(const CatalogImage& image
   catalog->stored_partition_ids_ = {};
   catalog->logged_write_states_ = {};
   catalog->intermediate_catalogs_ = {};
-  catalog->intermediate_size_ = catalog->intermediate_count_ = 0;
+  catalog->intermediate_size_ = catalog->intermediate_count_ = catalog->split_index_ = 0;
   catalog->intermediate_definitions_ = {};
 
   // A name may have moved from one object to another, so all removals come first.
@@ -235,25 +235,32 @@ void Catalog::RecordCommittedPartitions(ObjectId id) {
     committed_parent_ids_.Set(partition.id, id);
 }
 
-void Catalog::AddIntermediateCatalog(const Catalog& earlier,
-                                     std::vector<IntermediateCatalog::Table> tables) {
-  auto intermediate = std::make_shared<IntermediateCatalog>();
-  intermediate->tables = std::move(tables);
+void Catalog::AddIntermediateCatalog(const Catalog& earlier, IntermediateCatalog intermediate) {
   for (const ObjectId id :
        earlier.changed_definitions_.ListDifferences(intermediate_definitions_)) {
     const auto* table = earlier.Find<TableDefinition>(id);
     if (table == nullptr || table->partitions.empty()) {
-      intermediate->definitions[id] = **earlier.changed_definitions_.Find(id);
+      intermediate.definitions[id] = **earlier.changed_definitions_.Find(id);
       continue;
     }
     TableDefinition parent = *table;
     parent.partitions.clear();
-    intermediate->definitions[id] =
+    intermediate.definitions[id] =
         AddDatabaseTag(database_id_, Encode(CatalogObject(std::move(parent))));
   }
   intermediate_definitions_ = earlier.changed_definitions_;
-  intermediate_size_ += intermediate->ComputeSize();
-  intermediate_catalogs_.Set(intermediate_count_++, std::move(intermediate));
+  intermediate_size_ += intermediate.ComputeSize();
+  if (intermediate.is_split) split_index_ = intermediate_count_ + 1;
+  intermediate_catalogs_.Set(intermediate_count_++,
+                             std::make_shared<IntermediateCatalog>(std::move(intermediate)));
+}
+
+void Catalog::OmitFromIntermediateCatalogs(const Catalog& earlier) {
+  for (const ObjectId id : ListChangesSince(earlier)) {
+    if (intermediate_definitions_.FindOrDefault(id) ==
+        earlier.changed_definitions_.FindOrDefault(id))
+      intermediate_definitions_.Set(id, changed_definitions_.FindOrDefault(id));
+  }
 }
 
 bool Catalog::HasUncommittedChange() const { return !changed_definitions_.IsEmpty(); }

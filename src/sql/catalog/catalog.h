@@ -99,8 +99,8 @@ struct LoggedWriteState {
   bool is_rewritten = false;
   bool has_other_identity = false;
   bool may_lack_identity = false;  // An update or a deletion may have had no replica identity.
-  // By publication: the routes that have ended after a write, and have not resumed.
-  std::map<ObjectId, PublishedRoute> ended_routes;
+  bool is_split = false;           // It is among the `split_table_ids` of an IntermediateCatalog.
+  std::set<ColumnPosition> key_positions;  // The columns of its earlier unique indexes.
 };
 
 // The decoded catalog of one database in one snapshot, possibly with a transaction's uncommitted
@@ -148,10 +148,12 @@ class Catalog {
   std::vector<ObjectId> ListChangesSince(const Catalog& earlier) const {
     return changed_definitions_.ListDifferences(earlier.changed_definitions_);
   }
-  uint32_t GetIntermediateCatalogCount() const { return intermediate_count_; }
-  // Adds `earlier` to the `intermediate_catalogs` of the uncommitted change.
-  void AddIntermediateCatalog(const Catalog& earlier,
-                              std::vector<IntermediateCatalog::Table> tables);
+  // The number of intermediate catalogs up to the last one with `is_split`.
+  uint32_t GetSplitIndex() const { return split_index_; }
+  // Adds `intermediate`, with the definitions of `earlier`, to the uncommitted change.
+  void AddIntermediateCatalog(const Catalog& earlier, IntermediateCatalog intermediate);
+  // Keeps the changes since `earlier`, those of a TRUNCATE, out of later intermediate catalogs.
+  void OmitFromIntermediateCatalogs(const Catalog& earlier);
   // Returns the change that gives this catalog the roles, owners and grants of `newer`. It omits
   // the objects of the uncommitted change.
   CatalogChange ComputePrivilegeChange(const Catalog& newer) const;
@@ -231,8 +233,10 @@ class Catalog {
   PersistentMap<ObjectId, LoggedWriteState> logged_write_states_;
   PersistentMap<uint32_t, std::shared_ptr<const IntermediateCatalog>> intermediate_catalogs_;
   uint32_t intermediate_count_ = 0;
+  uint32_t split_index_ = 0;
   size_t intermediate_size_ = 0;
-  decltype(changed_definitions_) intermediate_definitions_;  // Of the last intermediate catalog.
+  // Those that the next intermediate catalog need not repeat.
+  decltype(changed_definitions_) intermediate_definitions_;
 
   PersistentMap<ObjectId, std::shared_ptr<const Entry>> entries_;  // Omits other databases.
   size_t encoded_size_ = 0;

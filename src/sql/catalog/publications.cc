@@ -1,6 +1,9 @@
 #include "sql/catalog/publications.h"
 
 #include <algorithm>
+#include <set>
+
+#include "sql/catalog/format.h"
 
 namespace snapshard::sql {
 
@@ -50,12 +53,31 @@ TableDefinition MarkLoggedTables(const Catalog& catalog, TableDefinition table) 
       const LoggedWriteState state = catalog.GetLoggedWriteState(definition.id);
       if (!catalog.IsCommitted(definition.id) || state.is_logged)
         definition.published_actions |= kLogsWrites;
-      if (!state.ended_routes.empty()) definition.published_actions |= kHasLateWrites;
+      if (state.is_split) definition.published_actions |= kHasLateWrites;
     }
   };
   mark_table(table);
   std::ranges::for_each(table.partitions, mark_table);
   return table;
+}
+
+std::vector<ColumnPosition> ListEarlierKeyColumns(const Catalog& catalog,
+                                                  const TableDefinition& table) {
+  if (!catalog.HasUncommittedChange()) return {};
+  std::set<ColumnPosition> positions = catalog.GetLoggedWriteState(table.id).key_positions;
+  for (const TableDefinition& partition : table.partitions)
+    positions.merge(catalog.GetLoggedWriteState(partition.id).key_positions);
+  return {positions.begin(), positions.end()};
+}
+
+void VisitIndexColumns(const IndexDefinition& index,
+                       absl::FunctionRef<void(ColumnPosition)> visit) {
+  const auto visit_column = [&](ColumnPosition position) {
+    visit(position);
+    return false;
+  };
+  for (const IndexKey& key : index.keys) UsesAnyColumn(key.expression, visit_column);
+  if (index.predicate) UsesAnyColumn(index.predicate, visit_column);
 }
 
 const IndexDefinition* FindIdentityIndex(const TableDefinition& table) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "sql/catalog/catalog.h"
@@ -34,6 +36,13 @@ uint8_t ComputePublishedActions(const Catalog& catalog, const TableDefinition& t
 // their writes must be logged for the feed, also if only later DDL of the transaction may publish
 // them.
 TableDefinition MarkLoggedTables(const Catalog& catalog, TableDefinition table);
+
+// The columns of the unique indexes that `table` or a partition had before the transaction's DDL.
+// A consumer may still have those indexes.
+std::vector<ColumnPosition> ListEarlierKeyColumns(const Catalog& catalog,
+                                                  const TableDefinition& table);
+// Calls `visit` with the columns of the keys and of the predicate.
+void VisitIndexColumns(const IndexDefinition& index, absl::FunctionRef<void(ColumnPosition)> visit);
 
 // Returns null unless an index is the replica identity.
 const IndexDefinition* FindIdentityIndex(const TableDefinition& table);

@@ -68,6 +68,11 @@ LoggedWriteState UpdateLoggedWriteState(LoggedWriteState state, const TableDefin
                                         const TableDefinition& table, bool is_written) {
   state.is_logged = true;
   state.is_written |= is_written;
+  for (const IndexDefinition& index : old_table.indexes) {
+    if (!index.is_unique) continue;
+    VisitIndexColumns(index,
+                      [&](ColumnPosition position) { state.key_positions.insert(position); });
+  }
   const bool had_identity = HasReplicaIdentity(old_table);
   if (table.truncation_id != old_table.truncation_id) {
     state.is_rewritten = state.has_other_identity = false;
@@ -104,6 +109,50 @@ bool HasRoute(const Catalog& catalog, ObjectId table_id, ObjectId publication_id
   const auto* publication = catalog.Find<PublicationDefinition>(publication_id);
   return table != nullptr && publication != nullptr &&
          ContinuesRoute(*table, FindPublishedRoute(catalog, *publication, *table), route);
+}
+
+bool IsTruncated(const Catalog& old_catalog, const Catalog& catalog, ObjectId table_id) {
+  const auto* table = catalog.Find<TableDefinition>(table_id);
+  return table != nullptr &&
+         table->truncation_id != old_catalog.Find<TableDefinition>(table_id)->truncation_id;
+}
+
+// Whether a publication sends the earlier writes to `old_table` in a way that `catalog` does not.
+bool HasEndedRoute(const Catalog& old_catalog, const Catalog& catalog,
+                   const TableDefinition& old_table) {
+  if (old_table.IsPartitioned()) return false;
+  const bool is_truncated = IsTruncated(old_catalog, catalog, old_table.id);
+  return std::ranges::any_of(old_catalog.ListPublications(), [&](const auto* publication) {
+    const PublishedRoute route = FindPublishedRoute(old_catalog, *publication, old_table);
+    if (route.target_id == 0) return false;
+    if (!is_truncated) return !HasRoute(catalog, old_table.id, publication->id, route);
+    return (route.actions & kPublishTruncate) == 0 ||
+           !IsTruncated(old_catalog, catalog, route.target_id);
+  });
+}
+
+// Marks each table whose keys a consumer can have under the same name as those of a table in
+// `ended_ids`: the partitions of its parent, and the tables that DDL has changed while they were
+// published. Returns those that were not marked yet.
+std::vector<ObjectId> SplitTables(const Catalog& old_catalog, const std::set<ObjectId>& ended_ids,
+                                  Catalog& catalog) {
+  std::set<ObjectId> parent_ids;
+  for (const ObjectId id : ended_ids) {
+    const ObjectId parent_id = old_catalog.Find<TableDefinition>(id)->parent_id;
+    if (parent_id != 0) parent_ids.insert(parent_id);
+  }
+  std::vector<ObjectId> split_ids;
+  for (const TableDefinition* table : old_catalog.List<TableDefinition>()) {
+    LoggedWriteState state = catalog.GetLoggedWriteState(table->id);
+    if (state.is_split || table->IsPartitioned() ||
+        !(state.is_logged || ended_ids.contains(table->id) ||
+          parent_ids.contains(table->parent_id)))
+      continue;
+    state.is_split = true;
+    catalog.SetLoggedWriteState(table->id, std::move(state));
+    split_ids.push_back(table->id);
+  }
+  return split_ids;
 }
 
 }  // namespace
@@ -277,34 +326,32 @@ Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) {
 
 void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
   const Transaction* transaction = options_.transaction;
-  const auto publications = old_catalog.ListPublications();
-  if (transaction == nullptr || publications.empty() || GetActiveClusterVersion() < 5) return;
-  std::vector<IntermediateCatalog::Table> tables;
+  if (transaction == nullptr || old_catalog.ListPublications().empty() ||
+      GetActiveClusterVersion() < 5)
+    return;
+  IntermediateCatalog intermediate;
+  std::set<ObjectId> ended_ids;
+  bool is_truncation = false;
   for (const ObjectId id : ListReroutedTables(old_catalog, *catalog_)) {
     const auto* old_table = old_catalog.Find<TableDefinition>(id);
-    const auto* table = catalog_->Find<TableDefinition>(id);
-    LoggedWriteState state = catalog_->GetLoggedWriteState(id);
-    const bool had_ended_routes = !state.ended_routes.empty();
-    std::erase_if(state.ended_routes, [&](const auto& entry) {
-      return HasRoute(*catalog_, id, entry.first, entry.second);
-    });
-    const bool is_written = state.is_written || transaction->HasWrittenTable(id) ||
+    const bool is_written = catalog_->GetLoggedWriteState(id).is_written ||
+                            transaction->HasWrittenTable(id) ||
                             transaction->HasWrittenTable(old_table->parent_id);
-    bool ends_route = false;
-    for (const PublicationDefinition* publication : publications) {
-      const PublishedRoute route = FindPublishedRoute(old_catalog, *publication, *old_table);
-      if (!is_written || old_table->IsPartitioned() || route.target_id == 0 ||
-          HasRoute(*catalog_, id, publication->id, route))
-        continue;
-      state.ended_routes.emplace(publication->id, route);
-      ends_route = true;
+    if (is_written && HasEndedRoute(old_catalog, *catalog_, *old_table)) ended_ids.insert(id);
+    const bool is_truncated = IsTruncated(old_catalog, *catalog_, id);
+    is_truncation |= is_truncated;
+    if (is_truncated && old_table->published_actions != 0) {
+      intermediate.tables.push_back({id, catalog_->Find<TableDefinition>(id)->storage_id});
+    } else if (ended_ids.contains(id)) {
+      intermediate.tables.push_back({id});
     }
-    if (had_ended_routes || ends_route) catalog_->SetLoggedWriteState(id, std::move(state));
-    const bool is_truncated = table != nullptr && old_table->published_actions != 0 &&
-                              table->truncation_id != old_table->truncation_id;
-    if (ends_route || is_truncated) tables.push_back({id, is_truncated});
   }
-  if (!tables.empty()) catalog_->AddIntermediateCatalog(old_catalog, std::move(tables));
+  intermediate.is_split = !ended_ids.empty();
+  if (intermediate.is_split)
+    intermediate.split_table_ids = SplitTables(old_catalog, ended_ids, *catalog_);
+  if (!intermediate.tables.empty())
+    catalog_->AddIntermediateCatalog(old_catalog, std::move(intermediate));
+  if (is_truncation) catalog_->OmitFromIntermediateCatalogs(old_catalog);
 }
 
 }  // namespace snapshard::sql

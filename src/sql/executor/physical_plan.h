@@ -348,8 +348,10 @@ struct WriteRow {
   // The change feed publishes its deletions and insertions as parts of an UPDATE.
   bool moves_rows = false;
   uint32_t catalog_index = 0;  // The RowChange::catalog_index of a table with kHasLateWrites.
+  std::vector<ColumnPosition> earlier_key_positions;  // From ListEarlierKeyColumns().
   SNAPSHARD_FIELDS(kind, table, key, values, is_counted, moving_positions, skipped_index_ids)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(moves_rows), AddedIn<5>(catalog_index))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(moves_rows), AddedIn<5>(catalog_index),
+                         AddedIn<5>(earlier_key_positions))
 };
 
 // Writes one entry of an index that is global, is being built, or that WriteRow skips.

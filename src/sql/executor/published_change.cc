@@ -1,6 +1,5 @@
 #include "sql/executor/published_change.h"
 
-#include "sql/catalog/format.h"
 #include "sql/catalog/publications.h"
 
 namespace snapshard::sql {
@@ -23,22 +22,20 @@ Status PublishedChangeBuilder::PrepareTable(const StoredTable& table, PublishedA
   needs_old_row_ = is_full || !is_update;
   is_logged_column_.assign(definition.columns.size(), is_full);
   const auto add_column = [&](ColumnPosition position) {
-    if (position >= is_logged_column_.size()) return false;
+    if (position >= is_logged_column_.size()) return;
     is_logged_column_[position] = true;
     needs_old_row_ = needs_old_row_ || is_assigned(position);
-    return false;
   };
   for (const IndexDefinition& index : definition.indexes) {
-    if (!index.is_unique) continue;
-    for (const IndexKey& key : index.keys) UsesAnyColumn(key.expression, add_column);
-    if (index.predicate) UsesAnyColumn(index.predicate, add_column);
+    if (index.is_unique) VisitIndexColumns(index, add_column);
   }
+  std::ranges::for_each(earlier_key_positions_, add_column);
   return {};
 }
 
 Result<RowChange> PublishedChangeBuilder::DescribeChange(
     const StoredTable& table, PublishedAction action, const LockedRow& old_row,
-    absl::FunctionRef<bool(ColumnPosition)> is_assigned) {
+    uint32_t catalog_index, absl::FunctionRef<bool(ColumnPosition)> is_assigned) {
   if (table_ != &table) RETURN_IF_ERROR(PrepareTable(table, action, is_assigned));
   old_row_bytes_.clear();
   if (needs_old_row_) {
@@ -48,9 +45,12 @@ Result<RowChange> PublishedChangeBuilder::DescribeChange(
     }
     AppendRow(row_, old_row_bytes_);
   }
+  // A stream has sent a spill with a lower `catalog_index` before this change.
+  const bool replaces_spill = old_row.spill_catalog_index >= catalog_index;
   return RowChange{
-      old_row.is_published_spill ? RowChange::Kind::kSpilledRow : RowChange::Kind::kCommittedRow,
-      old_row_bytes_};
+      .kind = replaces_spill ? RowChange::Kind::kSpilledRow : RowChange::Kind::kCommittedRow,
+      .old_row = old_row_bytes_,
+      .catalog_index = catalog_index};
 }
 
 }  // namespace snapshard::sql

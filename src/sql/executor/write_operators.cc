@@ -326,8 +326,7 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
       CO_ASSIGN_OR_RETURN(const LockedRow locked, co_await lock);
       if (!locked.value || locked.is_written_by_current_command) co_return false;
       if (is_published) {
-        CO_ASSIGN_OR_RETURN(change, DescribePublishedChange(locked));
-        change.catalog_index = catalog_index;
+        CO_ASSIGN_OR_RETURN(change, DescribePublishedChange(locked, catalog_index));
       }
       CO_RETURN_IF_ERROR(has_new_row || has_entries
                              ? table.DecodeRow(*locked.value, row_)
@@ -366,12 +365,13 @@ class WriteRowOperator final : public PerRowOperator<physical::WriteRow> {
     co_return true;
   }
 
-  Result<RowChange> DescribePublishedChange(const LockedRow& old_row) {
-    if (change_builder_ == nullptr) change_builder_ = std::make_unique<PublishedChangeBuilder>();
+  Result<RowChange> DescribePublishedChange(const LockedRow& old_row, uint32_t catalog_index) {
+    if (change_builder_ == nullptr)
+      change_builder_ = std::make_unique<PublishedChangeBuilder>(operation_.earlier_key_positions);
     // An update that moves the row deletes it here, so it needs the old keys.
     return change_builder_->DescribeChange(
         *partition_, operation_.kind == WriteKind::kUpdate ? kPublishUpdate : kPublishDelete,
-        old_row, [&](ColumnPosition position) {
+        old_row, catalog_index, [&](ColumnPosition position) {
           return !operation_.moving_positions.empty() || AssignsColumn(position);
         });
   }

@@ -68,7 +68,9 @@ physical::WriteRow MakeRowWrite(const PlanBuilder& builder, const RowChange& cha
       .kind = kind,
       .table = StoredTable(MarkLoggedTables(builder.GetCatalog(), *change.table)),
       .is_counted = is_counted,
-      .catalog_index = builder.GetCatalog().GetIntermediateCatalogCount()};
+      .catalog_index = builder.GetCatalog().GetSplitIndex()};
+  if (kind != physical::WriteKind::kInsert && GetActiveClusterVersion() >= 5)
+    write.earlier_key_positions = ListEarlierKeyColumns(builder.GetCatalog(), *change.table);
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_global && NeedsEntryWrites(change, index))
       write.skipped_index_ids.push_back(index.id);

@@ -1,6 +1,5 @@
 """A transaction that truncates a published table many times fails at its COMMIT with 54000.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: sql.md: TRUNCATE is transactional, and the limit of a catalog change applies to the changed definitions.

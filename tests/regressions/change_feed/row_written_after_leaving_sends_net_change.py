@@ -1,6 +1,5 @@
 """A row that one transaction writes both before and after its table leaves a stream is sent with the later change, so a subscriber loses a row that was deleted only from a detached partition.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: R1, R3

@@ -70,7 +70,8 @@ CASES = [
     ([UPDATE, UNPUBLISH, "TRUNCATE rates"], ["U rates 1,5"]),
     ([UPDATE, UNPUBLISH, "TRUNCATE rates", PUBLISH], ["T rates"]),
     (["INSERT INTO staging.colors VALUES (1, 'red')", "DROP SCHEMA staging CASCADE"], ["I colors 1,red"]),
-    (["CREATE TABLE scratch (id int)", "ALTER PUBLICATION feed ADD TABLE scratch", "INSERT INTO scratch VALUES (1)", "DROP TABLE scratch"], []),
+    (["CREATE TABLE scratch (id int)", "ALTER PUBLICATION feed ADD TABLE scratch", "INSERT INTO scratch VALUES (1)", "DROP TABLE scratch"],
+     ["I scratch 1"]),
     # These insertions spill.
     (["INSERT INTO rates SELECT id, 0 FROM generate_series(3, 100000) id", UNPUBLISH,
       "INSERT INTO rates SELECT id, 0 FROM generate_series(100001, 200000) id"], [f"I rates {id},0" for id in range(3, 100001)]),

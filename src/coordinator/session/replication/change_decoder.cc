@@ -3,7 +3,9 @@
 #include <boost/endian/conversion.hpp>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
+#include <optional>
 
 #include "sql/catalog/publications.h"
 
@@ -54,16 +56,40 @@ void VisitUniqueKeys(const sql::StoredTable& table, sql::RowView row,
   }
 }
 
+// Returns `table` with the unique indexes that it has lost since `old_catalog`, which a subscriber
+// may still have, or nothing if there are none.
+std::optional<sql::TableDefinition> AddDroppedIndexes(const sql::Catalog& old_catalog,
+                                                      const sql::TableDefinition& table) {
+  std::optional<sql::TableDefinition> result;
+  const auto* old_table = old_catalog.Find<sql::TableDefinition>(table.id);
+  if (old_table == nullptr) return result;
+  for (const sql::IndexDefinition& index : old_table->indexes) {
+    if (!index.is_unique || index.is_clustered || table.FindIndex(index.id) != nullptr) continue;
+    bool has_same_columns = true;
+    sql::VisitIndexColumns(index, [&](sql::ColumnPosition position) {
+      has_same_columns &= position < std::min(table.columns.size(), old_table->columns.size()) &&
+                          !table.columns[position].is_dropped &&
+                          table.columns[position].type == old_table->columns[position].type;
+    });
+    if (!has_same_columns) continue;
+    if (!result) result = table;
+    // As a constraint, it could count as the replica identity.
+    result->indexes.emplace_back(index).constraint = sql::IndexConstraint::kNone;
+    if (result->identity_index_id == index.id) result->identity_index_id = 0;
+  }
+  return result;
+}
+
 }  // namespace
 
 ChangeDecoder::KeyHash ChangeDecoder::HashRowKey(std::string_view key) {
   return std::bit_cast<KeyHash>(XXH3_128bits(key.data(), key.size()));
 }
 
-ChangeDecoder::Table ChangeDecoder::MakeTable(const sql::TableDefinition& definition,
-                                              StreamRoute route) {
+ChangeDecoder::Table ChangeDecoder::MakeTable(const sql::StoredTable& stored, StreamRoute route) {
+  const sql::TableDefinition& definition = stored.GetDefinition();
   if (!HasReplicaIdentity(definition)) route.actions &= sql::kPublishInsert;
-  Table table = {std::move(route), sql::StoredTable(definition)};
+  Table table = {std::move(route), stored};
   table.is_identity_column.assign(definition.columns.size(),
                                   definition.replica_identity == sql::ReplicaIdentity::kFull);
   for (const sql::ColumnPosition position : ListIdentityKeyColumns(definition))
@@ -74,7 +100,7 @@ ChangeDecoder::Table ChangeDecoder::MakeTable(const sql::TableDefinition& defini
 void ChangeDecoder::AddTable(const sql::TableDefinition& definition) {
   StreamRoute route = FindStreamRoute(filter_, *catalog_, definition);
   if (route.target == nullptr || definition.IsPartitioned()) return;
-  tables_[definition.storage_id] = MakeTable(definition, std::move(route));
+  tables_[definition.storage_id] = MakeTable(sql::StoredTable(definition), std::move(route));
 }
 
 const ChangeDecoder::Table* ChangeDecoder::FindTable(StorageId storage_id,
@@ -134,18 +160,32 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
       undecodable_tables_[old_table->storage_id] = table;
   }
 
-  ASSIGN_OR_RETURN(const CommitRoutes routes,
+  ASSIGN_OR_RETURN(CommitRoutes routes,
                    ComputeCommitRoutes(filter_, old_image, old_catalog, change, catalog_));
+  // The storages of repeated truncations share a definition.
+  HashMap<const sql::TableDefinition*, sql::StoredTable> stored_tables;
   for (const EndedRoute& ended : routes.ended_routes) {
     writer_.AddFormerTable(*ended.route.target, ended.catalog);
+    const auto [stored, is_new] = stored_tables.try_emplace(ended.table);
+    if (is_new) {
+      stored->second =
+          sql::StoredTable(AddDroppedIndexes(*old_catalog, *ended.table).value_or(*ended.table));
+    }
     Table& table =
-        former_tables_[ended.storage_id].emplace_back(MakeTable(*ended.table, ended.route));
+        former_tables_[ended.storage_id].emplace_back(MakeTable(stored->second, ended.route));
     table.catalog_index = ended.catalog_index;
-    table.round = ended.round;
-    round_ = std::max(round_, ended.round);
+    table.is_in_first_round = ended.is_in_first_round;
   }
-  first_round_ = round_;
-  initial_routes_ = routes.initial_routes;
+  for (const auto& [id, bytes] : change.definitions) {
+    const auto* definition = catalog_->Find<sql::TableDefinition>(id);
+    const auto table = definition == nullptr ? tables_.end() : tables_.find(definition->storage_id);
+    if (table == tables_.end()) continue;
+    if (auto extended = AddDroppedIndexes(*old_catalog, *definition)) {
+      former_tables_[table->first].push_back(
+          MakeTable(sql::StoredTable(*std::move(extended)), table->second.route));
+    }
+  }
+  rounds_ = std::move(routes.rounds);
   std::vector<const sql::TableDefinition*> truncated_tables;
   for (const auto& [id, catalog] : routes.truncations) {
     truncated_tables.push_back(catalog->Find<sql::TableDefinition>(id));
@@ -155,22 +195,16 @@ Status ChangeDecoder::ApplyCatalogChange(const CatalogChange& change, SnapshotVe
   return {};
 }
 
-size_t ChangeDecoder::GetRound(const Table& table, StorageId storage_id,
-                               const RowWrite& write) const {
-  const bool deletes_initial_row = !write.value &&
-                                   write.change.kind == RowChange::Kind::kCommittedRow &&
-                                   initial_routes_.contains({storage_id, table.route.target->id});
-  return deletes_initial_row ? first_round_ : table.round;
-}
-
-void ChangeDecoder::StartRound() {
+void ChangeDecoder::StartRound(size_t round) {
+  round_ = round;
+  next_round_ = SIZE_MAX;
   pass_ = Pass::kDeletions;
   required_passes_ = 0;
   RequirePass(Pass::kFinished);
 }
 
 Status ChangeDecoder::StartCommit(const change_log_protocol::CommitEntry& commit) {
-  StartRound();
+  StartRound(0);
   writer_.StartTransaction(commit);
   return commit.catalog_change ? ApplyCatalogChange(*commit.catalog_change, commit.version)
                                : Status();
@@ -191,12 +225,9 @@ void ChangeDecoder::FinishPass() {
   ResetContainer(taken_key_hashes_);
   ResetContainer(transient_key_hashes_);
   ResetContainer(key_update_table_ids_);
-  if (round_ > 0) {
-    --round_;
-    return StartRound();
-  }
+  if (next_round_ != SIZE_MAX) return StartRound(next_round_);
   writer_.FinishTransaction();
-  initial_routes_.clear();
+  if (!rounds_.split_indexes.empty()) rounds_ = {};
   ResetContainer(undecodable_tables_);
   ResetContainer(former_tables_);
 }
@@ -235,7 +266,10 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
   }
 
   for (Decoder decoder(part.writes); !decoder.IsAtEnd();) {
-    const auto write = decoder.Read<RowWrite>();
+    auto write = decoder.Read<RowWrite>();
+    if (write.change.kind == RowChange::Kind::kReplacedWrite) {
+      ASSIGN_OR_RETURN(write, Decode<RowWrite>(write.change.old_row));
+    }
     CHECK(!decoder.HasFailed() && write.key.size() >= sizeof(StorageId));
     const StorageId storage_id =
         boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(write.key.data()));
@@ -243,7 +277,13 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
     const Table* table = FindTable(storage_id, write.change);
     // It is of another publication, precedes a sent truncation, or is in a new table's earlier
     // storage.
-    if (table == nullptr || GetRound(*table, storage_id, write) != round_) continue;
+    if (table == nullptr || table->route.actions == 0) continue;
+    const size_t round =
+        table->is_in_first_round
+            ? 0
+            : rounds_.GetRound(table->stored.GetDefinition().id, write.change.catalog_index);
+    if (round > round_) next_round_ = std::min(next_round_, round);
+    if (round != round_) continue;
     RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(*table, write)
                     : is_spilled              ? DecodeSpilledWrite(*table, write)
                                               : DecodeWrite(*table, write));

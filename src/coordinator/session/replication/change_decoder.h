@@ -19,7 +19,7 @@ namespace snapshard {
 // A transaction's net changes leave in an order that keeps every unique key: truncations,
 // deletions, transient rows, updates, insertions. A transient row is one that the transaction has
 // added and removed again, and is sent as an insertion and a deletion. So its writes are read in
-// several passes, and need not fit into memory.
+// several passes, and need not fit into memory. Each of its CommitRounds has its own passes.
 class ChangeDecoder {
  public:
   ChangeDecoder(PublicationFilter filter, PgoutputWriter writer)
@@ -58,8 +58,8 @@ class ChangeDecoder {
     sql::StoredTable stored;
     std::vector<bool> is_identity_column;
     // Of a route that has ended, as in EndedRoute.
-    size_t catalog_index = 0;
-    size_t round = 0;
+    size_t catalog_index = SIZE_MAX;
+    bool is_in_first_round = false;
   };
   // A spilled row that a later write of its transaction replaces.
   struct ReplacedSpill {
@@ -76,14 +76,13 @@ class ChangeDecoder {
 
   static KeyHash HashRowKey(std::string_view key);
 
-  static Table MakeTable(const sql::TableDefinition& definition, StreamRoute route);
+  static Table MakeTable(const sql::StoredTable& stored, StreamRoute route);
 
   // Returns null if the stream omits the write.
   const Table* FindTable(StorageId storage_id, const RowChange& change) const;
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
-  size_t GetRound(const Table& table, StorageId storage_id, const RowWrite& write) const;
-  void StartRound();
+  void StartRound(size_t round);
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
 
   // Fails if the commit's DDL has made `write` undecodable, which release 3f5e11b6 could commit.
@@ -109,12 +108,13 @@ class ChangeDecoder {
   CatalogImage image_;
   std::shared_ptr<const sql::Catalog> catalog_;
   HashMap<StorageId, Table> tables_;
-  // The routes that the commit has ended, in that order. They precede those of `tables_`.
+  // The routes that the commit has ended, in that order, and then that of a table whose unique
+  // index it has dropped. They precede those of `tables_`.
   HashMap<StorageId, std::vector<Table>> former_tables_;
 
-  size_t round_ = 0;  // Each EndedRoute::round has its own passes.
-  size_t first_round_ = 0;
-  decltype(CommitRoutes::initial_routes) initial_routes_;
+  CommitRounds rounds_;
+  size_t round_ = 0;
+  size_t next_round_ = 0;  // The lowest later one with a write so far, or SIZE_MAX.
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;
   std::vector<SpillRollback> spill_rollbacks_;

@@ -1,6 +1,7 @@
 #include "coordinator/session/replication/stream_routes.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "sql/catalog/publications.h"
@@ -38,30 +39,25 @@ class RouteTracker {
   RouteTracker(const PublicationFilter& filter, CatalogPointer old_catalog, CatalogPointer catalog)
       : filter_(filter), old_catalog_(std::move(old_catalog)), catalog_(std::move(catalog)) {}
 
-  void AddIntermediateTable(const CatalogPointer& catalog, size_t catalog_index,
-                            const IntermediateCatalog::Table& entry) {
-    const auto* table = catalog->Find<TableDefinition>(entry.id);
-    if (table == nullptr) return;
-    const StreamRoute route = FindStreamRoute(filter_, *catalog, *table);
-    if (route.target == nullptr) return;
-    if (entry.is_truncated && SendsTruncation(route, *table)) {
-      truncation_indexes_[table->id] = catalog_index;
-      // A consumer can also have the rows of an earlier table with that name.
-      if (old_catalog_->Find<TableDefinition>(table->id) != nullptr ||
-          old_catalog_->FindRelation(table->schema_id, table->name).Exists())
-        result_.truncations[table->id] = catalog;
+  void AddIntermediateCatalog(const CatalogPointer& catalog, uint32_t catalog_index,
+                              const IntermediateCatalog& intermediate) {
+    for (const auto& [id, bytes] : intermediate.definitions) new_storage_ids_.erase(id);
+    for (const auto& entry : intermediate.tables)
+      AddIntermediateTable(catalog, catalog_index, entry);
+    for (const auto& [id, new_storage_id] : intermediate.tables) {
+      if (new_storage_id != 0) new_storage_ids_[id] = new_storage_id;
     }
-    if (table->IsPartitioned()) return;
-    RemoveContinuedRoutes(*table, route);
-    ended_routes_[{table->id, table->truncation_id}].push_back(
-        {catalog, table, table->storage_id, route, catalog_index, route.target->truncation_id});
+    if (intermediate.is_split) result_.rounds.split_indexes.push_back(catalog_index);
+    for (const ObjectId id : intermediate.split_table_ids)
+      result_.rounds.first_split_indexes.emplace(id, catalog_index);
   }
 
   void AddChangedTable(ObjectId id) {
     const auto* old_table = old_catalog_->Find<TableDefinition>(id);
     const auto* table = catalog_->Find<TableDefinition>(id);
-    if (old_table == nullptr || table == nullptr ||
-        old_table->truncation_id == table->truncation_id)
+    if (table == nullptr ||
+        (old_table == nullptr ? !truncation_indexes_.contains(id)
+                              : old_table->truncation_id == table->truncation_id))
       return;
     const StreamRoute route = FindStreamRoute(filter_, *catalog_, *table);
     if (SendsTruncation(route, *table)) {
@@ -69,7 +65,7 @@ class RouteTracker {
       return;
     }
     // Below cluster version 5, a commit has no intermediate catalog.
-    if (route.target == nullptr || table->IsPartitioned() ||
+    if (old_table == nullptr || route.target == nullptr || table->IsPartitioned() ||
         old_table->parent_id != table->parent_id || !HasSameRowFormat(*old_table, *table))
       return;
     const EndedRoute ended{
@@ -77,7 +73,8 @@ class RouteTracker {
         .table = table,
         .storage_id = old_table->storage_id,
         .route = route,
-        .target_truncation_id = old_catalog_->GetTable(route.target->id)->truncation_id};
+        .target_truncation_id = old_catalog_->GetTable(route.target->id)->truncation_id,
+        .is_in_first_round = true};
     ended_routes_.try_emplace({id, old_table->truncation_id}, 1, ended);
   }
 
@@ -87,13 +84,8 @@ class RouteTracker {
     for (const auto& [key, routes] : ended_routes_) {
       const auto* table = catalog_->Find<TableDefinition>(key.first);
       if (table != nullptr && table->truncation_id == key.second)
-        RemoveContinuedRoutes(*table, FindStreamRoute(filter_, *catalog_, *table));
+        RemoveContinuedRoutes(*table, key.second, FindStreamRoute(filter_, *catalog_, *table));
       for (EndedRoute ended : routes) {
-        // No consumer can have a table that exists only within the transaction.
-        const ObjectId target_id = ended.route.target->id;
-        if (catalog_->Find<TableDefinition>(target_id) == nullptr &&
-            old_catalog_->Find<TableDefinition>(target_id) == nullptr)
-          continue;
         if (PrecedesSentTruncation(ended)) {
           if (routes.size() == 1 && !catalog_->IsStorageUsed(ended.storage_id)) continue;
           ended.route.actions = 0;  // It keeps its writes from the later routes.
@@ -101,55 +93,55 @@ class RouteTracker {
         result_.ended_routes.push_back(std::move(ended));
       }
     }
-    AssignRounds();
+    if (result_.rounds.split_indexes.empty()) AddUnrecordedSplit();
     return std::move(result_);
   }
 
  private:
-  // Whether `catalog` sends the rows of `ended.table` under the name that they have in `ended`.
-  bool HasSameTarget(const sql::Catalog& catalog, const EndedRoute& ended) const {
-    const auto* table = catalog.Find<TableDefinition>(ended.table->id);
-    if (table == nullptr || table->storage_id != ended.storage_id) return false;
-    const StreamRoute route = FindStreamRoute(filter_, catalog, *table);
-    return route.target != nullptr &&
-           GetName(catalog, route.target->id) == GetName(*ended.catalog, ended.route.target->id);
+  void AddIntermediateTable(const CatalogPointer& catalog, size_t catalog_index,
+                            const IntermediateCatalog::Table& entry) {
+    const auto* table = catalog->Find<TableDefinition>(entry.id);
+    if (table == nullptr) return;
+    const StreamRoute route = FindStreamRoute(filter_, *catalog, *table);
+    if (route.target == nullptr) return;
+    if (entry.new_storage_id != 0 && SendsTruncation(route, *table)) {
+      truncation_indexes_[table->id] = catalog_index;
+      result_.truncations[table->id] = catalog;
+    }
+    if (table->IsPartitioned()) return;
+    const StorageId truncation_id = GetNewStorageId(table->id, table->truncation_id);
+    RemoveContinuedRoutes(*table, truncation_id, route);
+    ended_routes_[{table->id, truncation_id}].push_back(
+        {catalog, table, GetNewStorageId(table->id, table->storage_id), route, catalog_index,
+         GetNewStorageId(route.target->id, route.target->truncation_id)});
   }
 
-  // Tables that one catalog has under the same name share no key, so they need only one round.
-  void AssignRounds() {
-    std::multimap<size_t, EndedRoute*> routes_by_index;
-    for (EndedRoute& ended : result_.ended_routes) {
-      if (ended.route.actions != 0 && !HasSameTarget(*catalog_, ended))
-        routes_by_index.emplace(ended.catalog_index, &ended);
+  // Returns `recorded_id`, from the table's intermediate definition, unless a truncation followed.
+  StorageId GetNewStorageId(ObjectId table_id, StorageId recorded_id) const {
+    const auto entry = new_storage_ids_.find(table_id);
+    return entry == new_storage_ids_.end() ? recorded_id : entry->second;
+  }
+
+  // Below cluster version 5, the writes to a truncated table's committed storage come first. Those
+  // to the other partitions join them, because a row can have moved from there.
+  void AddUnrecordedSplit() {
+    std::set<ObjectId> parent_ids;
+    for (const EndedRoute& ended : result_.ended_routes) {
+      if (!ended.is_in_first_round) continue;
+      result_.rounds.split_indexes = {0};
+      if (ended.table->parent_id != 0) parent_ids.insert(ended.table->parent_id);
     }
-    size_t round_count = 0;
-    const sql::Catalog* round_catalog = nullptr;
-    for (const auto& [index, ended] : routes_by_index) {
-      if (round_catalog == nullptr ||
-          (round_catalog != ended->catalog.get() && !HasSameTarget(*round_catalog, *ended))) {
-        ++round_count;
-        round_catalog = ended->catalog.get();
+    for (const ObjectId parent_id : parent_ids) {
+      for (const TableDefinition& partition : catalog_->GetTable(parent_id)->partitions) {
+        if (old_catalog_->IsStorageUsed(partition.storage_id))
+          result_.rounds.first_split_indexes.emplace(partition.id, 0);
       }
-      ended->round = round_count;
     }
-    for (const auto& [index, ended] : routes_by_index)
-      ended->round = round_count + 1 - ended->round;
-    if (round_count > 0) RecordInitialRoutes();
   }
 
-  void RecordInitialRoutes() {
-    const auto record_route = [&](const EndedRoute& route) {
-      if (route.route.target != nullptr && HasSameTarget(*old_catalog_, route))
-        result_.initial_routes.emplace(route.storage_id, route.route.target->id);
-    };
-    std::ranges::for_each(result_.ended_routes, record_route);
-    for (const TableDefinition* table : catalog_->List<TableDefinition>())
-      record_route(
-          {catalog_, table, table->storage_id, FindStreamRoute(filter_, *catalog_, *table)});
-  }
-
-  void RemoveContinuedRoutes(const TableDefinition& table, const StreamRoute& route) {
-    const auto routes = ended_routes_.find({table.id, table.truncation_id});
+  void RemoveContinuedRoutes(const TableDefinition& table, StorageId truncation_id,
+                             const StreamRoute& route) {
+    const auto routes = ended_routes_.find({table.id, truncation_id});
     if (route.target == nullptr || routes == ended_routes_.end()) return;
     std::erase_if(routes->second, [&](const EndedRoute& ended) {
       return ContinuesRoute(table, {route.target->id, route.actions},
@@ -185,11 +177,20 @@ class RouteTracker {
   std::map<std::pair<ObjectId, StorageId>, std::vector<EndedRoute>> ended_routes_;
   // By table: the index of the intermediate catalog before its last published truncation.
   std::map<ObjectId, size_t> truncation_indexes_;
+  // By table: the storage of a truncation that has followed its last intermediate definition.
+  std::map<ObjectId, StorageId> new_storage_ids_;
   std::multimap<TableName, ObjectId> truncated_ids_;  // By the name that is sent.
   CommitRoutes result_;
 };
 
 }  // namespace
+
+size_t CommitRounds::GetRound(ObjectId table_id, uint32_t catalog_index) const {
+  const auto first_split = first_split_indexes.find(table_id);
+  if (first_split == first_split_indexes.end()) return split_indexes.size();
+  return std::ranges::lower_bound(split_indexes, std::max(catalog_index, first_split->second)) -
+         split_indexes.begin();
+}
 
 StreamRoute FindStreamRoute(const PublicationFilter& filter, const sql::Catalog& catalog,
                             const TableDefinition& table) {
@@ -214,12 +215,13 @@ Result<CommitRoutes> ComputeCommitRoutes(const PublicationFilter& filter, Catalo
   RouteTracker tracker(filter, old_catalog, catalog);
   CatalogImage image = std::move(old_image);
   CatalogPointer intermediate = old_catalog;
-  for (size_t index = 0; index < change.intermediate_catalogs.size(); ++index) {
+  for (uint32_t index = 0; index < change.intermediate_catalogs.size(); ++index) {
     const IntermediateCatalog& entry = *change.intermediate_catalogs[index];
-    image.ApplyChange({.definitions = entry.definitions}, image.version + 1);
-    ASSIGN_OR_RETURN(intermediate, sql::Catalog::Decode(image, intermediate.get()));
-    for (const IntermediateCatalog::Table& table : entry.tables)
-      tracker.AddIntermediateTable(intermediate, index, table);
+    if (!entry.definitions.empty()) {
+      image.ApplyChange({.definitions = entry.definitions}, image.version + 1);
+      ASSIGN_OR_RETURN(intermediate, sql::Catalog::Decode(image, intermediate.get()));
+    }
+    tracker.AddIntermediateCatalog(intermediate, index, entry);
   }
   for (const auto& [id, bytes] : change.definitions) tracker.AddChangedTable(id);
   return std::move(tracker).Finish();

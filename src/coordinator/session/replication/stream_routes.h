@@ -3,11 +3,10 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
+#include "common/hash_map.h"
 #include "sql/catalog/catalog.h"
 
 // Decides under which table and definition a stream sends a commit's writes. No I/O.
@@ -38,9 +37,16 @@ struct EndedRoute {
   // In CatalogChange::intermediate_catalogs. It applies to no write with a higher one.
   size_t catalog_index = 0;
   StorageId target_truncation_id = 0;  // That of `route.target` when the route ended.
-  // Another table can take the name and the keys of one that has left. So the changes are sent in
-  // descending order of this, and those of the tables that remain are in round 0.
-  size_t round = 0;
+  bool is_in_first_round = false;      // No intermediate catalog describes it.
+};
+
+// Divides a commit's writes at its splits (IntermediateCatalog::is_split). Round 0 is sent first.
+struct CommitRounds {
+  size_t GetRound(ObjectId table_id, uint32_t catalog_index) const;
+
+  std::vector<uint32_t> split_indexes;  // In CatalogChange::intermediate_catalogs, ascending.
+  // By table, the first split that applies to it. The other tables are in the last round.
+  HashMap<ObjectId, uint32_t> first_split_indexes;
 };
 
 struct CommitRoutes {
@@ -49,9 +55,7 @@ struct CommitRoutes {
   std::vector<EndedRoute> ended_routes;
   // The tables whose truncation is sent, by ID, each with the catalog that describes it.
   std::map<ObjectId, std::shared_ptr<const sql::Catalog>> truncations;
-  // If there are several rounds: each storage and target ID whose rows consumers have under that
-  // name from before the commit. Any other table can take the keys that it deletes.
-  std::set<std::pair<StorageId, ObjectId>> initial_routes;
+  CommitRounds rounds;
 };
 
 // `change` turns `old_image`, which is decoded as `old_catalog`, into `catalog`.
