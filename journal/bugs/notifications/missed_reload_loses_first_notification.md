@@ -4,6 +4,6 @@ Found by a model-run tester of the fix of `missed_reload_loses_notifications`, b
 
 Cause: LISTEN returns before the monitoring link of its loop is established, so the publisher has no link to close.
 
-Fix: a publisher also closes a new monitoring link of such a coordinator, after its reply, if it has published within the last 5 s.
+Fix: a `LISTEN` commits only after that link has been answered. The first fix, which closed new links for 5 s after a notification, [disconnected listeners needlessly](earlier_notification_disconnects_new_listeners.md).
 
 Test: `tests/regressions/notifications/missed_reload_loses_first_notification.py`.

@@ -1,6 +1,5 @@
 """Listeners on a newly added coordinator are disconnected with 57P01 for up to 5 s after a NOTIFY that preceded that coordinator.
 
-Open: no node has failed or missed the `reload`, and no notification is lost.
 Severity: promise
 Trigger: rare use
 Promise: F13. docs/applications.md disconnects listeners after a failure, or if a coordinator "has missed the `reload`".

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kMaxExchangeCount = 512;
 constexpr size_t kMaxUnansweredSize = size_t{32} << 20;
 constexpr Duration kNotificationReplyTimeout = std::chrono::seconds(5);
+// How long a LISTEN or a NOTIFY waits for the first reply of a peer.
+constexpr Duration kFirstReplyTimeout = std::chrono::seconds(2);
+constexpr Duration kFirstReplyPollInterval = std::chrono::milliseconds(1);
 
 // Without a role, this request has no effect and an empty reply.
 bool IsMonitoringRequest(const SessionRequest& request) {
@@ -112,67 +115,76 @@ bool SessionDirectory::HasNotificationBacklog() {
   });
 }
 
-void SessionDirectory::PublishNotifications(const SessionRequest& request) {
-  const auto indexes =
-      std::make_shared<const std::vector<uint16_t>>(options_.get_coordinator_indexes());
+void SessionDirectory::SendNotifications(uint16_t peer_index, const SessionRequest& request) {
   size_t size = sizeof(request);
   for (const auto& [channel, payload] : request.notifications)
     size += channel.size() + payload.size();
-  for (const uint16_t index : *indexes) {
-    if (index == environment_.node_id.index) continue;
-    NotificationLink& peer = notification_links_[index];
-    if (peer.unanswered_sizes.empty()) peer.progress_time = GetLoop().GetTime();
-    if (peer.exchange == nullptr || peer.IsStalled(GetLoop().GetTime())) {
-      const bool has_lost_requests = !peer.unanswered_sizes.empty();
-      peer = {.progress_time = GetLoop().GetTime()};
-      peer.exchange =
-          std::make_unique<Exchange>([this, &peer](std::optional<std::string_view> reply) {
-            if (reply && !peer.unanswered_sizes.empty()) {
-              peer.progress_time = GetLoop().GetTime();
-              peer.unanswered_size -= peer.unanswered_sizes.front();
-              peer.unanswered_sizes.pop_front();
-            } else {
-              peer.exchange = nullptr;
-            }
-          });
-      peer.exchange->link = environment_.network.Connect(
-          {.role = NodeRole::kCoordinator, .index = index}, Service::kCoordinator, *peer.exchange);
-      if (has_lost_requests) {
-        peer.unanswered_sizes.push_back(0);
-        peer.exchange->link->Send(SessionRequest{.kind = SessionRequest::Kind::kNotify});
-      }
+  NotificationLink& peer = notification_links_[peer_index];
+  if (peer.unanswered_sizes.empty()) peer.progress_time = GetLoop().GetTime();
+  if (peer.exchange == nullptr || peer.IsStalled(GetLoop().GetTime())) {
+    const bool has_lost_requests = !peer.unanswered_sizes.empty();
+    peer = {.progress_time = GetLoop().GetTime()};
+    peer.exchange =
+        std::make_unique<Exchange>([this, &peer](std::optional<std::string_view> reply) {
+          if (reply && !peer.unanswered_sizes.empty()) {
+            peer.has_reply = true;
+            peer.progress_time = GetLoop().GetTime();
+            peer.unanswered_size -= peer.unanswered_sizes.front();
+            peer.unanswered_sizes.pop_front();
+          } else {
+            peer.exchange = nullptr;
+          }
+        });
+    peer.exchange->link =
+        environment_.network.Connect({.role = NodeRole::kCoordinator, .index = peer_index},
+                                     Service::kCoordinator, *peer.exchange);
+    if (has_lost_requests) {
+      peer.unanswered_sizes.push_back(0);
+      peer.exchange->link->Send(SessionRequest{.kind = SessionRequest::Kind::kNotify});
     }
-    peer.unanswered_size += peer.unanswered_sizes.emplace_back(size);
-    peer.exchange->link->Send(request);
+  }
+  peer.unanswered_size += peer.unanswered_sizes.emplace_back(size);
+  peer.exchange->link->Send(request);
+}
+
+Task<> SessionDirectory::OpenNotificationLinks() {
+  if (!link_deadline_) {
+    link_deadline_ = GetLoop().GetTime() + kFirstReplyTimeout;
+    // No session can listen on a channel without a name.
+    const SessionRequest request{.kind = SessionRequest::Kind::kNotify,
+                                 .notifications = {Notification()}};
+    for (const uint16_t index : options_.get_coordinator_indexes()) {
+      if (index != environment_.node_id.index) SendNotifications(index, request);
+    }
+  }
+  const auto is_opening = [](const auto& entry) {
+    return entry.second.exchange != nullptr && !entry.second.has_reply;
+  };
+  while (GetLoop().GetTime() < *link_deadline_ &&
+         std::ranges::any_of(notification_links_, is_opening))
+    co_await Sleep(GetLoop(), kFirstReplyPollInterval);
+}
+
+void SessionDirectory::PublishNotifications(const SessionRequest& request) {
+  const auto indexes =
+      std::make_shared<const std::vector<uint16_t>>(options_.get_coordinator_indexes());
+  for (const uint16_t index : *indexes) {
+    if (index != environment_.node_id.index) SendNotifications(index, request);
   }
   const auto shared_request = std::make_shared<const SessionRequest>(request);
   for (uint16_t index = 0; index < group_.GetLoopCount(); ++index)
     group_.PostToDirectory(index, [shared_request, indexes](SessionDirectory& target) {
       target.handle_request_(*shared_request);
-      target.notified_indexes_ = indexes;
-      target.notification_time_ = target.GetLoop().GetTime();
-      target.CloseUnknownPeerLinks();
+      target.CloseUnknownPeerLinks(*indexes);
     });
-}
-
-void SessionDirectory::AddMonitoringLink(uint16_t peer_index, uint64_t exchange_id) {
-  constexpr Duration kReplyDelay = std::chrono::milliseconds(100);
-  monitoring_exchange_ids_[peer_index].insert(exchange_id);
-  // The LISTEN that has opened this link may precede notifications that were not sent to the peer.
-  if (notified_indexes_ == nullptr || std::ranges::count(*notified_indexes_, peer_index) > 0 ||
-      GetLoop().GetTime() - notification_time_ > kNotificationReplyTimeout)
-    return;
-  // The peer reports the end of a link only after a reply.
-  unknown_peer_timer_ = GetLoop().CreateTimer([this] { CloseUnknownPeerLinks(); });
-  unknown_peer_timer_->Start(kReplyDelay);
 }
 
 // Such a peer has not received the notifications. It disconnects its listeners when its link
 // closes.
-void SessionDirectory::CloseUnknownPeerLinks() {
+void SessionDirectory::CloseUnknownPeerLinks(const std::vector<uint16_t>& notified_indexes) {
   std::erase_if(monitoring_exchange_ids_, [&](const auto& entry) {
     const auto& [index, exchange_ids] = entry;
-    if (exchange_ids.empty() || std::ranges::count(*notified_indexes_, index) > 0) return false;
+    if (exchange_ids.empty() || std::ranges::count(notified_indexes, index) > 0) return false;
     LogWarning("cannot send notifications to coordinator-{}: update cluster.toml and reload",
                index);
     for (const uint64_t id : exchange_ids) exchanges_.erase(id);
@@ -180,10 +192,17 @@ void SessionDirectory::CloseUnknownPeerLinks() {
   });
 }
 
-void SessionDirectory::StartMonitoringPeers() {
-  if (monitor_timer_ != nullptr) return;
-  monitor_timer_ = GetLoop().CreateTimer([this] { ConnectPeerMonitors(); });
-  ConnectPeerMonitors();
+Task<> SessionDirectory::StartMonitoringPeers() {
+  if (monitor_timer_ == nullptr) {
+    monitor_timer_ = GetLoop().CreateTimer([this] { ConnectPeerMonitors(); });
+    ConnectPeerMonitors();
+  }
+  for (auto& [index, peer] : peer_monitors_) {
+    while (!peer.is_reachable && GetLoop().GetTime() < peer.start_time + kFirstReplyTimeout)
+      co_await Sleep(GetLoop(), kFirstReplyPollInterval);
+    // A later reply then disconnects the listeners.
+    if (!peer.is_reachable) peer.is_reachable = false;
+  }
 }
 
 void SessionDirectory::ConnectPeerMonitors() {
@@ -192,6 +211,7 @@ void SessionDirectory::ConnectPeerMonitors() {
     if (index == environment_.node_id.index) continue;
     PeerMonitor& peer = peer_monitors_[index];
     if (peer.exchange != nullptr) continue;
+    peer.start_time = GetLoop().GetTime();
     peer.exchange =
         std::make_unique<Exchange>([this, &peer](std::optional<std::string_view> reply) {
           if (std::exchange(peer.is_reachable, reply.has_value()) == !reply)
@@ -271,7 +291,7 @@ void SessionDirectory::AcceptLink(std::unique_ptr<Link> link) {
     const Result<SessionRequest> request = Decode<SessionRequest>(message.value_or(""));
     if (request.IsOk()) {
       *is_publisher = request->kind == SessionRequest::Kind::kNotify;
-      if (IsMonitoringRequest(*request)) AddMonitoringLink(peer_index, exchange_id);
+      if (IsMonitoringRequest(*request)) monitoring_exchange_ids_[peer_index].insert(exchange_id);
       ServeRequest(exchange_id, *request);
     } else {
       exchanges_.erase(exchange_id);

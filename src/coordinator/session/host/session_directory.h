@@ -152,9 +152,13 @@ class SessionDirectory {
   void PublishNotifications(const SessionRequest& request);
   // Whether the sessions that have published notifications must wait before they publish more.
   bool HasNotificationBacklog();
-  // From now on, this loop gets such a request whenever another coordinator becomes unreachable or
-  // reachable again: it may have committed a notification without publishing it.
-  void StartMonitoringPeers();
+  // Precedes the commit of a notification. A peer whose link closes reports a possible loss, also
+  // if it has not noticed that this coordinator has started. Only the first calls of a loop wait.
+  Task<> OpenNotificationLinks();
+  // Precedes the commit of a LISTEN. From then on, this loop gets a kNotify request without
+  // notifications whenever another coordinator becomes unreachable or reachable again: it may have
+  // committed a notification without publishing it. Waits until each peer is one or the other.
+  Task<> StartMonitoringPeers();
 
  private:
   class Exchange;
@@ -173,16 +177,18 @@ class SessionDirectory {
     TimePoint progress_time;  // Of the last reply, or of the first request after all were answered.
     std::deque<size_t> unanswered_sizes;
     size_t unanswered_size = 0;  // Their sum.
+    bool has_reply = false;
   };
 
   struct PeerMonitor {
     std::unique_ptr<Exchange> exchange;
     std::optional<bool> is_reachable;
+    TimePoint start_time;
   };
 
   void ConnectPeerMonitors();
-  void AddMonitoringLink(uint16_t peer_index, uint64_t exchange_id);
-  void CloseUnknownPeerLinks();
+  void SendNotifications(uint16_t peer_index, const SessionRequest& request);
+  void CloseUnknownPeerLinks(const std::vector<uint16_t>& notified_indexes);
   uint64_t StartCall(Function<void(SessionReply)> on_reply);
   void QueryLocalLoops(uint64_t call_id, const SessionRequest& request);
   void QueryCoordinator(uint64_t call_id, uint16_t coordinator_index,
@@ -203,10 +209,7 @@ class SessionDirectory {
   std::map<uint16_t, NotificationLink> notification_links_;
   std::map<uint16_t, PeerMonitor> peer_monitors_;
   std::unique_ptr<Timer> monitor_timer_;
-  // The receivers of this coordinator's last notifications, and when this loop handled those.
-  std::shared_ptr<const std::vector<uint16_t>> notified_indexes_;
-  TimePoint notification_time_;
-  std::unique_ptr<Timer> unknown_peer_timer_;
+  std::optional<TimePoint> link_deadline_;  // Until then, OpenNotificationLinks() waits.
   StatementStatistics statement_statistics_;
   uint64_t next_id_ = 0;
 };

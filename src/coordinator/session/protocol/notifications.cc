@@ -1,5 +1,6 @@
 // LISTEN and NOTIFY.
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -7,6 +8,17 @@
 #include "runtime/computation_scheduler.h"
 
 namespace snapshard {
+
+Task<> Session::PrepareChannelCommands() {
+  using sql::ast::ChannelCommand;
+  const auto has_command = [&](ChannelCommand::Kind kind) {
+    const auto& commands = state_.block.GetChannelCommands().GetCommands();
+    return std::ranges::find(commands, kind, &ChannelCommand::kind) != commands.end();
+  };
+  SessionDirectory& directory = state_.host.GetDirectory();
+  if (has_command(ChannelCommand::Kind::kListen)) co_await directory.StartMonitoringPeers();
+  if (has_command(ChannelCommand::Kind::kNotify)) co_await directory.OpenNotificationLinks();
+}
 
 void Session::ApplyChannelCommands(bool is_outcome_known) {
   using enum sql::ast::ChannelCommand::Kind;
@@ -41,7 +53,6 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
       listener_.RemoveChannel({request.database_id, channel});
     }
   }
-  if (!listener_.GetChannels().empty()) state_.host.GetDirectory().StartMonitoringPeers();
   if (request.notifications.empty()) return;
   state_.host.GetDirectory().PublishNotifications(request);
   has_published_notifications_ = true;

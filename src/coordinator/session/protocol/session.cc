@@ -53,7 +53,8 @@ Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStre
              std::move(on_close)) {
   state_.block.SetContextSource([this] { return state_.GetEvaluationContext(); });
   state_.block.SetChannelCommandHandler(
-      [this](bool is_outcome_known) { ApplyChannelCommands(is_outcome_known); });
+      [this](bool is_outcome_known) { ApplyChannelCommands(is_outcome_known); },
+      [this] { return PrepareChannelCommands(); });
   state_.block.SetWholeTransactionTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;

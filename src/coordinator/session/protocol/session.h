@@ -58,6 +58,8 @@ class Session final : private NotificationHub::Listener::Handler {
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();
   void ApplyChannelCommands(bool is_outcome_known);
+  // Opens the links through which a listener learns of a lost notification.
+  Task<> PrepareChannelCommands();
   bool IsIdle() const override;
   size_t SendNotifications() override;
   void Disconnect(const Error& reason) override;

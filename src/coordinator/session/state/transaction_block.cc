@@ -369,6 +369,7 @@ Task<Status> TransactionBlock::Commit() {
         co_await portals_.MaterializeCursors(variables_.GetValues().work_memory_bytes));
   }
   portals_.CloseUnlessWithHold();
+  if (!channel_commands_.GetCommands().empty()) co_await prepare_channel_commands_();
   if (HasSnapshot()) {
     CO_RETURN_IF_ERROR(AddDefinitionsToCommit());
     if (catalog_->HasUncommittedChange()) {

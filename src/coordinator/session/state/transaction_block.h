@@ -192,7 +192,10 @@ class TransactionBlock {
   std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
   ChannelCommands& GetChannelCommands() { return channel_commands_; }
   // It is called after a transaction with such commands has committed, or may have.
-  void SetChannelCommandHandler(Function<void(bool is_outcome_known)> handler) {
+  // `prepare` is awaited before that commit.
+  void SetChannelCommandHandler(Function<void(bool is_outcome_known)> handler,
+                                Function<Task<>()> prepare) {
+    prepare_channel_commands_ = std::move(prepare);
     apply_channel_commands_ = std::move(handler);
   }
   // For deferred triggers.
@@ -339,6 +342,7 @@ class TransactionBlock {
   Function<sql::EvaluationContext()> get_context_;
   ChannelCommands channel_commands_;
   Function<void(bool)> apply_channel_commands_;
+  Function<Task<>()> prepare_channel_commands_;
   Status pending_error_;
   RequestIdentity first_request_;
   uint64_t snapshot_input_position_ = 0;  // The input up to it had arrived before the snapshot.
