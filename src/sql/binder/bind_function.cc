@@ -200,15 +200,13 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
     if (location != nullptr)
       RETURN_IF_ERROR(CheckPrivilege(catalog_, *access_, *location, kUsagePrivilege, "schema"));
   }
-  if (const Extension* extension = FindFunctionExtension(node.name.name)) {
-    // The caller needs the privilege even within a view.
-    if (const SchemaDefinition* location = FindExtensionSchema(catalog_, extension->name);
-        location != nullptr && (!name.empty() || is_built_in)) {
-      RETURN_IF_ERROR(CheckPrivilege(catalog_, statement_access_,
-                                     DescribeExtensionFunction(*location, node.name.name),
-                                     kExecutePrivilege, "function"));
-      extension_schema_ids_.push_back(location->id);
-    }
+  // The caller needs the privilege even within a view.
+  if (const SchemaDefinition* location =
+          FindFunctionSchema(catalog_, {is_built_in ? "" : schema, node.name.name})) {
+    RETURN_IF_ERROR(CheckPrivilege(catalog_, statement_access_,
+                                   DescribeExtensionFunction(*location, node.name.name),
+                                   kExecutePrivilege, "function"));
+    extension_schema_ids_.push_back(location->id);
   }
   if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
   ASSIGN_OR_RETURN(ResolvedCall call,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/cluster_version.h"
+#include "sql/binder/extension_calls.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
@@ -85,6 +86,8 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
   RemoveUnusedRowMarkers(statement_.root);
   for (Subquery& subquery : statement_.subqueries) RemoveUnusedRowMarkers(subquery.plan);
   for (CommonTable& table : statement_.common_tables) RemoveUnusedRowMarkers(table.plan);
+  RETURN_IF_ERROR(
+      CheckExtensionCalls(catalog_, statement_access_, statement_, result.extension_schema_ids));
   result.statement = std::move(statement_);
   return result;
 }

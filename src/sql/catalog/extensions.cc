@@ -1,5 +1,6 @@
 #include "sql/catalog/extensions.h"
 
+#include "common/hash_map.h"
 #include "sql/catalog/access.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/string_functions.h"
@@ -21,11 +22,21 @@ constexpr Extension kExtensions[] = {
      "uuid_generate_v4 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v3 uuid_generate_v5 "
      "uuid_nil uuid_ns_dns uuid_ns_url uuid_ns_oid uuid_ns_x500"}};
 
-bool HasFunction(const Extension& extension, std::string_view name) {
-  return std::ranges::count(SplitText(extension.function_names, " "), name) > 0;
-}
-
 }  // namespace
+
+const Extension* FindDefiningExtension(std::string_view function_name) {
+  static const auto* const extensions_by_function = [] {
+    auto* entries = new HashMap<std::string_view, const Extension*, StringHash>;
+    for (const Extension& extension : kExtensions) {
+      for (const std::string_view name : SplitText(extension.function_names, " ")) {
+        if (!name.empty()) entries->emplace(name, &extension);
+      }
+    }
+    return entries;
+  }();
+  const auto entry = extensions_by_function->find(function_name);
+  return entry == extensions_by_function->end() ? nullptr : entry->second;
+}
 
 const Extension* FindExtension(std::string_view name) {
   const auto* extension = std::ranges::find(kExtensions, name, &Extension::name);
@@ -40,10 +51,16 @@ const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_
 }
 
 const Extension* FindFunctionExtension(std::string_view name) {
-  if (name == "gen_random_uuid") return nullptr;
-  const auto* extension = std::ranges::find_if(
-      kExtensions, [&](const Extension& candidate) { return HasFunction(candidate, name); });
-  return extension == std::end(kExtensions) ? nullptr : extension;
+  return name == "gen_random_uuid" ? nullptr : FindDefiningExtension(name);
+}
+
+const SchemaDefinition* FindFunctionSchema(const Catalog& catalog, const ast::QualifiedName& name) {
+  const Extension* extension =
+      name.schema.empty() ? FindFunctionExtension(name.name) : FindDefiningExtension(name.name);
+  if (extension == nullptr) return nullptr;
+  const SchemaDefinition* schema = FindExtensionSchema(catalog, extension->name);
+  return schema != nullptr && (name.schema.empty() || name.schema == schema->name) ? schema
+                                                                                   : nullptr;
 }
 
 std::vector<std::string> ListExtensionFunctions(const SchemaDefinition& schema) {
@@ -51,7 +68,7 @@ std::vector<std::string> ListExtensionFunctions(const SchemaDefinition& schema) 
   for (const Extension& extension : kExtensions) {
     if (!schema.extension_ids.contains(std::string(extension.name))) continue;
     for (const auto name : SplitText(extension.function_names, " ")) {
-      if (!name.empty() && FindFunctionExtension(name) == &extension) names.emplace_back(name);
+      if (!name.empty()) names.emplace_back(name);
     }
   }
   return names;
@@ -90,16 +107,11 @@ ast::QualifiedName QualifyBuiltInFunction(const Catalog& catalog,
 Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
                                              const ast::QualifiedName& name) {
   if (name.schema.empty() && !FindOverloads(name.name).empty()) return std::string();
-  for (const Extension& extension : kExtensions) {
-    if (!HasFunction(extension, name.name)) continue;
-    const SchemaDefinition* schema = FindExtensionSchema(catalog, extension.name);
-    if (schema == nullptr || (!name.schema.empty() && name.schema != schema->name)) break;
-    if (!FindOverloads(GetBuiltInName(name.name)).empty()) return GetBuiltInName(name.name);
-    return MakeError(sql_state::kFeatureNotSupported,
-                     R"(function {} of extension "{}" is not supported)", name.name,
-                     extension.name);
-  }
-  return std::string();
+  if (FindFunctionSchema(catalog, name) == nullptr) return std::string();
+  if (!FindOverloads(GetBuiltInName(name.name)).empty()) return GetBuiltInName(name.name);
+  return MakeError(sql_state::kFeatureNotSupported,
+                   R"(function {} of extension "{}" is not supported)", name.name,
+                   FindDefiningExtension(name.name)->name);
 }
 
 }  // namespace snapshard::sql

@@ -24,6 +24,10 @@ Result<std::string> ResolveExtensionFunction(const Catalog& catalog,
 // Returns the extension that has the function `name` in PostgreSQL, or null if none or pg_catalog
 // has it.
 const Extension* FindFunctionExtension(std::string_view name);
+// The same, but also if pg_catalog has it too.
+const Extension* FindDefiningExtension(std::string_view function_name);
+// Returns the schema of the created extension whose function `name` denotes, or null.
+const SchemaDefinition* FindFunctionSchema(const Catalog& catalog, const ast::QualifiedName& name);
 // The name under which such a function is built in.
 std::string GetBuiltInName(const std::string& name);
 // Returns a name for a resolved call of the built-in function `written`. It has the current schema
@@ -32,7 +36,7 @@ ast::QualifiedName QualifyBuiltInFunction(const Catalog& catalog,
                                           const ast::QualifiedName& written);
 // Returns null unless the extension has been created.
 const SchemaDefinition* FindExtensionSchema(const Catalog& catalog, std::string_view name);
-// Those that FindFunctionExtension() maps to an extension of `schema`.
+// The functions of the extensions of `schema`.
 std::vector<std::string> ListExtensionFunctions(const SchemaDefinition& schema);
 // Returns the name and the grants of such a function. They apply to all of its overloads.
 OwnedObject DescribeExtensionFunction(const SchemaDefinition& schema, const std::string& name);

@@ -75,6 +75,8 @@ bool IsViewRestricted(const ViewDefinition& view, const AccessContext& access,
   const auto is_replaced = [&](ObjectId id) {
     if (const auto* nested = catalog.Find<ViewDefinition>(id))
       return IsViewQueryReplaced(*nested, newest);
+    if (const auto* type = catalog.Find<UserTypeDefinition>(id))
+      return IsDomainTightened(*type, newest);
     const auto* routine = catalog.Find<RoutineDefinition>(id);
     return routine != nullptr && IsRoutineReplaced(*routine, newest);
   };
@@ -161,6 +163,18 @@ bool IsRoutineReplaced(const RoutineDefinition& routine, const Catalog& newest) 
           latest->is_security_definer != routine.is_security_definer ||
           (routine.is_security_definer && latest->owner != routine.owner) ||
           Encode(latest->settings) != Encode(routine.settings));
+}
+
+bool IsDomainTightened(const UserTypeDefinition& domain, const Catalog& newest) {
+  const auto* latest = newest.Find<UserTypeDefinition>(domain.id);
+  if (latest == nullptr) return false;
+  // A condition changes with the constraints of a domain to which it casts.
+  const auto is_known = [&](const CheckDefinition& check) {
+    return std::ranges::any_of(domain.checks, [&](const CheckDefinition& other) {
+      return *other.condition == *check.condition;
+    });
+  };
+  return latest->is_not_null > domain.is_not_null || !std::ranges::all_of(latest->checks, is_known);
 }
 
 }  // namespace snapshard::sql

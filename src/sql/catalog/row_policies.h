@@ -42,5 +42,7 @@ bool HasOtherOverloads(const RoutineDefinition& routine, const Catalog& catalog,
 // Whether `newest` has `routine` with another body, other defaults, strictness or settings, or
 // another effective role.
 bool IsRoutineReplaced(const RoutineDefinition& routine, const Catalog& newest);
+// Whether `newest` has `domain` with a further constraint.
+bool IsDomainTightened(const UserTypeDefinition& domain, const Catalog& newest);
 
 }  // namespace snapshard::sql

@@ -29,8 +29,9 @@ Status DdlEditor::Apply(const ast::ExtensionCommand& statement) {
     }
     SchemaDefinition schema = *location;
     if (schema.extension_ids.erase(name) == 0) schema.extension_ids[name] = AllocateId();
+    const std::vector<std::string> function_names = ListExtensionFunctions(schema);
     std::erase_if(schema.function_grants, [&](const auto& entry) {
-      return FindFunctionExtension(entry.first) == FindExtension(name);
+      return std::ranges::count(function_names, entry.first) == 0;
     });
     Store(schema.id, schema);
   }

@@ -92,16 +92,6 @@ bool RevokesFromPublic(const ast::GrantExecution& statement) {
   return !statement.is_grant && std::ranges::count(statement.grantees, kPublicRole) > 0;
 }
 
-// Returns the schema of the created extension that has the function `name`, or null.
-const SchemaDefinition* FindFunctionSchema(const Catalog& catalog, const ast::RoutineName& name) {
-  const Extension* extension = FindFunctionExtension(name.name.name);
-  if (extension == nullptr || name.kind == "procedure") return nullptr;
-  const SchemaDefinition* schema = FindExtensionSchema(catalog, extension->name);
-  return schema != nullptr && (name.name.schema.empty() || name.name.schema == schema->name)
-             ? schema
-             : nullptr;
-}
-
 }  // namespace
 
 Status DdlEditor::Apply(const ast::CreateRoutine& statement) {
@@ -277,7 +267,8 @@ Status DdlEditor::Apply(const ast::GrantExecution& statement) {
   for (const ast::RoutineName& name : statement.routines) {
     if (!statement.is_all_in_schemas) {
       const auto routine = ResolveRoutine(*catalog_, options_.access, name);
-      const SchemaDefinition* location = FindFunctionSchema(*catalog_, name);
+      const SchemaDefinition* location =
+          name.kind == "procedure" ? nullptr : FindFunctionSchema(*catalog_, name.name);
       // A backup names each routine of the catalog with its parameters.
       if (location != nullptr && (routine.GetStatus().HasCode(sql_state::kUndefinedFunction) ||
                                   (options_.access.is_restoring && !name.parameters))) {

@@ -99,7 +99,7 @@ class Interpreter {
     for (size_t index = 0, input_index = 0; index < parameters.size(); ++index) {
       const RoutineParameter& parameter = parameters[index];
       const DataType type = GetDataType(*catalog_, parameter.type_id);
-      RecordDomains(type);
+      CO_RETURN_IF_ERROR(RecordDomains(type));
       variables_.Declare(
           index, routine_.IsTrigger() && type.type.Is(TypeId::kRecord) ? GetResultType() : type);
       if (parameter.IsInput()) CO_RETURN_IF_ERROR(AssignInput(index, inputs[input_index++]));
@@ -110,7 +110,7 @@ class Interpreter {
                                     GetResultType());
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
-    RecordDomains(caller_result_type_);
+    CO_RETURN_IF_ERROR(RecordDomains(caller_result_type_));
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
     if (returned_value_) CO_RETURN_IF_ERROR(AddResult(*returned_value_));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
@@ -161,9 +161,10 @@ class Interpreter {
     result_type_ = UpdateDataType(caller_result_type_, *host_.GetCallerCatalog(), *catalog_);
   }
 
-  void RecordDomains(const DataType& type) {
-    if (type.domain_id != 0) host_.RecordDomainUse(type.domain_id);
-    for (const DataType& field : type.fields) RecordDomains(field);
+  Status RecordDomains(const DataType& type) {
+    if (type.domain_id != 0) RETURN_IF_ERROR(host_.RecordDomainUse(type.domain_id));
+    for (const DataType& field : type.fields) RETURN_IF_ERROR(RecordDomains(field));
+    return {};
   }
 
   QueryInputs GetInputs(QueryIndex index) {
@@ -241,7 +242,7 @@ class Interpreter {
     if (variable.type_source == kName) {
       CO_ASSIGN_OR_RETURN(ResolvedType resolved,
                           ResolveDeclaredType(*catalog_, host_.GetAccessContext(), variable.type));
-      RecordDomains(resolved.type);
+      CO_RETURN_IF_ERROR(RecordDomains(resolved.type));
       variables_.Declare(index, std::move(resolved.type));
     } else {
       variables_.Declare(index, variable.type_source == kValue

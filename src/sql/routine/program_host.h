@@ -43,8 +43,8 @@ class ProgramHost {
   virtual const std::shared_ptr<const Catalog>& GetCallerCatalog() = 0;
   virtual EvaluationContext GetEvaluationContext() = 0;
 
-  // The program checks values against the constraints of that domain.
-  virtual void RecordDomainUse(ObjectId domain_id) = 0;
+  // The program checks values against the constraints of that domain. An error ends the call.
+  virtual Status RecordDomainUse(ObjectId domain_id) = 0;
 
   // Returns the only output of the query as an expression over `inputs`, or null if the query needs
   // RunQuery().

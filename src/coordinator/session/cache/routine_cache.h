@@ -12,8 +12,10 @@ class CompiledRoutine {
     std::weak_ptr<const sql::Catalog> catalog;
     sql::AccessContext access;
     std::vector<sql::Type> types;
-    sql::ExpressionPtr expression;     // May be null.
-    std::vector<ObjectId> domain_ids;  // As in sql::BindResult.
+    sql::ExpressionPtr expression;  // May be null.
+    // These are as in sql::BindResult.
+    std::vector<ObjectId> domain_ids;
+    std::vector<ObjectId> extension_schema_ids;
   };
 
   // May suspend a computation, as AddWork() does.

@@ -184,7 +184,7 @@ Task<Status> CheckPlanPrivileges(SessionState& session, const PreparedStatement&
   };
   if (!session.running_routine_ids.empty() &&
       std::ranges::any_of(prepared.plan->relation_uses, is_replaced) &&
-      (session.definer_role != nullptr || IsWithinRowRestriction(session, latest)))
+      IsWithinAccessControl(session, latest))
     co_return MakeConcurrentSchemaChangeError();
   // Without USAGE on a schema, a name can denote a relation in another one.
   const auto is_unrestricted = [&](const sql::RelationUse& use,
@@ -215,8 +215,10 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
       std::ranges::any_of(accesses.GetAccesses(), [](const TableAccess& access) {
         return (access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0;
       });
-  for (const ObjectId id : prepared.plan->extension_schema_ids)
+  for (const ObjectId id : prepared.plan->extension_schema_ids) {
     accesses.Add({id, TableAccess::kRead});
+    session.block.RecordDefinitionUse(id);
+  }
   // The commit validates a write that reads nothing, so it does not ask the manager.
   if (!reads_rows) accesses = {};
   CO_ASSIGN_OR_RETURN(

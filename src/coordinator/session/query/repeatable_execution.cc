@@ -75,7 +75,8 @@ class RepeatableExecution final : public sql::Execution {
   }
 
   Task<Status> ReadFirstBatch(sql::RowBatch& batch) {
-    for (const auto* ids : {&first_plan_->view_ids, &first_plan_->domain_ids}) {
+    for (const auto* ids :
+         {&first_plan_->view_ids, &first_plan_->domain_ids, &first_plan_->extension_schema_ids}) {
       for (const ObjectId id : *ids) session_.block.RecordDefinitionUse(id);
     }
     Status outcome = co_await ReadRun(batch);

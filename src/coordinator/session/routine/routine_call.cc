@@ -27,8 +27,10 @@ Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(SessionState& session,
   return session.host.GetRoutineCache().Compile(session.GetCatalog(), *routine);
 }
 
-// The caller needs the privilege even within a view, and in the latest catalog too.
-Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefinition& routine) {
+// The caller needs the privilege even within a view, and in the latest catalog too. The result has
+// that catalog only if the call must not use older definitions.
+Task<Result<LatestPrivileges>> CheckExecutePrivilege(SessionState& session,
+                                                     const sql::RoutineDefinition& routine) {
   const auto check = [&](const sql::Catalog& catalog) {
     return sql::CheckPrivilege(catalog, session.GetAccessContext(),
                                *catalog.Find<sql::RoutineDefinition>(routine.id),
@@ -40,17 +42,14 @@ Task<Status> CheckExecutePrivilege(SessionState& session, const sql::RoutineDefi
   CO_ASSIGN_OR_RETURN(const LatestPrivileges latest,
                       co_await LoadLatestPrivileges(session, session.block.GetCatalog(), accesses));
   session.block.RecordPrivilegeCheck(accesses);
-  if (latest.newest == nullptr) co_return Status();
+  if (latest.newest == nullptr) co_return latest;
   CO_RETURN_IF_ERROR(check(*latest.catalog));
-  if (session.block.IsReadCommitted() ||
-      (!sql::IsRoutineReplaced(routine, *latest.newest) &&
-       !sql::HasOtherOverloads(routine, session.GetCatalog(), *latest.newest)))
-    co_return Status();
-  // Its body decides what the outer role may do with a definer's privileges, or which rows it sees.
-  if (routine.is_security_definer || session.definer_role != nullptr ||
-      IsWithinRowRestriction(session, latest))
+  if (session.block.IsReadCommitted()) co_return LatestPrivileges();
+  if ((sql::IsRoutineReplaced(routine, *latest.newest) ||
+       sql::HasOtherOverloads(routine, session.GetCatalog(), *latest.newest)) &&
+      (routine.is_security_definer || IsWithinAccessControl(session, latest)))
     co_return MakeConcurrentSchemaChangeError();
-  co_return Status();
+  co_return latest;
 }
 
 // After an error, the rollback restores the variables.
@@ -86,14 +85,19 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session,
 Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
+  LatestPrivileges latest;
   if (routine.id != sql::kInlineRoutineId && !routine.IsTrigger() && !routine.IsEventTrigger() &&
-      (!session.GetAccessContext().is_administrator || !session.IsOuterRoleAdministrator()))
-    CO_RETURN_IF_ERROR(co_await CheckExecutePrivilege(session, routine));
+      (!session.GetAccessContext().is_administrator || !session.IsOuterRoleAdministrator())) {
+    CO_ASSIGN_OR_RETURN(latest, co_await CheckExecutePrivilege(session, routine));
+  }
   session.block.RecordDefinitionUse(routine.id);
   session.running_routine_ids.push_back(routine.id);
   const absl::Cleanup end_call = [&session] { session.running_routine_ids.pop_back(); };
   const ScopedValue definer(session.definer_role,
                             routine.is_security_definer ? &routine.owner : session.definer_role);
+  if (latest.newest != nullptr && HasNewBuiltInOverload(session, latest) &&
+      IsWithinAccessControl(session, latest))
+    co_return MakeConcurrentSchemaChangeError();
   const ScopedValue trigger_depth(session.trigger_depth,
                                   session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
   const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger()
@@ -103,7 +107,7 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
   if (call[1].IsNull())
     result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
-  RoutineFrame frame(session, *compiled, call.context.statement);
+  RoutineFrame frame(session, *compiled, call.context.statement, latest);
   Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type));
   co_return co_await (routine.settings.empty()
                           ? std::move(body)

@@ -5,6 +5,7 @@
 #include "common/query_memory.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
+#include "sql/binder/extension_calls.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
@@ -42,11 +43,12 @@ bool MayDependOnBinding(const Status& status) {
 }  // namespace
 
 RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
-                           sql::CallingStatement* caller)
+                           sql::CallingStatement* caller, const LatestPrivileges& latest)
     : session_(session),
       block_(session.block),
       routine_(routine),
       caller_(caller),
+      latest_(latest),
       parent_(std::exchange(session.routine_frame, this)),
       deferred_writes_(caller != nullptr && caller->HasFinishedRequests() &&
                                routine.GetDefinition().IsTrigger()
@@ -146,12 +148,51 @@ const std::shared_ptr<const sql::Catalog>& RoutineFrame::GetCatalog() {
   return pinned_catalog != nullptr ? *pinned_catalog : block_.GetCatalog();
 }
 
+Status RoutineFrame::CheckDomainIsCurrent(ObjectId domain_id) {
+  if (latest_.newest == nullptr) return {};
+  const auto* domain = GetCatalog()->Find<sql::UserTypeDefinition>(domain_id);
+  if (domain != nullptr && sql::IsDomainTightened(*domain, *latest_.newest) &&
+      IsWithinAccessControl(session_, latest_))
+    return MakeConcurrentSchemaChangeError();
+  return {};
+}
+
+Status RoutineFrame::RecordDomainUse(ObjectId domain_id) {
+  block_.RecordDefinitionUse(domain_id);
+  RETURN_IF_ERROR(CheckDomainIsCurrent(domain_id));
+  const sql::AccessContext& access = session_.GetAccessContext();
+  const auto* domain = GetCatalog()->Find<sql::UserTypeDefinition>(domain_id);
+  if (domain == nullptr || access.is_administrator) return {};
+  const sql::Catalog& privileges = latest_.catalog != nullptr ? *latest_.catalog : *GetCatalog();
+  std::vector<ObjectId> schema_ids;
+  for (const sql::CheckDefinition& check : domain->checks)
+    RETURN_IF_ERROR(sql::CheckExtensionCalls(privileges, access, check.condition, schema_ids));
+  for (const ObjectId id : schema_ids) block_.RecordDefinitionUse(id);
+  return {};
+}
+
+bool RoutineFrame::HasLatestGrants(std::span<const ObjectId> schema_ids) {
+  TableAccessSet accesses;
+  for (const ObjectId id : schema_ids) accesses.Add({id, TableAccess::kRead});
+  return !block_.NeedsLatestPrivileges(accesses) &&
+         session_.host.GetTransactionService().GetCachedCatalog()->version ==
+             GetCatalog()->GetVersion();
+}
+
 sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
                                                 const sql::program::QueryInputs& inputs) {
   expression_catalog_ = GetCatalog();
   const CompiledRoutine::BoundExpression& bound =
       routine_.FindExpression(index, inputs, expression_catalog_, session_.GetAccessContext());
-  for (const ObjectId id : bound.domain_ids) RecordDomainUse(id);
+  // As a query, it reports the error, or checks its privileges in the latest catalog.
+  for (const ObjectId id : bound.domain_ids) {
+    block_.RecordDefinitionUse(id);
+    if (!CheckDomainIsCurrent(id).IsOk()) return nullptr;
+  }
+  if (!bound.extension_schema_ids.empty() && !session_.GetAccessContext().is_administrator) {
+    if (!HasLatestGrants(bound.extension_schema_ids)) return nullptr;
+    for (const ObjectId id : bound.extension_schema_ids) block_.RecordDefinitionUse(id);
+  }
   sql::ExpressionPtr expression = bound.expression;
   // As a query, it takes a new snapshot, whose catalog has the current definitions.
   if (expression != nullptr && read_view_ == nullptr && !is_within_ddl_ &&
@@ -313,7 +354,9 @@ Task<Status> RoutineFrame::AddPortal(std::shared_ptr<ParsedStatement> statement,
                         prepared.parameter_types.size());
   if (!is_query) CO_RETURN_IF_ERROR(CheckUtilityStatement(*prepared.statement));
   portal.result = DescribeResult(session_, prepared);
-  co_return prepared.plan != nullptr ? CheckPlan(*prepared.plan) : Status();
+  if (prepared.plan == nullptr) co_return Status();
+  for (const ObjectId id : prepared.plan->domain_ids) CO_RETURN_IF_ERROR(CheckDomainIsCurrent(id));
+  co_return CheckPlan(*prepared.plan);
 }
 
 Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) const {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "coordinator/session/routine/write_window.h"
+#include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/session_state.h"
 #include "sql/routine/program_host.h"
 
@@ -14,8 +15,10 @@ class RoutineFrame final : private sql::program::ProgramHost {
  public:
   static constexpr size_t kMaxDepth = 1000;
 
-  // `caller` is null if an expression of another routine has made the call.
-  RoutineFrame(SessionState& session, CompiledRoutine& routine, sql::CallingStatement* caller);
+  // `caller` is null if an expression of another routine has made the call. Unless
+  // `latest.newest` is null, the routine's domains are compared with those of that catalog.
+  RoutineFrame(SessionState& session, CompiledRoutine& routine, sql::CallingStatement* caller,
+               const LatestPrivileges& latest);
   RoutineFrame(const RoutineFrame&) = delete;
   ~RoutineFrame();
 
@@ -29,7 +32,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   const std::shared_ptr<const sql::Catalog>& GetCallerCatalog() override { return caller_catalog_; }
   const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
-  void RecordDomainUse(ObjectId domain_id) override { block_.RecordDefinitionUse(domain_id); }
+  Status RecordDomainUse(ObjectId domain_id) override;
   sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
                                     const sql::program::QueryInputs& inputs) override;
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests,
@@ -46,6 +49,10 @@ class RoutineFrame final : private sql::program::ProgramHost {
   }
   Task<Status> SendNotice(std::string_view level, const Error& notice) override;
 
+  // Fails with 40001 if the routine controls access, and the domain has a later constraint.
+  Status CheckDomainIsCurrent(ObjectId domain_id);
+  // Whether the grants of these schemas' extensions are known to be those of the latest catalog.
+  bool HasLatestGrants(std::span<const ObjectId> schema_ids);
   // Gives each later query its own snapshot, if `may_suspend_run_`.
   void SuspendRun();
   Task<Status> SuspendEnclosingStatements();
@@ -86,6 +93,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   TransactionBlock& block_;
   CompiledRoutine& routine_;
   sql::CallingStatement* caller_;
+  const LatestPrivileges& latest_;
   RoutineFrame* parent_;
   RoutineFrame* outermost_ = this;
   size_t depth_ = 1;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
+#include "sql/functions/registry.h"
+
 namespace snapshard {
 namespace {
 
@@ -52,6 +55,28 @@ bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& lates
            return sql::DoRoutinesRestrictRows(session.running_routine_ids, use, *latest.catalog,
                                               *latest.newest);
          });
+}
+
+bool IsWithinAccessControl(SessionState& session, const LatestPrivileges& latest) {
+  return session.definer_role != nullptr || IsWithinRowRestriction(session, latest);
+}
+
+bool HasNewBuiltInOverload(SessionState& session, const LatestPrivileges& latest) {
+  const auto is_new_overload = [&](const sql::RoutineDefinition* routine) {
+    return routine != nullptr && !sql::FindOverloads(sql::GetBuiltInName(routine->name)).empty() &&
+           sql::HasOtherOverloads(*routine, *latest.catalog, *latest.newest);
+  };
+  const auto adds_overload = [&](ObjectId id) {
+    const auto* old_schema = latest.catalog->Find<sql::SchemaDefinition>(id);
+    const auto* schema = latest.newest->Find<sql::SchemaDefinition>(id);
+    if (old_schema != nullptr && schema != nullptr && old_schema->name != schema->name)
+      return std::ranges::any_of(latest.newest->List<sql::RoutineDefinition>(), is_new_overload);
+    return is_new_overload(latest.newest->Find<sql::RoutineDefinition>(id));
+  };
+  return std::ranges::any_of(
+      session.block.GetTransaction().GetCatalog()->definitions.ListDifferences(
+          session.host.GetTransactionService().GetCachedCatalog()->definitions),
+      adds_overload);
 }
 
 bool IsRelationNameRebound(SessionState& session, const LatestPrivileges& latest,

@@ -26,6 +26,14 @@ Task<Result<LatestPrivileges>> LoadLatestPrivileges(SessionState& session);
 // uses, at any depth, must then be current too. Requires: `latest.newest` is not null.
 bool IsWithinRowRestriction(SessionState& session, const LatestPrivileges& latest);
 
+// Whether the running routine decides what the outer role may do with a definer's privileges, or
+// IsWithinRowRestriction().
+bool IsWithinAccessControl(SessionState& session, const LatestPrivileges& latest);
+
+// Whether `latest.newest` has a routine that a call of a built-in function could choose instead,
+// and that the transaction's catalog lacks under that name. Requires: it is not null.
+bool HasNewBuiltInOverload(SessionState& session, const LatestPrivileges& latest);
+
 // Whether the name of the table or view `relation_id`, with or without its schema, denotes another
 // relation in `latest.newest`, or none. Requires: that is not null.
 bool IsRelationNameRebound(SessionState& session, const LatestPrivileges& latest,
