@@ -2,6 +2,7 @@
 // dependencies.
 
 #include "sql/binder/stored_views.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
@@ -20,6 +21,7 @@ struct ObjectAddress {
 constexpr std::string_view kNormal = "n";
 constexpr std::string_view kAutomatic = "a";
 constexpr std::string_view kInternal = "i";
+constexpr std::string_view kExtension = "e";
 constexpr std::string_view kPartition = "P";
 
 ObjectAddress GetAddress(const Catalog& catalog, ObjectId id) {
@@ -167,6 +169,13 @@ void WriteDependencies(RowWriter& writer) {
       AddDependency(writer, {kRoutineTableId, routine->id}, GetAddress(catalog, id));
     for (const EventTrigger& trigger : routine->event_triggers)
       AddDependency(writer, {kEventTriggerTableId, trigger.id}, {kRoutineTableId, routine->id});
+  }
+  for (const RoutineDefinition& routine : ListExtensionRoutines(writer.GetHost(), catalog)) {
+    const auto& extension_ids = catalog.Find<SchemaDefinition>(routine.schema_id)->extension_ids;
+    AddDependency(writer, {kRoutineTableId, routine.id},
+                  {kExtensionTableId,
+                   extension_ids.at(std::string(FindDefiningExtension(routine.name)->name))},
+                  kExtension);
   }
   AddPublicationMembers(writer);
 }

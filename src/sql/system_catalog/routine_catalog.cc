@@ -1,9 +1,11 @@
 // The system tables and the functions that describe functions and procedures.
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/routines.h"
 #include "sql/catalog/triggers.h"
 #include "sql/functions/function_set.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -14,6 +16,7 @@ using enum TypeId;
 
 constexpr ObjectId kSqlLanguageId = 14;
 constexpr ObjectId kPlpgsqlLanguageId = 13561;
+constexpr ObjectId kFirstExtensionRoutineId = 16100;
 
 Value MakeArrayOrNull(Row elements, bool is_present) {
   return is_present ? Value::FromArray(std::move(elements)) : Value();
@@ -91,6 +94,12 @@ template <RoutineFormatter kFormat>
 std::optional<std::string> DescribeRoutine(int64_t id, const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
   const RoutineDefinition* routine = FindRoutine(call, id);
+  std::vector<RoutineDefinition> extension_routines;
+  if (id >= kFirstExtensionRoutineId && id < kFirstUserObjectId) {
+    extension_routines = ListExtensionRoutines(host, host.GetCatalog());
+    if (id - kFirstExtensionRoutineId < std::ssize(extension_routines))
+      routine = &extension_routines[id - kFirstExtensionRoutineId];
+  }
   if (routine == nullptr || (routine->is_procedure && kFormat == FormatRoutineResult))
     return std::nullopt;
   return kFormat(host.GetCatalog(), host.GetAccessContext(), *routine);
@@ -118,7 +127,36 @@ std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
 
 }  // namespace
 
+std::vector<RoutineDefinition> ListExtensionRoutines(SystemCatalogHost& host,
+                                                     const Catalog& catalog) {
+  std::vector<RoutineDefinition> routines;
+  for (const auto* schema : catalog.List<SchemaDefinition>()) {
+    for (const auto& [name, grants] : schema->function_grants) {
+      // No grant lets another role than a superuser call it.
+      if (name == "pg_stat_statements_reset") continue;
+      for (const FunctionDefinition* function : FindOverloads(GetBuiltInName(name))) {
+        RoutineDefinition routine{
+            {.id = kFirstExtensionRoutineId + static_cast<ObjectId>(routines.size()),
+             .schema_id = schema->id,
+             .name = name,
+             .owner = std::string(host.GetAdministratorName()),
+             .grants = grants}};
+        routine.language = "sql";
+        routine.result_type_id = function->result_type.GetOid();
+        routine.volatility = function->volatility;
+        for (const Type& type : function->argument_types)
+          routine.parameters.push_back({.type_id = type.GetOid()});
+        routines.push_back(std::move(routine));
+      }
+    }
+  }
+  return routines;
+}
+
 void WriteRoutines(RowWriter& writer) {
+  for (const RoutineDefinition& routine :
+       ListExtensionRoutines(writer.GetHost(), writer.GetCatalog()))
+    WriteRoutine(writer, routine);
   for (const auto* routine : writer.GetCatalog().List<RoutineDefinition>())
     WriteRoutine(writer, *routine);
 }

@@ -19,6 +19,7 @@ inline constexpr ObjectId kConstraintTableId = 2606;
 inline constexpr ObjectId kNamespaceTableId = 2615;
 inline constexpr ObjectId kRuleTableId = 2618;
 inline constexpr ObjectId kTriggerTableId = 2620;
+inline constexpr ObjectId kExtensionTableId = 3079;
 inline constexpr ObjectId kPolicyTableId = 3256;
 inline constexpr ObjectId kEventTriggerTableId = 3466;
 inline constexpr ObjectId kPublicationTableId = 6104;
@@ -142,6 +143,10 @@ struct PublicationMember {
 std::vector<PublicationMember> ListPublicationMembers(const Catalog& catalog, bool lists_schemas);
 
 // In routine_catalog.cc.
+// The overloads of those functions of extensions whose grants have been changed. pg_dump finds
+// these grants in pg_proc. The IDs are valid only for `catalog`.
+std::vector<RoutineDefinition> ListExtensionRoutines(SystemCatalogHost& host,
+                                                     const Catalog& catalog);
 void WriteLanguages(RowWriter& writer);
 void WriteRoutines(RowWriter& writer);
 void WriteEventTriggers(RowWriter& writer);
