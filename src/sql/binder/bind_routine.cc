@@ -67,12 +67,15 @@ std::optional<size_t> FindBuiltInIndex(const Catalog& catalog, const AccessConte
                                        const std::vector<Overload>& overloads) {
   if (node.routine_id != 0 || !node.argument_names.empty()) return std::nullopt;
   const Extension* extension = FindFunctionExtension(node.name.name);
-  if (extension == nullptr)
-    return node.name.schema.empty() ? std::optional<size_t>(0) : std::nullopt;
+  if (extension == nullptr && !node.name.schema.empty()) return std::nullopt;
   const auto schemas = node.name.schema.empty() ? GetSearchSchemas(catalog, access)
                                                 : std::vector{catalog.FindSchema(node.name.schema)};
-  const auto location = std::ranges::find(schemas, FindExtensionSchema(catalog, extension->name));
-  if (location == schemas.end()) return std::nullopt;
+  const auto location = std::ranges::find(
+      schemas, extension == nullptr ? catalog.Find<SchemaDefinition>(kSystemSchemaId)
+                                    : FindExtensionSchema(catalog, extension->name));
+  // pg_catalog is searched first unless the search path names it.
+  if (location == schemas.end())
+    return extension == nullptr ? std::optional<size_t>(0) : std::nullopt;
   // In the extension's own schema, PostgreSQL would refuse a routine with the same signature.
   return std::ranges::count_if(overloads, [&](const Overload& overload) {
     return std::ranges::count(schemas.begin(), std::next(location), overload.routine->schema_id,
