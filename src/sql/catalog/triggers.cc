@@ -94,12 +94,20 @@ ExpressionPtr MakeEventTriggerCall(const Catalog& catalog, const RoutineDefiniti
 std::vector<const TriggerDefinition*> ListTriggers(
     const TableDefinition& table, unsigned timing, TriggerDefinition::Flag event,
     std::span<const ColumnPosition> written_positions) {
+  // As in PostgreSQL, a BEFORE row trigger counts as assigning the inputs of generated columns.
+  const auto is_written = [&](ColumnPosition position) {
+    return std::ranges::count(written_positions, position) > 0 ||
+           (table.columns[position].is_generated &&
+            std::ranges::any_of(table.triggers, [](const TriggerDefinition& other) {
+              return other.Has(kBefore) && other.Has(kRow) && other.Has(kUpdate);
+            }));
+  };
   std::vector<const TriggerDefinition*> triggers;
   for (const TriggerDefinition& trigger : table.triggers) {
     if ((trigger.flags & (kBefore | kRow)) != timing || !trigger.Has(event) || !trigger.IsEnabled())
       continue;
     if (event != kUpdate || trigger.columns.empty() ||
-        std::ranges::find_first_of(trigger.columns, written_positions) != trigger.columns.end())
+        std::ranges::any_of(trigger.columns, is_written))
       triggers.push_back(&trigger);
   }
   return triggers;
