@@ -140,6 +140,8 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
     };
     if (copy != table.indexes.end() && IsSameIndex(*copy, index) && is_built(*copy) &&
         is_built(index)) {
+      // A restore matches equal indexes with those of the parent by their order.
+      std::swap(*copy, index);
       std::swap(copy->parent_id, index.parent_id);
       StoreTable(std::move(table));
       return {};
