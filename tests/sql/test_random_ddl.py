@@ -34,9 +34,7 @@ RELAXED_RULE_ERRORS = re.compile(
     r".*\ncannot drop table .*(\nconstraint .*)+|.*\nchild table is missing constraint .*\n"
     r"|.*\n.* because it has pending trigger events\n|.* TYPE d\d.*\n.* partition key .*\n")
 # A seed ends as an expected failure if its symptom is that of one of these scripts.
-OPEN_BUGS = {
-    "partitions/drop_of_referenced_partition_fails.py": r"DROP TABLE .*\nactual: 23503",
-}
+OPEN_BUGS = {}
 # pg_dump adds DEFAULT NULL to a partition, which hides a domain's default, also from PostgreSQL.
 HIDDEN_DEFAULT_QUERY = ("SELECT FROM information_schema.columns "
                         "WHERE domain_name IS NOT NULL AND column_default LIKE 'NULL%'")

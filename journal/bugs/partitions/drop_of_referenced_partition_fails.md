@@ -5,6 +5,7 @@ PostgreSQL dropped the partition and the key, and Snapshard refused. No row is l
 
 Cause: `DetachPartitions()` validates each key that references the parent. It considers neither `CASCADE` nor whether the statement drops the referencing table.
 
-Fix: none yet.
+Fix: `RemoveTable()` first drops the keys that reference the parent, if the statement has `CASCADE` or drops their table.
+Cost: as in PostgreSQL, `CASCADE` now drops such a key even if no row references the partition.
 
 Test: `tests/regressions/partitions/drop_of_referenced_partition_fails.py`.

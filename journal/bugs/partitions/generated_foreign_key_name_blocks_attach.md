@@ -6,6 +6,7 @@ Symptom: the usual conversion of a table to a partitioned one failed, although n
 
 Cause: a generated name is unique only within its table, and DefectFinder::CheckNamesAcrossKinds() refuses the duplicate.
 
-Fix: none yet.
+Fix: as in PostgreSQL, the generated name of a check or a foreign key avoids the constraints of all tables in its schema. Tables that already have equal names need a `RENAME CONSTRAINT`.
+Cost: each generated name scans the catalog's tables.
 
 Test: `tests/regressions/partitions/generated_foreign_key_name_blocks_attach.py`.

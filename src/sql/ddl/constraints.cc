@@ -355,7 +355,9 @@ Result<std::string> DdlEditor::GetConstraintName(const TableDefinition& table,
                                                  const ast::Constraint& constraint,
                                                  std::string_view detail,
                                                  std::string_view suffix) const {
-  if (constraint.name.empty()) return ChooseName(table, detail, suffix);
+  // As in PostgreSQL. A renamed table can then become a partition of a new one with its old name.
+  if (constraint.name.empty())
+    return ChooseName(table, detail, suffix, /*is_unique_in_schema=*/true);
   RETURN_IF_ERROR(CheckConstraintNameIsFree(table, constraint.name));
   return constraint.name;
 }

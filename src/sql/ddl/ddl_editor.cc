@@ -277,9 +277,15 @@ Result<Relation> DdlEditor::OpenRelation(const ast::QualifiedName& name,
 }
 
 std::string DdlEditor::ChooseName(const TableDefinition& table, std::string_view detail,
-                                  std::string_view suffix) const {
+                                  std::string_view suffix, bool is_unique_in_schema) const {
   std::string name = JoinName(table.name, detail, suffix);
-  for (int number = 1; HasConstraint(table, name) ||
+  std::vector<const TableDefinition*> tables;
+  if (is_unique_in_schema) tables = catalog_->List<TableDefinition>();
+  const auto has_name = [&](const TableDefinition* other) {
+    return other->schema_id == table.schema_id && other->id != table.id &&
+           HasConstraint(*other, name);
+  };
+  for (int number = 1; HasConstraint(table, name) || std::ranges::any_of(tables, has_name) ||
                        std::ranges::count(table.indexes, name, &IndexDefinition::name) > 0 ||
                        catalog_->FindRelation(table.schema_id, name).Exists();
        ++number) {

@@ -106,7 +106,7 @@ class DdlEditor {
                                 bool has_if_exists = false);
   // Returns "<table>_<detail>_<suffix>", numbered if `table` or its schema has that name.
   std::string ChooseName(const TableDefinition& table, std::string_view detail,
-                         std::string_view suffix) const;
+                         std::string_view suffix, bool is_unique_in_schema = false) const;
   static bool HasConstraint(const TableDefinition& table, std::string_view name);
   static Status CheckConstraintNameIsFree(const TableDefinition& table, std::string_view name);
   static Error MakeMissingConstraintError(const TableDefinition& table, std::string_view name);
@@ -437,6 +437,7 @@ class DdlEditor {
   Status inheritance_status_;               // An error of StorePartitionedTable().
   bool has_only_ = false;                   // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
+  bool is_cascading_drop_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>
       removed_ids_;  // Ends the recursion through types or views that name each other.

@@ -71,6 +71,7 @@ Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
 
 Status DdlEditor::Apply(const ast::Drop& statement) {
   is_drop_statement_ = true;
+  is_cascading_drop_ = statement.is_cascade;
   std::string description = "desired object(s)";
   for (const ast::QualifiedName& name : statement.names) {
     ASSIGN_OR_RETURN(const ObjectId id, ResolveDropTarget(statement, name));
@@ -163,6 +164,10 @@ void DdlEditor::RemoveTable(ObjectId id) {
     for (const TableDefinition& partition : parent->partitions) {
       if (IsDropTarget(*catalog_->GetTable(partition.id))) ids.insert(partition.id);
     }
+    // Each remaining key is validated without these partitions.
+    RemoveForeignKeysIf(parent->id, [&](const ForeignKeyDefinition& key) {
+      return is_cascading_drop_ || IsDropTarget(*catalog_->GetTable(key.table_id));
+    });
     DetachPartitions(parent->id, ids);
   }
   for (const auto original = catalog_->GetTable(id);

@@ -1,6 +1,5 @@
 """DROP TABLE of a partition gives 23503 for a foreign key that the same statement would drop, also with CASCADE.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: Q1

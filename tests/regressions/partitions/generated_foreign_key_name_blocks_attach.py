@@ -1,6 +1,5 @@
 """ATTACH PARTITION fails with 42710 if a renamed table and its new parent have different foreign keys with the same generated name.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: sql.md: ATTACH PARTITION and foreign keys behave as in PostgreSQL.
