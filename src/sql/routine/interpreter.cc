@@ -55,7 +55,8 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
     std::ranges::copy(row, record.fields.begin());
   }
   ASSIGN_OR_RETURN(Value value, MakeRecord(std::move(record)));
-  return TypedValue{std::move(value), TypeId::kRecord};
+  return TypedValue{std::move(value), TypeId::kRecord,
+                    result.lacks_domains && index < result.rows.GetRowCount()};
 }
 
 TypedValue GetField(const TypedValue& row, size_t index) {
@@ -110,7 +111,10 @@ class Interpreter {
                                     GetResultType());
     variables_.Declare(program_.found_variable, {TypeId::kBool});
     SetFound(false);
+    if (caller_result_type_.IsRow() && !routine_.IsTrigger())
+      declared_row_type_ = sql::GetResultType(*host_.GetCallerCatalog(), routine_);
     CO_RETURN_IF_ERROR(RecordDomains(caller_result_type_));
+    CO_RETURN_IF_ERROR(RecordDomains(declared_row_type_));
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
     if (returned_value_) CO_RETURN_IF_ERROR(AddResult(*returned_value_));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
@@ -173,7 +177,18 @@ class Interpreter {
   }
 
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) {
-    co_return co_await host_.RunQuery(requests, [&] { return UpdateInputs(requests); });
+    Result<QueryResult> result =
+        co_await host_.RunQuery(requests, [&] { return UpdateInputs(requests); });
+    if (result.IsOk() && result->lacks_domains) result->lacks_domains = !MayReadFields(requests[0]);
+    co_return result;
+  }
+
+  // The fields of a row variable can be NULL despite their domains.
+  bool MayReadFields(const QueryRequest& request) const {
+    if (request.dynamic_text) return !request.inputs.values.empty();
+    return request.inputs.HasRows() ||
+           std::ranges::any_of(program_.queries[request.index].references,
+                               [](const Reference& entry) { return !entry.target.field.empty(); });
   }
 
   bool UpdateInputs(std::span<QueryRequest> requests) {
@@ -705,6 +720,10 @@ class Interpreter {
     if (result_type_ && !result.IsNull()) [[unlikely]] {
       ASSIGN_OR_RETURN(result, ConvertForCaller(result));
     }
+    if (result.GetKind() == ValueKind::kRecord) {
+      RETURN_IF_ERROR(CheckFieldDomains(result.AsRecord(), declared_row_type_, value.lacks_domains,
+                                        *catalog_, host_.GetEvaluationContext()));
+    }
     results_.push_back(std::move(result));
     result_charge_.SetSize(static_cast<int64_t>(results_.capacity() * sizeof(Value)));
     AddWork(kStatementCost);
@@ -757,9 +776,9 @@ class Interpreter {
     Record outputs;
     for (size_t index = 0; index < routine_.parameters.size(); ++index) {
       if (!routine_.parameters[index].IsOutput()) continue;
-      auto [value, type] = variables_.Read({index});
-      outputs.fields.push_back(std::move(value));
-      outputs.types.push_back(type);
+      TypedValue output = variables_.Read({index});
+      outputs.fields.push_back(std::move(output.value));
+      outputs.types.push_back(output.type);
     }
     if (outputs.fields.empty())
       return MakeError(sql_state::kNoReturnStatement,
@@ -776,6 +795,7 @@ class Interpreter {
   // The variables and `result_type_` have the types of this catalog.
   std::shared_ptr<const Catalog> catalog_;
   std::optional<DataType> result_type_;  // Empty until the catalog changes.
+  DataType declared_row_type_;  // Unlike a row in `caller_result_type_`, it has the domains.
   Variables variables_;
   std::optional<TypedValue> returned_value_;  // As in PostgreSQL, no handler covers its conversion.
   Row results_;

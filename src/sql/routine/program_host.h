@@ -32,6 +32,8 @@ struct QueryResult {
   RowBuffer rows;
   uint64_t row_count = 0;                       // Returned or modified.
   std::vector<size_t> output_argument_indexes;  // As in BindResult.
+  // Its relations have no column of a domain, and it calls no routine and casts to no domain.
+  bool lacks_domains = false;
 };
 
 class ProgramHost {

@@ -16,9 +16,9 @@ bool IsMissingRow(const Record& row, const DataType& type) {
 }
 
 Result<Value> ConvertRow(const Value& row, const DataType& target, const Catalog& catalog,
-                         const EvaluationContext& context) {
+                         const EvaluationContext& context, bool lacks_domains = false) {
   const Record& source = row.AsRecord();
-  const bool is_missing = IsMissingRow(source, target);
+  const bool is_missing = !lacks_domains && IsMissingRow(source, target);
   Record record;
   for (const DataType& field : target.fields) {
     const size_t index = record.fields.size();
@@ -49,7 +49,8 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
     if (value.GetKind() != ValueKind::kRecord)
       return MakeError(sql_state::kFeatureNotSupported,
                        "converting type {} to a row type is not supported", source.type.ToString());
-    if (!target.fields.empty()) return ConvertRow(value, target, catalog, context);
+    if (!target.fields.empty())
+      return ConvertRow(value, target, catalog, context, source.lacks_domains);
     // Every row in a variable has field names.
     return value.AsRecord().names.empty()
                ? ConvertRow(value, DataType::FromRow(target.type, value), catalog, context)
@@ -83,6 +84,25 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
   ASSIGN_OR_RETURN(result, resolver.Coerce(result, type, kAssignment));
   return Evaluate(*(domain == nullptr ? result : AddDomainChecks(*domain, result)), {&value, 1},
                   context);
+}
+
+Status CheckFieldDomains(const Record& row, const DataType& type, bool lacks_domains,
+                         const Catalog& catalog, const EvaluationContext& context) {
+  for (size_t index = 0; index < std::min(row.fields.size(), type.fields.size()); ++index) {
+    const ObjectId domain_id = type.fields[index].domain_id;
+    if (domain_id == 0 || (row.fields[index].IsNull() && !lacks_domains)) continue;
+    const auto* current = catalog.Find<UserTypeDefinition>(domain_id);
+    // A stored call can be older than a change of the field's type.
+    if (current == nullptr || current->type.GetOid() != row.types[index].GetOid()) continue;
+    UserTypeDefinition domain = *current;
+    std::erase_if(domain.checks, [&](const CheckDefinition& check) {
+      return check.state == BuildState::kNotValid && !lacks_domains;
+    });
+    RETURN_IF_ERROR(
+        Evaluate(*AddDomainChecks(domain, MakeColumn(index, domain.type)), row.fields, context)
+            .GetStatus());
+  }
+  return {};
 }
 
 VariableNames ListVariableNames(const Program& program, const Query& query,
@@ -241,9 +261,9 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   inputs.values.reserve(query.references.size());
   inputs.types.reserve(query.references.size());
   for (const Reference& reference : query.references) {
-    auto [value, type] = Read(reference.target);
-    inputs.values.push_back(std::move(value));
-    inputs.types.push_back(type);
+    TypedValue input = Read(reference.target);
+    inputs.values.push_back(std::move(input.value));
+    inputs.types.push_back(input.type);
   }
   for (size_t index = 0; index < query.references.size(); ++index) {
     const Reference& reference = query.references[index];

@@ -8,12 +8,20 @@ namespace snapshard::sql::program {
 struct TypedValue {
   Value value;
   Type type;
+  // It is a row of a query that cannot copy a NULL from a value of a domain.
+  bool lacks_domains = false;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
 // converted by position, and missing fields become NULL.
 Result<Value> ConvertValue(const TypedValue& source, const DataType& target, const Catalog& catalog,
                            const EvaluationContext& context);
+
+// Checks `row` against the domains of the fields of `type`. Unless `lacks_domains`, which is as in
+// TypedValue, it accepts what a value of a domain can hold anyway: NULL, and the violation of a
+// NOT VALID check.
+Status CheckFieldDomains(const Record& row, const DataType& type, bool lacks_domains,
+                         const Catalog& catalog, const EvaluationContext& context);
 
 // The parameters of one run of a Query: one for each reference, and then the expanded fields.
 struct QueryInputs {

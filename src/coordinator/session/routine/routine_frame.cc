@@ -40,6 +40,16 @@ bool MayDependOnBinding(const Status& status) {
          status.HasCode(sql_state::kSerializationFailure);
 }
 
+// As QueryResult::lacks_domains. The tables of a view are among the plan's relations.
+bool LacksDomains(const sql::Catalog& catalog, const PlannedStatement& plan) {
+  const auto has_domain = [&](const sql::RelationUse& use) {
+    const auto* table = catalog.Find<sql::TableDefinition>(use.relation_id);
+    return table != nullptr && !table->domain_checks.empty();
+  };
+  return plan.routine_use == sql::RoutineUse::kNone && plan.domain_ids.empty() &&
+         std::ranges::none_of(plan.relation_uses, has_domain);
+}
+
 }  // namespace
 
 RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
@@ -536,6 +546,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   if (portal.prepared->statement->GetNode().GetIf<ast::Query>() != nullptr) {
     result.command = portal.prepared->plan->command;
     result.output_argument_indexes = portal.prepared->plan->output_argument_indexes;
+    result.lacks_domains = keeps_rows && LacksDomains(*GetCatalog(), *portal.prepared->plan);
   }
   co_return result;
 }
