@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "common/cluster_version.h"
 #include "common/codec.h"
 
 namespace snapshard::sql {
@@ -121,9 +122,11 @@ class DefectFinder {
       if (copy == partition_.checks.end() || copy->name != check.name)
         add_changed_constraint(check);
     }
-    for (const ForeignKeyDefinition& key : parent_.foreign_keys) {
+    for (ForeignKeyDefinition key : parent_.foreign_keys) {
       const auto copy =
           std::ranges::find(partition_.foreign_keys, key.id, &ForeignKeyDefinition::id);
+      if (copy != partition_.foreign_keys.end() && GetActiveClusterVersion() >= 5)
+        key.comment = copy->comment;
       if (copy == partition_.foreign_keys.end() || Encode(*copy) != Encode(key))
         add_changed_constraint(key);
     }

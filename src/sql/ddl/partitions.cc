@@ -2,6 +2,7 @@
 
 #include "sql/catalog/partitions.h"
 
+#include "common/cluster_version.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/expression/bounded_evaluation.h"
@@ -68,6 +69,22 @@ bool IsSameForeignKey(const ForeignKeyDefinition& left, ForeignKeyDefinition rig
   std::tie(right.id, right.name, right.table_id, right.comment) =
       std::tie(left.id, left.name, left.table_id, left.comment);
   return Encode(left) == Encode(right);
+}
+
+// Gives the inherited keys of `partition` the comments of the keys of `table` that they replace.
+// Returns whether there is any.
+bool CopyKeyComments(const TableDefinition& table, TableDefinition& partition) {
+  if (GetActiveClusterVersion() < 5) return false;
+  bool is_changed = false;
+  for (ForeignKeyDefinition& key : partition.foreign_keys) {
+    const auto own_key =
+        std::ranges::find_if(table.foreign_keys, std::bind_front(IsSameForeignKey, key));
+    if (partition.OwnsKey(key) || own_key == table.foreign_keys.end() || own_key->comment.empty())
+      continue;
+    key.comment = own_key->comment;
+    is_changed = true;
+  }
+  return is_changed;
 }
 
 }  // namespace
@@ -160,7 +177,8 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
                      parent->name);
   DetachPartitions(parent->id, {partition.GetId()});
   TableDefinition table = CopyTable(partition.GetId());
-  for (ForeignKeyDefinition key : parent->foreign_keys) {
+  for (ForeignKeyDefinition key : partition.table->foreign_keys) {
+    if (key.table_id != parent->id) continue;
     key.id = AllocateId();
     key.table_id = table.id;
     if (HasConstraint(table, key.name)) key.name = ChooseName(table, "", "fkey");
@@ -279,6 +297,8 @@ Status DdlEditor::AttachPartition(ObjectId parent_id, ObjectId table_id,
     depends_on_build_ |= member.builder_id != kInvalidTransactionId;
   });
   StorePartitionedTable(parent);
+  if (auto partition = CopyTable(table_id); CopyKeyComments(*standalone_table, partition))
+    StoreTable(std::move(partition));
   for (const IndexDefinition& index : catalog_->Find<TableDefinition>(table_id)->indexes) {
     if (standalone_table->FindIndex(index.id) == nullptr) AddValidation(table_id, index.id);
   }

@@ -59,6 +59,7 @@ class TableDumper {
 
   void AddForeignKey(const ForeignKeyDefinition& key, ViolationQueries& queries) {
     AddConstraint(key, statements_.after_data);
+    AddInheritedKeyComments(key);
     if (key.state != BuildState::kValid) return;
     queries[FormatAddConstraint(key)] =
         FormatViolationQuery(catalog_, table_, key, KeySelection::kPartition);
@@ -153,6 +154,18 @@ class TableDumper {
         AddComment("CONSTRAINT",
                    QuoteIdentifier(check.name) + " ON " + FormatQualifiedName(catalog_, partition),
                    GetConstraintComment(check), statements_.after_data);
+      }
+    }
+  }
+
+  void AddInheritedKeyComments(const ForeignKeyDefinition& key) {
+    if (key.builder_id != kInvalidTransactionId) return;
+    for (const TableDefinition& partition : table_.partitions) {
+      for (const auto& copy : catalog_.Find<TableDefinition>(partition.id)->foreign_keys) {
+        if (copy.id != key.id) continue;
+        AddComment("CONSTRAINT",
+                   QuoteIdentifier(key.name) + " ON " + FormatQualifiedName(catalog_, partition),
+                   copy.comment, statements_.after_data);
       }
     }
   }

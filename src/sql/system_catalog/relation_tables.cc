@@ -420,6 +420,9 @@ void WriteDescriptions(RowWriter& writer) {
     for (const CheckDefinition& check : type->checks)
       add_comment(kConstraintTableId, check.id, 0, check.comment);
   }
+  VisitForeignKeys(writer.GetCatalog(), [&](const auto&, const auto& key, ObjectId oid) {
+    add_comment(kConstraintTableId, oid, 0, key.comment);
+  });
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     add_comment(
         kClassTableId, relation.GetId(), 0,
@@ -436,8 +439,6 @@ void WriteDescriptions(RowWriter& writer) {
       add_comment(kConstraintTableId, check.id, 0, check.comment);
     for (const IndexDefinition& index : table.indexes)
       add_comment(kConstraintTableId, index.constraint_id, 0, index.constraint_comment);
-    for (const ForeignKeyDefinition& key : table.foreign_keys)
-      add_comment(kConstraintTableId, key.id, 0, key.comment);
     for (const TriggerDefinition& trigger : table.triggers)
       add_comment(kTriggerTableId, trigger.id, 0, trigger.comment);
   }
