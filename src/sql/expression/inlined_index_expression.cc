@@ -5,6 +5,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/expression/resolver.h"
+#include "sql/functions/casts.h"
 #include "sql/functions/datetime_template.h"
 #include "sql/functions/registry.h"
 
@@ -27,6 +28,21 @@ bool IsDateFormatting(const Expression& node) {
                                 return item.field == kZoneName || item.field == kZoneHour ||
                                        item.field == kZoneMinute || item.field == kZoneOffset;
                               });
+}
+
+// Makes each cast of a column's text to a date, time or timestamp refuse ambiguous input.
+ExpressionPtr RestrictDateInput(const ExpressionPtr& expression) {
+  return RewriteExpression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->kind != ExpressionKind::kCast ||
+        node->type.GetCategory() != TypeCategory::kDateTime ||
+        node->arguments[0]->type.GetCategory() != TypeCategory::kString ||
+        !node->arguments[0]->Has(Expression::kUsesColumns))
+      return nullptr;
+    Expression cast = *node;
+    cast.function.definition = FindOverloads(kUnambiguousCastFunctionName).front();
+    cast.arguments[0] = RestrictDateInput(cast.arguments[0]);
+    return MakeExpression(std::move(cast));
+  });
 }
 
 bool HasFixedText(Type type) {
@@ -83,7 +99,7 @@ Result<ExpressionPtr> MakeSessionIndependent(const ExpressionPtr& expression) {
     return MakeError(sql_state::kFeatureNotSupported,
                      "an index on a function with a stable body needs cluster version 5");
   }
-  ExpressionPtr result = FormatDatesWithoutZone(expression);
+  ExpressionPtr result = RestrictDateInput(FormatDatesWithoutZone(expression));
   const Expression* dependent = nullptr;
   VisitExpression(*result, [&](const Expression& node) {
     if (DependsOnSession(node)) dependent = &node;

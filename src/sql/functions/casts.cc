@@ -4,6 +4,7 @@
 
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
+#include "sql/types/comparison.h"
 #include "sql/types/container_text.h"
 #include "sql/types/datetime.h"
 
@@ -168,6 +169,26 @@ Result<Value> ConvertJsonbScalar(JsonbView json, const FunctionCall& call) {
                    FindCast(kNumeric, target), call.context);
 }
 
+Result<Value> CastUnambiguousText(const FunctionCall& call) {
+  const auto parse = [&](const SessionSettings& settings) {
+    return ParseText(call.result_type.WithoutModifier(), call[0].AsString(), settings);
+  };
+  ASSIGN_OR_RETURN(Value value, parse({}));
+  for (const DateOrder order : {DateOrder::kDayFirst, DateOrder::kYearFirst}) {
+    const Result<Value> other = parse({.time_zone = TimeZone::FromOffset(3600),
+                                       .transaction_timestamp = 10 * kMicrosecondsPerDay,
+                                       .date_order = order});
+    if (other.IsOk() && CompareValues(*other, value) == 0) continue;
+    return Error{
+        .code = sql_state::kInvalidDatetimeFormat,
+        .message = fmt::format(
+            R"(an index cannot convert "{}" to type {}, because the result depends on settings or the time)",
+            call[0].AsString(), call.result_type.ToString()),
+        .hint = "Use the format of ISO 8601, with an offset for a timestamp with time zone."};
+  }
+  return value;
+}
+
 }  // namespace
 
 Error MakeIntegerRangeError(TypeId type) {
@@ -217,6 +238,7 @@ void AddCasts(FunctionSet& set) {
   AddNumberCasts(set);
   AddStringCasts(set);
   AddDateTimeCasts(set);
+  set.AddDefinition(kUnambiguousCastFunctionName, {kAny}, kAny, CastUnambiguousText);
   set.AddCast<CastThroughText>(kJson, kJsonb, kAssignment);
   set.AddCast<CastThroughText>(kJsonb, kJson, kAssignment);
   for (const TypeId target : {kBool, kInt2, kInt4, kInt8, kFloat4, kFloat8, kNumeric}) {

@@ -22,6 +22,10 @@ Result<double> CheckFloatRange(double result, bool may_be_infinite, bool may_be_
 // The text that a cast to text produces, which for boolean and char(n) is not the output format.
 std::string ConvertToText(Type type, const Value& value, const SessionSettings& settings);
 
+// The function of a cast from a string to a date, time or timestamp in an index. It fails with
+// 22007 for text whose value depends on DateStyle, on the time zone or on the current time.
+inline constexpr std::string_view kUnambiguousCastFunctionName = "(unambiguous cast)";
+
 // The casts that apply to many pairs of types.
 Result<Value> CastThroughText(const FunctionCall& call);
 Result<Value> CastArrayElements(const FunctionCall& call);

@@ -1,6 +1,5 @@
 """CREATE INDEX gives 0A000 for an IMMUTABLE function whose body can depend on the session, such as a cast from text to date.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1, Q2; docs/applications.md supports in indexes "An IMMUTABLE function that returns one expression over built-in functions"
