@@ -10,7 +10,8 @@
 namespace snapshard::sql {
 
 // Finds the expressions that may call a volatile routine, directly or in a subquery. If a subquery
-// or a WITH query of the statement has such a call, every subquery counts as having one.
+// or a WITH query of the statement has such a call, every subquery and WITH query counts as having
+// one.
 class VolatileCallFinder {
  public:
   explicit VolatileCallFinder(const BoundStatement& statement) {
@@ -20,6 +21,7 @@ class VolatileCallFinder {
     if (std::ranges::none_of(statement.subqueries, has_call) &&
         std::ranges::none_of(statement.common_tables, HasCall, &CommonTable::plan))
       return;
+    has_nested_call_ = true;
     for (const Subquery& subquery : statement.subqueries) subquery_results_.insert(subquery.result);
   }
 
@@ -34,6 +36,17 @@ class VolatileCallFinder {
     return uses_subquery || CallsVolatileRoutine(expression);
   }
 
+  // A subquery with such a call can also have become a WITH query.
+  bool MayCallRoutine(const PlanNode& node) const {
+    bool has_call = has_nested_call_ && std::holds_alternative<CommonTableScan>(node.operation);
+    VisitFields<ExpressionPtr>(node.operation, [&](const ExpressionPtr& expression) {
+      has_call |= expression != nullptr && MayCallRoutine(expression);
+    });
+    return has_call || std::ranges::any_of(node.children, [&](const PlanNode& child) {
+             return MayCallRoutine(child);
+           });
+  }
+
  private:
   static bool HasCall(const PlanNode& node) {
     bool has_call = false;
@@ -43,6 +56,7 @@ class VolatileCallFinder {
     return has_call || std::ranges::any_of(node.children, HasCall);
   }
 
+  bool has_nested_call_ = false;
   std::set<ColumnId> subquery_results_;
 };
 

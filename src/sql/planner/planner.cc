@@ -47,13 +47,9 @@ bool LocksWithoutWriting(BoundStatement& statement) {
 bool LocksAfterCalls(BoundStatement& statement) {
   const VolatileCallFinder finder(statement);
   bool has_call = false;
-  const auto find_call = [&](const PlanNode& node) {
-    VisitExpressions(node,
-                     [&](const ExpressionPtr& part) { has_call |= finder.MayCallRoutine(part); });
-  };
   VisitTrees(statement, [&](const PlanNode& root) {
     VisitNodes(root, [&](const PlanNode& node) {
-      if (std::holds_alternative<LockRows>(node.operation)) VisitNodes(node, find_call);
+      has_call |= std::holds_alternative<LockRows>(node.operation) && finder.MayCallRoutine(node);
     });
   });
   return has_call && LocksWithoutWriting(statement);

@@ -1,6 +1,5 @@
 """A locking query returns the old values of a row that its own function has changed, if the call is in a WITH query or an uncorrelated IN subquery.
 
-Open: see the known issues in README.md.
 Severity: wrong
 Trigger: rare use
 Promise: Q1
