@@ -367,9 +367,14 @@ Task<Result<bool>> RequestAccess::ProbeLock(std::string_view key, LockMode mode)
 }
 
 void RequestAccess::UndoLock(std::string_view key, LockMode mode) {
-  if (!request_.GetMessage().acquires_locks || request_.IsInTrial()) return;
+  if (!request_.GetMessage().acquires_locks) return;
   LocalTransaction& transaction = *request_.GetTransaction();
   LockTable& locks = context_.transactions.GetLocks();
+  if (request_.IsInTrial()) {
+    // The trial may wait for further rows without this claim, and then cannot be ordered.
+    transaction.trial->Stop();
+    return locks.UndoAcquisition(key, transaction.claims, /*acquisition_count=*/0);
+  }
   const LockHolder* holder = locks.FindHolder(key, transaction.owner);
   if (holder == nullptr || holder->mode != mode) return;
   const LocalTransaction::CommandStart& start = transaction.command_starts.back();

@@ -282,17 +282,23 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
     co_return true;
   }
 
+  // Writers lock a row before its entries, so an update keeps no lock on an existing entry of a
+  // secondary index. That is an unlocked read, which the lock on the row validates: if the row has
+  // lost the entry since the snapshot, it has a newer version.
   Task<Result<LockedRow>> LockEntry(const IndexDefinition& index, std::string_view key) {
     ShardAccess& shard = *state_.shard;
     CO_ASSIGN_OR_RETURN(const auto visible_value, co_await shard.Read(key));
-    LockMode mode = LockMode::kUpdate;
-    if (visible_value && operation_.existing_row_mode == LockMode::kKeyShare) {
+    const bool locks_row = operation_.existing_row_mode != LockMode::kKeyShare;
+    if (visible_value && locks_row && index.is_clustered)
+      co_return co_await shard.Lock(key, operation_.existing_row_mode, LockWaitPolicy::kWait);
+    if (visible_value) {
       CO_ASSIGN_OR_RETURN(const LockedRow existing, co_await shard.ProbeRow(key));
       if (existing.value) co_return existing;
-    } else if (visible_value) {
-      mode = index.is_clustered ? operation_.existing_row_mode : LockMode::kKeyShare;
     }
-    co_return co_await shard.Lock(key, mode, LockWaitPolicy::kWait);
+    CO_ASSIGN_OR_RETURN(const LockedRow locked,
+                        co_await shard.Lock(key, LockMode::kUpdate, LockWaitPolicy::kWait));
+    if (locked.value && locks_row && !index.is_clustered) shard.UndoLock(key, LockMode::kUpdate);
+    co_return locked;
   }
 };
 

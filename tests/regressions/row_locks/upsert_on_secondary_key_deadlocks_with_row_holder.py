@@ -1,6 +1,5 @@
 """An upsert that waits for a row deadlocks with its holder, if that then deletes it or rewrites its arbiter's entry.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: Q1
