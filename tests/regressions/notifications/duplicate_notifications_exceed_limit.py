@@ -8,7 +8,6 @@ Got: 54000, "the notifications of a transaction exceed the limit of 16777216 byt
 Cause: ChannelCommands::Add() (src/coordinator/session/state/channel_commands.h) stores and counts every duplicate.
     Only Session::ApplyChannelCommands() removes them, after the commit.
 Control: the trigger is for each statement.
-Open: see the known issues in README.md.
 """
 
 import psycopg
@@ -30,7 +29,10 @@ def reproduce(is_control):
         listener.add_notify_handler(lambda notification: payloads.append(notification.payload))
         listener.execute("LISTEN table_changes")
         try:
+            # The duplicate of a notification that was rolled back counts.
+            writer.execute("BEGIN; SAVEPOINT undone; NOTIFY table_changes, 'jobs'; ROLLBACK TO undone")
             writer.execute(f"INSERT INTO jobs SELECT generate_series(1, {ROW_COUNT})")
+            writer.execute("SAVEPOINT undone; NOTIFY table_changes, 'jobs'; ROLLBACK TO undone; NOTIFY table_changes, 'jobs'; COMMIT")
         except psycopg.errors.ProgramLimitExceeded as error:
             return [f"the INSERT of {ROW_COUNT} rows got {error.sqlstate}: {error.diag.message_primary}"]
         support.wait_until(lambda: listener.execute("SELECT 1") and payloads)

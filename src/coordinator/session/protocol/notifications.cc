@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "coordinator/session/protocol/session.h"
 #include "runtime/computation_scheduler.h"
@@ -25,7 +24,6 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
   SessionRequest request{.kind = SessionRequest::Kind::kNotify,
                          .process_id = state_.identity.process_id,
                          .database_id = state_.block.GetDatabaseId()};
-  std::set<std::pair<std::string_view, std::string_view>> sent_notifications;
   // Only the last command of a channel counts, so UNLISTEN and LISTEN keep its notifications.
   std::map<std::string, bool> is_listening_by_channel;
   bool removes_other_channels = false;
@@ -38,7 +36,7 @@ void Session::ApplyChannelCommands(bool is_outcome_known) {
       removes_other_channels = true;
     } else if (kind != kNotify) {
       is_listening_by_channel[channel] = kind == kListen;
-    } else if (sent_notifications.emplace(channel, payload).second) {
+    } else {
       request.notifications.push_back({channel, payload});
     }
   }
