@@ -7,6 +7,6 @@ The same holds within one transaction that drops and creates the schema. Postgre
 
 Cause: `AddIntermediateTable()` looks for the name only in the catalog directly before the commit, and by the schema's ID.
 
-Fix: none yet. No catalog tells which tables a consumer has, so every published truncation must be sent.
+Fix: that of [created_and_dropped_table_is_omitted.md](created_and_dropped_table_is_omitted.md). No catalog tells which tables a consumer has, so every published truncation is sent, from cluster version 5 on.
 
 Test: `tests/regressions/change_feed/truncation_of_new_table_is_omitted.py`.

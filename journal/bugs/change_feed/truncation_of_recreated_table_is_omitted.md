@@ -7,6 +7,6 @@ A consumer keeps the old rows, and gets a duplicate key. PostgreSQL sends the tr
 
 Cause: `RouteTracker` in `stream_routes.cc` sends a truncation only for a table whose ID is in the catalog before the commit, but a subscriber identifies a table by its name.
 
-Fix: from cluster version 5 on, the truncation of a new table is sent if a relation had its name before the transaction.
+Fix: from cluster version 5 on, the truncation of a new table is sent. The first fix required that a relation had its name before the transaction, which was [incomplete](truncation_of_new_table_is_omitted.md).
 
 Test: `tests/regressions/change_feed/truncation_of_recreated_table_is_omitted.py`.

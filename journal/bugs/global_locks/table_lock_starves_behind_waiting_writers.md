@@ -20,3 +20,7 @@ Test: `tests/regressions/global_locks/table_lock_starves_behind_waiting_writers.
 Seeds 7100074 (at 78f3819f) and 9100050 (`HasNoGapWithoutTheLossOfDisks`, at 3f5e11b6) have another cause, which this fix does not remove. No report delays them: 12 to 15 DDL statements
 queue for `accounts` in order, and each takes about 5 s, because the writers of its hot rows need over 2 s to drain, so that most requests are announced twice.
 A consumer passes that queue twice, which exceeds the test's 90 s.
+
+That queue is the documented behavior under overload, and no hang. Seed 9100050 still forms one, of 12 statements and up to 35 s, after the fix that splits a transaction's changes at the end of a route. Its log shows about 12 concurrent writers of `accounts`,
+which take 2.0 s at the median and 3.7 s at the 90th percentile. A table lock awaits one generation of them while it is announced, and a second one while it drains; above 2 s it repeats both. Statements on `accounts` thus
+finished 1 to 7 s apart, in their order of arrival, and 0.3 s apart once those writers had gone. Skipping the announcement after a previous holder would shorten the queue, but stop the table's writers for all of it.

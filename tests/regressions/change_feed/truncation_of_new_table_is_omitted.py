@@ -8,7 +8,6 @@ Got: the subscriber keeps the rows of the dropped table.
 Cause: AddIntermediateTable() (src/coordinator/session/replication/stream_routes.cc) sends the truncation of a new table only if the catalog
     directly before the commit has its name, under the same schema ID. A subscriber keeps a table after any number of commits without it.
 Control: a COMMIT precedes the TRUNCATE.
-Open: see the known issues in README.md.
 """
 
 import feed_support
