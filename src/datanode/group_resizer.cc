@@ -93,7 +93,8 @@ void GroupResizer::RunPeriodicWork() {
   AdvanceHold();
   readiness_.RunPeriodicWork();
   // Only a reply tells of the switch, and the targets pause from then until the seal.
-  if (readiness_.IsSwitchImminent() || NeedsSeal()) request_heartbeat_();
+  if (readiness_.IsSwitchImminent() || NeedsSeal() || readiness_.MayBeBrieflyReady())
+    request_heartbeat_();
 }
 
 void GroupResizer::AdvanceHold() {

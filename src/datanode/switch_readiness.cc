@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "datanode/heartbeat_sender.h"
+
 namespace snapshard::datanode {
 namespace {
 
@@ -32,6 +34,10 @@ bool SwitchReadiness::HasLargeUndecidedWrites() const {
         transaction.writes.GetSize() > kMaxVoteSize)
       return true;
   }
+  return HasUndecidedLoad();
+}
+
+bool SwitchReadiness::HasUndecidedLoad() const {
   return std::ranges::any_of(context_.state.GetBulkLoads().ExportLoads(), [](const auto& entry) {
     return entry.second.outcome == TransactionOutcome::kInProgress;
   });
@@ -54,8 +60,16 @@ bool SwitchReadiness::ExpectsSwitch() const {
   return imminent_index_ && context_.state.GetAppliedIndex() >= *imminent_index_;
 }
 
+bool SwitchReadiness::MayBeBrieflyReady() const {
+  return last_load_time_ &&
+         context_.environment.loop.GetTime() < *last_load_time_ + kHeartbeatInterval &&
+         !HasUndecidedLoad();
+}
+
 void SwitchReadiness::RunPeriodicWork() {
   const TimePoint now = context_.environment.loop.GetTime();
+  if (context_.state.GetLayout().IsInPhase(ResizePhase::kCopying) && HasUndecidedLoad())
+    last_load_time_ = now;
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kThirdCopyInterval;
   context_.required_replicated_index =

@@ -25,6 +25,8 @@ class SwitchReadiness {
   // Whether the group knows that the switch is imminent, and has applied its last CleanupRecord.
   bool ExpectsSwitch() const;
   bool IsSwitchImminent() const { return imminent_index_.has_value(); }
+  // Whether a bulk load has just ended. The next one may start before a periodic heartbeat.
+  bool MayBeBrieflyReady() const;
 
   void RunPeriodicWork();
   // One heartbeat is unanswered at a time.
@@ -40,12 +42,14 @@ class SwitchReadiness {
  private:
   bool IsCopyingTarget() const;
   bool HasLargeUndecidedWrites() const;
+  bool HasUndecidedLoad() const;
 
   ResizeContext& context_;
   Function<void()>& request_heartbeat_;
   // The last proposed index when the switch became imminent, or nothing if it is not.
   std::optional<LogIndex> imminent_index_;
   TimePoint next_sample_time_ = TimePoint::min();
+  std::optional<TimePoint> last_load_time_;  // When a bulk load was last seen undecided.
   LogIndex sampled_edit_index_ = 0;
   // The bytes that WaitUntilReported() has counted: now, at the last heartbeat, and at the last one
   // that was answered.

@@ -174,6 +174,28 @@ TEST_F(ResizeTest, SendsTheFinalRowsOfABulkLoadWithoutAScan) {
   EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr("3200/3300;"));
 }
 
+TEST_F(ResizeTest, SwitchesInAShortGapBetweenBulkLoads) {
+  int row_count = 300;
+  for (const GroupId group_count : {3, 2}) {
+    client_->RunQuery("BEGIN; INSERT INTO t SELECT generate_series(-3000, -1)");
+    StartResize(group_count);
+    cluster_.simulation.RunFor(3s);
+    client_->RunQuery("ROLLBACK");
+    for (int load_count = 0; GetLayout().IsInPhase(ResizePhase::kCopying); ++load_count) {
+      ASSERT_LT(load_count, 20);
+      client_->RunQuery(
+          fmt::format("BEGIN; INSERT INTO t SELECT n, NULL, 1 FROM generate_series({}, {}) n",
+                      row_count + 1, row_count + 2000));
+      cluster_.simulation.RunFor(400ms);
+      ASSERT_EQ(client_->RunQuery("COMMIT"), "COMMIT;Z;");
+      row_count += 2000;
+      cluster_.simulation.RunFor(200ms);
+    }
+    WaitForPhase(std::nullopt);
+    EXPECT_THAT(client_->RunQuery(kTotals), HasSubstr(fmt::format("{0}/{0};", row_count)));
+  }
+}
+
 TEST_F(ResizeTest, CopyStartsAgainAfterALongOutageOfTheTarget) {
   StartResize(3, /*max_rows_per_second=*/10);
   cluster_.simulation.RunFor(2s);
