@@ -147,6 +147,7 @@ TEST_F(ResizeTest, CopiesABulkLoadBehindTheScan) {
 
 TEST_F(ResizeTest, ScansABulkLoadThatPrecedesTheResize) {
   other_client_->RunQuery("BEGIN; INSERT INTO t SELECT generate_series(-3000, -1), NULL, 1");
+  other_client_->RunQuery(kTotals);  // A later command logs the spills.
   StartResize(1);
   cluster_.simulation.RunFor(3s);
   EXPECT_EQ(other_client_->RunQuery("COMMIT"), "COMMIT;Z;");
