@@ -254,6 +254,11 @@ class Transaction {
   // without keys only confirms that this has not happened to the loop's locks.
   virtual Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(
       GlobalLockRequest request, Function<void()> on_loss) = 0;
+  // Precedes Retry(). `locks` are results of AcquireSessionLock() in this attempt, on which its
+  // client has not relied. They may become reservations for the next one.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes their ownership.
+  virtual void UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> /*locks*/,
+                                bool /*has_other_session_locks*/) {}
   // The client `client_id` holds session-level locks, so its waits for tables can be deadlocked.
   virtual void RecordSessionLocks(uint32_t /*client_id*/) {}
   // An idle transaction waits for its client.

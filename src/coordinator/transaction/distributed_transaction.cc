@@ -270,7 +270,6 @@ Task<Status> DistributedTransaction::AcquireTransactionLock(GlobalLockRequest re
 
 Task<Result<std::unique_ptr<SessionLock>>> DistributedTransaction::AcquireSessionLock(
     GlobalLockRequest request, Function<void()> on_loss) {
-  reservations_.Release();
   return locks_.AcquireSessionLock(std::move(request), std::move(on_loss));
 }
 

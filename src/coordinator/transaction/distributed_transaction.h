@@ -81,6 +81,10 @@ class DistributedTransaction final : public Transaction {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
+  void UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
+                        bool has_other_session_locks) override {
+    locks_.UndoSessionLocks(std::move(locks), has_other_session_locks);
+  }
   void RecordSessionLocks(uint32_t client_id) override { locks_.RecordSessionLocks(client_id); }
   void SetIdle(bool is_idle) override;
   std::vector<GlobalLockDescription> ListGlobalLocks(uint32_t client_id) const override {

@@ -366,6 +366,30 @@ Task<Result<std::unique_ptr<SessionLock>>> TransactionLocks::AcquireSessionLock(
   co_return std::move(lock);
 }
 
+void TransactionLocks::UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
+                                        bool has_other_session_locks) {
+  if (!has_other_session_locks) session_lock_client_id_.reset();
+  // The victim of a deadlock must release its locks.
+  const bool reserves_locks = !locks.empty() && deadlocked_request_ == nullptr &&
+                              !WasAbortedByTableLock() && !WasAbortedByAdvisoryLock();
+  for (std::unique_ptr<SessionLock>& lock : locks) {
+    std::unique_ptr<Request> request(static_cast<Request*>(lock.release()));
+    request->is_used = false;  // Its release must not fail the next holder.
+    request->on_loss = nullptr;
+    const GlobalLockRequest& parameters = request->GetLock().request;
+    if (reserves_locks) reserved_locks_[{parameters.keys[0], parameters.mode}] = std::move(request);
+  }
+  if (!reserves_locks || explicit_ == nullptr) return;
+  // The next attempt's request for an unreserved lock would end the reservations.
+  for (const HeldLock& lock : explicit_->locks) {
+    if (!IsTableLock(lock.parameters)) ReserveLock(lock.parameters);
+  }
+  if (!explicit_->has_lock_after_rows) return;
+  // It may wait for a row whose holder waits for a reserved lock.
+  explicit_->needs_reserved_rows = explicit_->any_change_version > attempt_.snapshot.GetVersion();
+  StartReservationTimer(GetReservationTimeout());
+}
+
 Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acquire(
     GlobalLockRequest parameters, TransactionId transaction_id) {
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
@@ -430,6 +454,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   }
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
   explicit_->confirmation_time = start_time;
+  explicit_->has_lock_after_rows |= !parameters.keys.empty() && !attempt_.participants.empty();
   const Duration row_wait_time = context_.wait_times.lock - earlier_row_wait_time_;
   explicit_->time_to_last_request =
       std::max(start_time - retry_start_time_ - row_wait_time, Duration::zero());
@@ -557,7 +582,7 @@ Task<> TransactionLocks::WaitForAnswer(const Request& request) {
 void TransactionLocks::ExtendReservations() {
   const bool has_row_locks = !attempt_.participants.empty();
   // The next attempt may wait for another row, whose holder waits for a reserved lock.
-  const Duration timeout = kMinLockReservationTimeout + 2 * explicit_->time_to_last_request;
+  const Duration timeout = GetReservationTimeout();
   if (HasTableLock() && (!has_row_locks || missed_holder_count_ >= kMaxMissedHolderCountWithRows)) {
     pending_reservations_.clear();
     for (const HeldLock& lock : explicit_->locks)
@@ -569,6 +594,10 @@ void TransactionLocks::ExtendReservations() {
     explicit_->needs_reserved_rows = are_locks_reserved_with_rows_ = true;
     StartReservationTimer(timeout);
   }
+}
+
+Duration TransactionLocks::GetReservationTimeout() const {
+  return kMinLockReservationTimeout + 2 * explicit_->time_to_last_request;
 }
 
 void TransactionLocks::StartReservationTimer(Duration timeout) {

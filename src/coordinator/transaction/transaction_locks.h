@@ -45,6 +45,8 @@ class TransactionLocks {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request, CommandId command_id);
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss);
+  void UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
+                        bool has_other_session_locks);
   // Precedes the commit of a whole transaction's DDL. Fails with 40001 while another transaction
   // has reserved the catalog.
   Status CheckCatalogIsUnreserved();
@@ -136,6 +138,7 @@ class TransactionLocks {
     Duration time_to_last_request{0};
     bool has_rolled_back_lock = false;
     bool needs_reserved_rows = false;
+    bool has_lock_after_rows = false;  // A request was granted after one for a row lock.
     session_protocol::KeyVersions changed_tables;
     SnapshotVersion any_change_version = 0;
   };
@@ -176,6 +179,7 @@ class TransactionLocks {
   void ReserveLock(const GlobalLockRequest& parameters);
   // Precedes the second and each later HandleMissedHolder() for a read of a whole transaction.
   void ExtendReservations();
+  Duration GetReservationTimeout() const;
   void StartReservationTimer(Duration timeout);
   // For an attempt that fails because its snapshot misses a previous holder. Its locks fail no
   // later holder. With `reserves_locks`, the next attempt inherits them, and `last_lock`, which it

@@ -1,6 +1,5 @@
 """A whole transaction that runs a query, waits for a session-level advisory lock, and then reads, gets 40001 without a retry.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: G16, G17 (the exceptions in docs/clients.md do not include session-level locks)

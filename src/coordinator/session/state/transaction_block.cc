@@ -423,6 +423,7 @@ void TransactionBlock::ResetState(bool is_committed) {
   checked_table_ids_.clear();
   relation_uses_.clear();
   used_definitions_.clear();
+  undo_session_locks_ = nullptr;
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;

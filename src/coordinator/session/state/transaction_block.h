@@ -263,7 +263,12 @@ class TransactionBlock {
   void RecordConflict();
   // Undoes the session's state and becomes kIdle. The next TakeSnapshot() aborts the attempt and
   // waits for another. Requires: FindTransaction()->CanRetry().
-  void Rewind() { ResetState(/*is_committed=*/false); }
+  void Rewind() {
+    if (undo_session_locks_) undo_session_locks_();
+    ResetState(/*is_committed=*/false);
+  }
+  // Rewind() calls `undo` if it ends the current attempt.
+  void SetSessionLockUndo(Function<void()> undo) { undo_session_locks_ = std::move(undo); }
   // As Rewind(), but ends the transaction, and the next TakeSnapshot() fails with `error`.
   void RewindToFail(Status error) {
     RollBack();
@@ -339,6 +344,7 @@ class TransactionBlock {
   std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
   bool has_unconfirmed_undo_ = false;
   Function<bool()> test_is_whole_;
+  Function<void()> undo_session_locks_;
   Function<sql::EvaluationContext()> get_context_;
   ChannelCommands channel_commands_;
   Function<void(bool)> apply_channel_commands_;

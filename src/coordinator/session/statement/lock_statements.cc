@@ -84,6 +84,20 @@ Task<Status> AcquireTransactionLock(SessionState& session, GlobalLockRequest req
   co_return co_await session.block.RefreshSnapshotWithinQuery();
 }
 
+// Restores the counts from before the attempt. It has unlocked nothing, which prevents its retry.
+void UndoAttemptLocks(SessionState& session) {
+  Transaction& transaction = session.block.GetTransaction();
+  std::vector<std::unique_ptr<SessionLock>> undone_locks;
+  for (auto& [name, entry] : session.advisory_locks) {
+    if (entry.attempt_id != transaction.GetId()) continue;
+    entry.count = entry.earlier_count;
+    if (entry.count == 0) undone_locks.push_back(std::move(entry.lock));
+  }
+  std::erase_if(session.advisory_locks, [](const auto& entry) { return entry.second.count == 0; });
+  session.statement_lock_counts.clear();
+  transaction.UndoSessionLocks(std::move(undone_locks), !session.advisory_locks.empty());
+}
+
 // The lock counts only once nothing can fail any more.
 Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request) {
   CO_RETURN_IF_ERROR(co_await session.block.MakeInteractive());
@@ -103,16 +117,21 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
                                   std::move(request), terminate));
   }
   CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
-  CO_RETURN_IF_ERROR(co_await session.PreventRetry());  // A retry would count it twice.
+  session.block.PreventRepetition();  // Another run would count it twice.
+  session.block.SetSessionLockUndo([&session] { UndoAttemptLocks(session); });
   CountedSessionLock& entry =
       session.advisory_locks.try_emplace(name, std::move(lock)).first->second;
+  const TransactionId attempt_id = session.block.GetTransaction().GetId();
+  if (std::exchange(entry.attempt_id, attempt_id) != attempt_id) entry.earlier_count = entry.count;
   ++entry.count;
   ++session.statement_lock_counts[name];
   co_return Status();
 }
 
 // A client repeats a statement after 40001, and has not learned which keys it has locked.
+// Their release can fail the next holders, and automatic retries would keep failing each other.
 void UndoStatementLocks(SessionState& session) {
+  if (!session.statement_lock_counts.empty()) session.connection.RemoveCheckpoint();
   for (const auto& [name, count] : std::exchange(session.statement_lock_counts, {})) {
     CountedSessionLock& entry = session.advisory_locks.at(name);
     entry.count -= count;
