@@ -45,7 +45,7 @@ A snapshot younger than 5 s is not pinned yet, so it lapses when the session exp
 | Option | Assessment |
 |---|---|
 | Each loop pins its 8 oldest snapshots after 0.5 s | Drafted. It misses a report that has just begun |
-| **The expiry pins the range from the horizon to the current version** | Complete. Data nodes then write history for up to 60 s, as for any long report, so it is skipped if the link closed without a silence: that process has died |
+| **The expiry pins the range from the horizon to the current version** | Complete. Data nodes then write history for up to 60 s, as for any long report, also if the link has closed without a silence, since [a filter can reset it](bugs/transactions/rejecting_partition_ends_new_report.md) |
 
 The first version skipped the range after any closed link, and its test failed: the manager's end of a silent link times out just before the session expires.
 

@@ -54,7 +54,6 @@ FailureDetector::SessionHealth& FailureDetector::GetSessionHealth(SessionId sess
 void FailureDetector::RecordSessionActivity(SessionId session_id) {
   SessionHealth& health = GetSessionHealth(session_id);
   health.expiry_tick = tick_ + kSilentSessionTicks;
-  health.is_disconnected = false;
   const TickCount gap = tick_ - std::exchange(health.last_activity_tick, tick_).value_or(tick_);
   health.connected_tick_count = gap > kRecentContactTicks ? 0 : health.connected_tick_count + gap;
 }
@@ -66,8 +65,6 @@ void FailureDetector::RecordSessionWait(SessionId session_id) {
 
 void FailureDetector::RecordSessionDisconnect(SessionId session_id) {
   SessionHealth& health = GetSessionHealth(session_id);
-  // A link that closes after a silence has only timed out.
-  health.is_disconnected = tick_ - health.last_activity_tick.value_or(0) <= kRecentContactTicks;
   health.expiry_tick = std::min(health.expiry_tick, tick_ + kDisconnectedSessionTicks);
 }
 
@@ -132,7 +129,8 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
     if (!session.is_expired &&
         (health.stuck_tick_count > kStuckSessionTicks ||
          overdue_tick_count > (may_be_searching ? kRedirectedSessionExtraTicks : 0))) {
-      commands.emplace_back(ExpireSession{session_id, !health.is_disconnected});
+      // A closed link does not show a crash: a packet filter can reset it.
+      commands.emplace_back(ExpireSession{session_id, /*pins_recent_snapshots=*/true});
     } else if (overdue_tick_count > kPinGraceTicks) {
       commands.emplace_back(ForgetSession{session_id});
     } else if (session.is_expired && overdue_tick_count > 0 &&

@@ -49,7 +49,6 @@ class FailureDetector {
 
   struct SessionHealth {
     TickCount expiry_tick = 0;
-    bool is_disconnected = false;
     std::optional<TickCount> last_activity_tick;
     TickCount connected_tick_count = 0;  // The duration of the activity since its last gap.
     uint64_t last_sequence = 0;

@@ -1,6 +1,5 @@
 """A report in its first 5 s fails with 40001 if a filter resets its coordinator's connections for 4 s, but survives if the filter drops them.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: G30; docs/guarantees.md: a report gets 40001 only if its coordinator is paused or cut off for over 60 s

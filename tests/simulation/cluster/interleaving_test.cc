@@ -213,11 +213,21 @@ TEST_F(InterleavingTest, PreparedLockSurvivesAFailover) {
   EXPECT_EQ(Await(write), "OK");
 }
 
+TEST_F(InterleavingTest, RecentSnapshotOutlivesAClosedLink) {
+  RecordedTransaction& report = cluster_.Begin(0);
+  coordinator_.Pause();
+  simulation_.GetNetwork().BreakLinks(coordinator_.GetHost());
+  UpdateRepeatedly(1, kRow0, 80);
+  coordinator_.Resume();
+  UpdateRepeatedly(1, kRow0, 20);
+  EXPECT_EQ(Run(0, report.Execute({{kRead, kRow0}})), "OK");
+}
+
 TEST_F(InterleavingTest, SnapshotThatLapsedIsNeverServedAgain) {
   RecordedTransaction& report = cluster_.Begin(0);
   coordinator_.Pause();
-  // The expiry after a closed link, unlike that after a silence, pins nothing.
   simulation_.GetNetwork().BreakLinks(coordinator_.GetHost());
+  simulation_.RunFor(seconds(61));  // The pins of the expired session end after 60 s.
   UpdateRepeatedly(1, kRow0, 80);
   coordinator_.Resume();
   // The new session reports the snapshot as pinned.
