@@ -345,7 +345,10 @@ Task<Status> DistributedTransaction::Retry() {
   if (policy.GetContendedRow()) {
     reservations_.AddRow(*policy.GetContendedRow());
     policy.ClearContendedRow();
-    CO_RETURN_IF_ERROR(co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false));
+    const Status status = co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false);
+    // Only the statement that waits for the row reports a timeout, since it may have a handler.
+    if (!status.HasCode(sql_state::kLockNotAvailable)) CO_RETURN_IF_ERROR(status);
+    if (!status.IsOk()) locks_.RecordSpentLockTimeout();
   } else if (max_backoff > Duration::zero()) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % max_backoff.count()));
   }

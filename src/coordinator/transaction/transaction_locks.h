@@ -82,6 +82,8 @@ class TransactionLocks {
   std::chrono::milliseconds LimitLockTimeout(std::chrono::milliseconds timeout) const {
     return has_spent_lock_timeout_ ? std::min(timeout, kRemainingLockTimeout) : timeout;
   }
+  // The same follows the timeout of a row's reservation.
+  void RecordSpentLockTimeout() { has_spent_lock_timeout_ = true; }
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
   void ReleaseReservedLocks() {
     reserved_locks_.clear();

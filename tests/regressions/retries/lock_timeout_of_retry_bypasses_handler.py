@@ -1,6 +1,5 @@
 """A statement fails with 55P03, although only its function has a lock_timeout, and that function handles lock_not_available.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: G16, F2 and F4
