@@ -1,6 +1,5 @@
 """If a coordinator's link to a group is interrupted for 3 s, a whole transaction whose function catches an exception gets FATAL 57P01 instead of a retry.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: G16. docs/locks.md closes the connection only after 5 s, "if the manager is unreachable too, or a link is only slow".

@@ -414,6 +414,16 @@ Task<bool> TransactionBlock::WaitForLockReleases(uint32_t client_id,
   co_return co_await row_lock_release_->WaitForGroups(timeout);
 }
 
+Status TransactionBlock::AbortIfStateIsLost() {
+  if (transaction_ == nullptr) return {};
+  // This rollback undoes nothing, but checks each participant.
+  Status status = transaction_->RollBackToCommand(transaction_->StartCommand());
+  if (status.IsOk()) return {};
+  transaction_->Abort();
+  row_lock_release_ = transaction_->TrackRowLockRelease();
+  return status;
+}
+
 void TransactionBlock::ResetState(bool is_committed) {
   portals_.RollBackTo(0);
   variables_.EndTransaction(is_committed);

@@ -256,6 +256,9 @@ class TransactionBlock {
   // Follows a rollback of any kind. Returns true once other sessions find its locks free, or false
   // after `timeout`. `client_id` is as in TransactionService::WaitForLockReleases().
   Task<bool> WaitForLockReleases(uint32_t client_id, std::chrono::milliseconds timeout);
+  // If the open transaction has lost its state on a group, aborts it and returns that 40001. The
+  // next WaitForLockReleases() then awaits the abort.
+  Status AbortIfStateIsLost();
   // Whether the open transaction has been undone to a savepoint since the last such wait.
   bool HasUnconfirmedUndo() const { return has_unconfirmed_undo_; }
   // Before HandleError() for a 40001. If the next transaction has the same first request, it is
