@@ -85,6 +85,9 @@ class GlobalLockClient {
   void AddWaiter(Waiter& waiter);
   // As in TransactionService.
   Task<bool> WaitForLockReleases(uint32_t client_id, Duration timeout);
+  bool HasPendingRelease(uint32_t client_id) const {
+    return pending_release_ids_.contains(client_id);
+  }
 
   void HandleView(session_protocol::LockView view);
   // Requires: no operation that was sent so far reaches the next session.

@@ -724,6 +724,7 @@ std::vector<TransactionLocks::HeldLock>::iterator TransactionLocks::ReleaseLock(
   for (const GlobalLockKey& key : parameters.keys)
     explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
   explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
+  explicit_->rolled_back_client_id = parameters.client_id;
   return explicit_->locks.erase(lock);
 }
 

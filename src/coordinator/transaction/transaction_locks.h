@@ -33,7 +33,11 @@ class TransactionLocks {
 
   const TableAccessSet& GetTableAccesses() const { return holder_.accesses; }
   bool HasExplicitLocks() const { return explicit_ != nullptr && !explicit_->locks.empty(); }
-  bool HasRolledBackLock() const { return explicit_ != nullptr && explicit_->has_rolled_back_lock; }
+  // Whether the manager may not have released a lock that the attempt has rolled back.
+  bool HasUnconfirmedRollback() const {
+    return explicit_ != nullptr && explicit_->has_rolled_back_lock &&
+           cluster_.locks.HasPendingRelease(explicit_->rolled_back_client_id);
+  }
 
   bool CanAccessTables(const TableAccessSet& accesses);
   Task<Status> WaitForTables(const TableAccessSet& accesses);
@@ -139,6 +143,7 @@ class TransactionLocks {
     // From RecordRetryStart() until that request, without the waits for row locks.
     Duration time_to_last_request{0};
     bool has_rolled_back_lock = false;
+    uint32_t rolled_back_client_id = 0;
     bool needs_reserved_rows = false;
     bool has_lock_after_rows = false;  // A request was granted after one for a row lock.
     session_protocol::KeyVersions changed_tables;

@@ -94,7 +94,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   // The manager's reply to a commit also confirms the release of the locks that were rolled back.
   if (attempt_.participants.empty() && catalog_change == nullptr &&
       !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
-      !locks_.HasRolledBackLock() && attempt_.fatal_status.IsOk()) {
+      !locks_.HasUnconfirmedRollback() && attempt_.fatal_status.IsOk()) {
     state_ = State::kFinished;
     reservations_.Release();
     locks_.ReleaseAll();

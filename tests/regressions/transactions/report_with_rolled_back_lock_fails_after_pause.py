@@ -1,6 +1,5 @@
 """A READ ONLY report that has rolled an advisory lock back gets 40001 at its COMMIT after a pause of its coordinator.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare use
 Promise: G30
