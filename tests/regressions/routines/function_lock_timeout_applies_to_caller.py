@@ -1,6 +1,5 @@
 """The lock_timeout of a function's SET clause stays in force for the rest of its calling statement.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: F4 and C10

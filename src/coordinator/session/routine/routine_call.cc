@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/session/query/query_execution.h"
 #include "coordinator/session/routine/routine_frame.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/variable_access.h"
@@ -109,9 +110,11 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
     result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
   RoutineFrame frame(session, *compiled, call.context.statement, latest);
   Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type));
-  co_return co_await (routine.settings.empty()
-                          ? std::move(body)
-                          : RunWithSettings(session, routine, std::move(body)));
+  if (routine.settings.empty()) co_return co_await std::move(body);
+  Result<sql::Value> result = co_await RunWithSettings(session, routine, std::move(body));
+  // The routine's queries have given the transaction their lock_timeout.
+  if (result.IsOk()) ConfigureLockWaits(session);
+  co_return result;
 }
 
 // A call that fails leaves no effect, or else its error fails the calling statement.
@@ -127,7 +130,11 @@ Task<Result<sql::Value>> RunCallWithSavepoint(SessionState& session,
     caller.PreventErrorDrop();
     co_return status;
   }
-  if (!block.UndoToLastSavepoint().IsOk()) caller.PreventErrorDrop();
+  if (block.UndoToLastSavepoint().IsOk()) {
+    ConfigureLockWaits(session);
+  } else {
+    caller.PreventErrorDrop();
+  }
   co_return result;
 }
 

@@ -571,6 +571,7 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
   // The validation of the enclosing run covers the error.
   if (!shares_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
+  ConfigureLockWaits(session_);  // The rollback has restored lock_timeout.
   co_return std::optional(session_.RevealRowDetail(status.GetError()));
 }
 
