@@ -231,7 +231,9 @@ class NodeDescriber : NodeFormatter {
   }
 
   std::string operator()(const FindConflict& find) const {
-    return "Find Conflict in " + find.table.GetDefinition().FindIndex(find.index_id)->name;
+    return (find.existing_row_mode == FindConflict::kProbeMode ? "Probe Conflict in "
+                                                               : "Find Conflict in ") +
+           find.table.GetDefinition().FindIndex(find.index_id)->name;
   }
 
   std::string operator()(const WriteRow& write) const {

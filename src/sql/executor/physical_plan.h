@@ -329,6 +329,8 @@ struct FindConflict {
   ObjectId index_id = 0;
   std::vector<ColumnSource> values;
   LockMode existing_row_mode = LockMode::kKeyShare;  // A lock in kKeyShare mode is not kept.
+  // From cluster version 5 on, this mode finds only a row of the snapshot, and keeps no lock.
+  static constexpr LockMode kProbeMode = LockMode::kShare;
   SNAPSHARD_FIELDS(table, index_id, values, existing_row_mode)
 };
 

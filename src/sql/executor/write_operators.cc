@@ -288,6 +288,10 @@ class FindConflictOperator final : public PerRowOperator<physical::FindConflict>
   Task<Result<LockedRow>> LockEntry(const IndexDefinition& index, std::string_view key) {
     ShardAccess& shard = *state_.shard;
     CO_ASSIGN_OR_RETURN(const auto visible_value, co_await shard.Read(key));
+    if (operation_.existing_row_mode == physical::FindConflict::kProbeMode) {
+      if (!visible_value) co_return LockedRow();
+      co_return co_await shard.ProbeRow(key);
+    }
     const bool locks_row = operation_.existing_row_mode != LockMode::kKeyShare;
     if (visible_value && locks_row && index.is_clustered)
       co_return co_await shard.Lock(key, operation_.existing_row_mode, LockWaitPolicy::kWait);

@@ -239,6 +239,7 @@ class ConflictHandler {
 
   // Leaves the row in `plan` if it was inserted or updated.
   void AddWrites(Subplan& plan) {
+    if (!change_.is_update && GetActiveClusterVersion() >= 5) AddConflictProbes(plan);
     std::vector<ExpressionPtr> keys;
     std::vector<ExpressionPtr> distribution_values;
     for (const ObjectId id : conflict_.arbiter_indexes) {
@@ -345,8 +346,19 @@ class ConflictHandler {
                 ApplyKind::kLeft, add_lock);
   }
 
+  // Drops a row that a later arbiter would skip, before an earlier one locks its absent key.
+  void AddConflictProbes(Subplan& plan) {
+    for (size_t position = 1; position < conflict_.arbiter_indexes.size(); ++position) {
+      const IndexDefinition& index = *table_.FindIndex(conflict_.arbiter_indexes[position]);
+      if (index.state != BuildState::kValid) continue;
+      const ColumnId owner = AddConflictSearch(plan, index, /*is_probe=*/true)[0];
+      builder_.AddFilter(plan, {MakeIsNull(analysis_.MakeReference(owner))});
+    }
+  }
+
   // Returns the columns of the conflicting row's key and distribution value.
-  std::vector<ColumnId> AddConflictSearch(Subplan& plan, const IndexDefinition& index) {
+  std::vector<ColumnId> AddConflictSearch(Subplan& plan, const IndexDefinition& index,
+                                          bool is_probe = false) {
     builder_.RecordTableAccess(table_, TableAccess::kConflictSearch);
     const std::vector<ColumnId> owner = {
         builder_.AddColumn("conflict_key", TypeId::kBytea),
@@ -354,6 +366,7 @@ class ConflictHandler {
     physical::FindConflict find{StoredTable(table_), index.id,
                                 MakeColumnSources(proposed_row_, ListAllPositions(table_)),
                                 change_.is_update ? LockMode::kNoKeyUpdate : LockMode::kKeyShare};
+    if (is_probe) find.existing_row_mode = physical::FindConflict::kProbeMode;
     RunOnGroups(
         builder_, plan, GetRowRoute(builder_, table_, proposed_row_, &index), nullptr,
         ApplyKind::kInner, [&](Subplan& row) { builder_.AddNode(row, std::move(find), owner); },

@@ -1,6 +1,5 @@
 """A row that ON CONFLICT DO NOTHING skips for one unique key keeps a lock on its other, absent key, so other insertions wait or deadlock.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: Q1, Q6 and G24
