@@ -146,3 +146,4 @@ promise IDs are those of the [list of promises](promises.md).
 - [Review of the fault tests that changed after 67159d07](changed-fault-tests.md)
 - [One hour at peak](one-hour.md)
 - [Where a transfer's 30 ms go](tail-latency.md)
+- [Where the time goes at full size](time-breakdown.md)
