@@ -39,7 +39,16 @@ It forwards no probe until those groups have confirmed that. This uses only mess
 A transfer that cannot be ordered runs once more, and holds each of its hot rows for two more round trips.
 
 So does a transaction with a scan and another statement, or with many locks, which loses the work of that attempt.
-The last statement of an interactive pipeline that spans several groups does not carry the prepare, which costs a round trip unless an early prepare is predicted. Neither cost was measured.
+The last statement of an interactive pipeline that spans several groups does not carry the prepare, which costs a round trip unless an early prepare is predicted.
+Three alternating model-run measurements at a load average above 60, in which a loss of 20% would not show:
+
+| | d0d242a9 | With scans and pipelines |
+|---|---|---|
+| Median time of one update, and then four with `COMMIT`, in ms | 1.32, 1.54, 2.03 | 1.45, 1.47, 2.22 |
+| Transfers/s of 200 clients | 7,027, 7,056, 6,097 | 6,937, 5,890, 6,583 |
+| The same after a scanning `UPDATE` | 799, 970, 750 | 782, 712, 687 |
+
+Ten interactive clients with pipelines in one order, foreign keys and a global index had 1,449 deadlocks in 30 s before, and none afterwards.
 
 Commits/s of 600 clients with `stress_load_support`'s transfers, on 4 groups and builds with `-O1`. Three alternating model-run measurements of 3 s, while the machine's load average fell from about 32 to 23, so a loss of a few percent would not show:
 
@@ -55,7 +64,7 @@ With 30 clients that move money in both directions among 3 and 20 accounts, and 
 ## Limits
 
 - Transactions that lock hot rows in opposite orders still deadlock, and each cycle waits for a probe.
-- The groups of a scan, one statement of an interactive transaction, and the requests after the 32nd of a sequential attempt still lock in parallel. A probe ends their cycles.
+- The groups of a scan, one statement of an interactive transaction, and [the requests after the 32nd](bugs/hot_rows/requests_after_the_32nd_deadlock_in_one_order.md) of a sequential attempt still lock in parallel. A probe ends their cycles.
 - A client's retry reserves the rows of its conflicts before its first statement, which can close a cycle too.
 - The cycle of an interactive pipeline lasts until the first probe, about 10 ms, although it has no victim.
 - A transaction that fails this way draws its sequence values again, and starts its `lock_timeout` again.
