@@ -184,7 +184,7 @@ A model-labelled review, by reading and by runs of the three scripts. The review
 - They are stricter than the rates in deadlocks, retries and errors. **They remain weaker in one case:** a slowdown that causes none of those and still finishes each phase within 90 s.
   The 10 s of recovery are checked only in simulated time, by `WholeLockOrderTest`.
 - **They still need a machine that stalls no node for a second.** The first script failed in 1 of 6 runs with the fixes, at a load average above 120 on 32 cores: 3,382 dependent aborts and 2,023 retries
-  in its last phase. That run's logs were not kept, so its cause is unconfirmed. A pause of 1.2 s of a coordinator or a primary gives similar counts, and one of 0.3 s gives none. The limits are unchanged.
+  in its last phase. That run's logs were not kept. [Later runs](bugs/hot_rows/read_before_fee_transfer_stops_commits.md#its-failures-on-a-starved-machine) show the 1 s timeout of a deferred commit. A pause of 1.2 s of a coordinator or a primary gives similar counts, and one of 0.3 s gives none. The limits are unchanged.
 - `OldestWholeTransactionYieldsOnlyEightTimes` is as strict, by reading. It still needs exactly 8 yields, then `40P01`, and the whole transaction's commit with the same balance.
   The old one expected `40P01` from a cycle that only the parallel requests formed, which was the bug.
 
