@@ -17,11 +17,6 @@ A victim's retry reserved its second row before it locked its first, which forme
 
 - The locking requests of a statement that scans all groups have one number and leave together, because the statement gives its rows no order.
 
-An interactive transaction cannot run again. **A pipelined statement of it gets no result while a locking request of an earlier one is incomplete, so nothing depends on its requests yet.**
-When a probe arrives and the earlier request has waited for 5 ms, the coordinator rolls the later statements back on the groups that have no earlier request outstanding, and sends them again one statement at a time.
-It forwards no probe until those groups have confirmed that. This uses only messages of cluster version 4. Two steps came from `PipelinedTrafficTest`, whose three seeds had
-33 deadlocks while a failed later request prevented the withdrawal, and 1 while a probe from a wait that had just ended was still forwarded.
-
 `tests/models/request_order.py` has a counterexample for each part.
 
 ## Options
@@ -32,6 +27,7 @@ It forwards no probe until those groups have confirmed that. This uses only mess
 | Give a transaction that cannot be ordered a timestamp too | Not built. It may wait for further locks, and no probe sees the wait for an earlier claim |
 | Fail an attempt whenever it waits and a later group has reported a trial | Built first, without the reports. A claim briefly waits for an ordered run, so healthy traffic had retries, and three simulations that allow none failed |
 | Send the pipelined statements of an interactive transaction one at a time | Not built. A driver's batch would take a round trip per statement, also without contention |
+| Roll those statements back at a probe, and send them again | Built, and removed because it [lost rows](bugs/hot_rows/withdrawn_bulk_insert_loses_rows.md) |
 | Let every attempt with an outdated read keep its rows | As before. A first attempt of `UPDATE ... WHERE id IN (...)` fails at its first response, so its retry had only some rows, and it still deadlocked 27 times a second in the simulator |
 
 ## Cost
@@ -39,16 +35,12 @@ It forwards no probe until those groups have confirmed that. This uses only mess
 A transfer that cannot be ordered runs once more, and holds each of its hot rows for two more round trips.
 
 So does a transaction with a scan and another statement, or with many locks, which loses the work of that attempt.
-The last statement of an interactive pipeline that spans several groups does not carry the prepare, which costs a round trip unless an early prepare is predicted.
-Three alternating model-run measurements at a load average above 60, in which a loss of 20% would not show:
+Three alternating model-run measurements at a load average above 60, in which a loss of 20% would not show. That build still rolled pipelines back, which whole transactions did not use:
 
-| | d0d242a9 | With scans and pipelines |
+| | d0d242a9 | With the rule for scans |
 |---|---|---|
-| Median time of one update, and then four with `COMMIT`, in ms | 1.32, 1.54, 2.03 | 1.45, 1.47, 2.22 |
 | Transfers/s of 200 clients | 7,027, 7,056, 6,097 | 6,937, 5,890, 6,583 |
 | The same after a scanning `UPDATE` | 799, 970, 750 | 782, 712, 687 |
-
-Ten interactive clients with pipelines in one order, foreign keys and a global index had 1,449 deadlocks in 30 s before, and none afterwards.
 
 Commits/s of 600 clients with `stress_load_support`'s transfers, on 4 groups and builds with `-O1`. Three alternating model-run measurements of 3 s, while the machine's load average fell from about 32 to 23, so a loss of a few percent would not show:
 
@@ -64,7 +56,6 @@ With 30 clients that move money in both directions among 3 and 20 accounts, and 
 ## Limits
 
 - Transactions that lock hot rows in opposite orders still deadlock, and each cycle waits for a probe.
-- The groups of a scan, one statement of an interactive transaction, and [the requests after the 32nd](bugs/hot_rows/requests_after_the_32nd_deadlock_in_one_order.md) of a sequential attempt still lock in parallel. A probe ends their cycles.
+- The groups of a scan, the pipelined statements of an interactive transaction, and [the requests after the 32nd](bugs/hot_rows/requests_after_the_32nd_deadlock_in_one_order.md) of a sequential attempt still lock in parallel. A probe ends their cycles.
 - A client's retry reserves the rows of its conflicts before its first statement, which can close a cycle too.
-- The cycle of an interactive pipeline lasts until the first probe, about 10 ms, although it has no victim.
 - A transaction that fails this way draws its sequence values again, and starts its `lock_timeout` again.

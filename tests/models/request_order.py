@@ -6,8 +6,7 @@ It shows that parallel requests cause no deadlock, and that a transaction runs a
 
 Each row is on its own group. Arguments such as `o01 u12 x012 i02` name the transactions and their
 rows: `o` can be ordered, `u` must replace its claims by locks, `l` learns that only once it has all
-its claims, `x` locks without claims, `i` is interactive, and `p` is an interactive pipeline, which
-cannot run again.
+its claims, `x` locks without claims, and `i` is interactive.
 """
 
 import enum
@@ -22,7 +21,6 @@ class Rule(enum.Enum):
     AWAITED_CLAIM_IS_AN_INVERSION = enum.auto()
     RETRY_IS_SEQUENTIAL = enum.auto()
     LOCK_DOES_NOT_FOLLOW_A_LATER_CLAIM = enum.auto()
-    PIPELINE_WITHDRAWS_LATER_REQUESTS = enum.auto()
 
 
 class Order(enum.IntEnum):
@@ -74,7 +72,7 @@ class Model:
 
     def advance(self, transaction: Transaction, others: State) -> Iterator[Transaction]:
         phases = transaction.phases
-        claims_rows = transaction.kind not in "xip"
+        claims_rows = transaction.kind not in "xi"
         final_phases = (Phase.CLAIMED, Phase.LOCKED) if transaction.kind == "o" else (Phase.LOCKED,)
         if phases and all(phase in final_phases for phase in phases):
             yield transaction._replace(rows=(), phases=())
@@ -89,8 +87,6 @@ class Model:
             elif phase != Phase.LOCKED:
                 if not any(are_conflicting(phase, other.get_phase(row)) for other in others):
                     yield transaction.set_phase(index, Phase(phase + 1))
-                elif transaction.kind == "p":
-                    yield from self.withdraw_later_requests(transaction, index, others)
                 elif (transaction.order == Order.PARALLEL
                       and self.has_awaited_row_after(transaction, index, others)):
                     yield self.retry(transaction, Order.SEQUENTIAL_CLAIMS)
@@ -100,18 +96,6 @@ class Model:
         if has_later_request and Rule.LOCK_DOES_NOT_FOLLOW_A_LATER_CLAIM in self.rules:
             return self.retry(transaction, Order.SEQUENTIAL_LOCKS)
         return transaction.set_phase(index, Phase.AWAITS_LOCK)
-
-    def withdraw_later_requests(
-            self, transaction: Transaction, index: int, others: State) -> Iterator[Transaction]:
-        """Follows a probe, which a waiter for any of the transaction's rows can send."""
-        has_waiter = any(are_conflicting(other.get_phase(row), transaction.get_phase(row))
-                         for row in transaction.rows for other in others)
-        later_phases = transaction.phases[index + 1:]
-        if (Rule.PIPELINE_WITHDRAWS_LATER_REQUESTS in self.rules and has_waiter
-                and any(phase != Phase.UNSENT for phase in later_phases)):
-            yield transaction._replace(
-                phases=(*transaction.phases[:index + 1], *(Phase.UNSENT for _ in later_phases)),
-                order=Order.SEQUENTIAL_LOCKS)
 
     def has_awaited_row_after(self, transaction: Transaction, index: int, others: State) -> bool:
         return Rule.INVERSION_ENDS_THE_ATTEMPT in self.rules and any(

@@ -9,12 +9,11 @@ COUNTEREXAMPLES = {
     Rule.AWAITED_CLAIM_IS_AN_INVERSION: ("o01 i01", "a deadlock"),
     Rule.RETRY_IS_SEQUENTIAL: ("o01 i01", "a transaction keeps running again"),
     Rule.LOCK_DOES_NOT_FOLLOW_A_LATER_CLAIM: ("l01 l01 i01", "a deadlock"),
-    Rule.PIPELINE_WITHDRAWS_LATER_REQUESTS: ("p01 i01", "a deadlock"),
 }
 
 
 @pytest.mark.parametrize("transactions", [
-    "u01 u01 o01", "l01 l01 i01", "x01 o12 u02", "o012 i02 x12", "p012 p02 o12"])
+    "u01 u01 o01", "l01 l01 i01", "x01 o12 u02", "o012 i02 x12"])
 def test_no_interleaving_deadlocks(transactions):
     violation, states = search_states(transactions.split(), set(Rule))
     assert violation is None

@@ -1,11 +1,12 @@
-# Two transactions that lock in the same order deadlock, if the one that waits for the first row is an interactive pipeline, has a scan, or locks over 256 rows on a group
+# Two transactions that lock in the same order deadlock, if the one that waits for the first row is an interactive pipeline
 
-Found by a model-run tester of the fixes for hot rows.
-These were limits of [the rule for lock inversions](../../lock-inversions.md). 78f3819f and 3f5e11b6 have them too. The pipeline gets `40001`, and a whole transaction runs again.
+Found by a model-run tester of the fixes for hot rows, together with [two cases that are fixed](scan_or_many_locks_deadlock_in_one_order.md).
+It is a limit of [the rule for lock inversions](../../lock-inversions.md). 78f3819f and 3f5e11b6 have it too. The pipeline gets `40001`.
 
-Cause: These attempts still lock their statements' rows in parallel, and get no report of a waiter or ignore it.
+Cause: its statements lock their rows in parallel, and it cannot run again.
 
-Fix: the requests of a scanning statement count as one, so the rule applies between it and the other statements. Primaries report waits for any number of locks.
-An interactive pipeline rolls its later statements back when a probe arrives, and sends them again in order. [Lock inversions](../../lock-inversions.md) has the invariant, the cost and the remaining limits.
+Fix: none yet. One attempt withheld the results of the later statements, rolled them back when a probe arrived, and sent them again in order.
+Ten clients with such pipelines then had no deadlock in 30 s, against 1,449. But it [lost committed rows](withdrawn_bulk_insert_loses_rows.md), and was removed.
+Sending these statements one at a time would be safe, but a driver's batch would take a round trip per statement.
 
-Test: `tests/regressions/hot_rows/parallel_locks_deadlock_in_one_order.py`, `PipelinedLockOrderTest`, `PipelinedTrafficTest` and `WholeLockOrderTest.TransfersWithAScanNeverDeadlock`.
+Test: `tests/regressions/hot_rows/parallel_locks_deadlock_in_one_order.py`.

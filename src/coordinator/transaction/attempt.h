@@ -87,9 +87,7 @@ struct Attempt {
   uint32_t incomplete_request_count =
       0;  // Of the locking requests, also of those that have failed.
   std::optional<CommandId> broadcast_command_id;  // Of the last broadcast request with locks.
-  // The withdrawable requests of later commands give no result yet. See RequestSequencer.
-  CommandId readable_command_id = 0;
-  bool has_submitted_final_request = false;  // It may still be unsent.
+  bool has_submitted_final_request = false;       // It may still be unsent.
   bool has_sent_final_request = false;
   // It holds a row with many waiters, which it cannot pass on before its outcome.
   bool is_urgent = false;

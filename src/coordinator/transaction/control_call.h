@@ -11,9 +11,9 @@ namespace snapshard::coordinator {
 // A request that one Response answers, and that is never resent.
 class ControlCall final : private GroupCall {
  public:
-  using Message = std::variant<data_protocol::Prepare, data_protocol::ReserveRow,
-                               data_protocol::GetActivity, data_protocol::EstimateRowCount,
-                               data_protocol::RunCommand, data_protocol::ConfirmRelease>;
+  using Message =
+      std::variant<data_protocol::Prepare, data_protocol::ReserveRow, data_protocol::GetActivity,
+                   data_protocol::EstimateRowCount, data_protocol::RunCommand>;
 
   // Sends `message`, and sets its request ID. `context` outlives the call.
   ControlCall(GroupClient& client, Message message, WaitContext& context)
@@ -25,7 +25,6 @@ class ControlCall final : private GroupCall {
   Task<Status> Wait();
   // Cancels the call if it is outstanding, and makes Wait() return `status`.
   void Complete(const Status& status);
-  bool IsComplete() const { return status_.has_value(); }
   const std::string& GetResultBytes() const { return result_bytes_; }
   // Requires: the call is a Prepare of `attempt`, and has completed.
   void RecordVote(Attempt& attempt);

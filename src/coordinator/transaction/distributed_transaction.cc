@@ -25,8 +25,7 @@ Counter client_retry_counter("coordinator_client_retries_total",
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionId age)
     : cluster_(cluster),
       attempt_{.age = age, .snapshot = SnapshotValidity(cluster.proxy.GetTableUses())},
-      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_, reservations_,
-                       sequencer_) {}
+      probe_forwarder_(cluster.probe_forwarders, age, attempt_, context_, reservations_) {}
 
 DistributedTransaction::DistributedTransaction(const ClusterAccess& cluster, TransactionStart start)
     : DistributedTransaction(cluster, start.id) {

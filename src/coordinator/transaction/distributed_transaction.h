@@ -154,7 +154,7 @@ class DistributedTransaction final : public Transaction {
   CommandId last_command_id_ = 0;
   TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
   TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
-  RequestSequencer sequencer_{attempt_, context_, commit_};
+  RequestSequencer sequencer_{attempt_, commit_};
   // The attempt has the rows that its predecessor had locked when it failed.
   bool has_inherited_rows_ = false;
   bool needs_dry_run_ = false;  // The current attempt is one if it is whole.

@@ -66,34 +66,13 @@ void FragmentStream::Send() {
   ScheduleReplicaCheck();
 }
 
-void FragmentStream::Withdraw() {
-  CHECK(IsResultWithheld() && IsSent() && !request_.is_final);
-  if (!std::exchange(status_, {}).IsOk()) {
-    attempt_.request_failure = {};
-    context_.retry_policy.ClearContendedRow();
-  } else if (!is_locking_) {
-    ++attempt_.incomplete_request_count;
-  }
-  request_number_ = 0;
-  Cancel();
-  EndLockingRequest();
-  chunks_.clear();
-  partial_chunk_ = std::string();
-  received_row_count_ = 0;
-  memory_charge_.SetSize(std::ssize(request_.arguments));
-  is_withdrawn_ = true;
-  HoldBack();
-}
-
 Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
   while (true) {
     if (!attempt_.fatal_status.IsOk()) co_return attempt_.fatal_status;
     if (!context_.interrupt.IsOk()) co_return context_.interrupt;
-    if (!IsResultWithheld()) {
-      if (next_chunk_index_ < chunks_.size()) break;
-      if (!status_.IsOk()) co_return status_;
-      SendDueFetch();
-    }
+    if (next_chunk_index_ < chunks_.size()) break;
+    if (!status_.IsOk()) co_return status_;
+    SendDueFetch();
     co_await context_.progress.Wait();
   }
   ResultChunk chunk = std::exchange(chunks_[next_chunk_index_++], {});

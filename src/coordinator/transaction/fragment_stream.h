@@ -13,9 +13,9 @@ namespace snapshard::coordinator {
 // One fragment's execution on one group, from the coordinator's side.
 //
 // A read stays one chunk ahead of its consumer, and resumes on a new primary after the rows that
-// it has received. A request that acquires locks is resent only after Withdraw(), and fetches all
-// its chunks at once, because the transaction's later requests to the group queue behind it. The
-// parts of a large chunk of a read are fetched only while the consumer waits for it.
+// it has received. A request that acquires locks is never resent, and fetches all its chunks at
+// once, because the transaction's later requests to the group queue behind it. The parts of a
+// large chunk of a read are fetched only while the consumer waits for it.
 class FragmentStream final : public ResultStream, private GroupCall {
  public:
   using HeldHook = boost::intrusive::list_member_hook<
@@ -30,29 +30,8 @@ class FragmentStream final : public ResultStream, private GroupCall {
   const FragmentRequest& GetRequest() const { return request_; }
   // Records that Send() follows later.
   void HoldBack();
-  // Sends the request, or queues it for the group's next link. Called once, and after Withdraw().
+  // Sends the request, or queues it for the group's next link. Called once.
   void Send();
-
-  // Whether it locks for an interactive transaction, under a snapshot that its result cannot move.
-  bool IsWithdrawable() const {
-    return request_.acquires_locks && !read_mode_.locks_first &&
-           !read_mode_.is_snapshot_provisional;
-  }
-  // Whether it gives no result yet, so that it can still be withdrawn.
-  bool IsResultWithheld() const {
-    return IsWithdrawable() && request_.command_id > attempt_.readable_command_id;
-  }
-  // These three are false for a request without locks.
-  bool IsSent() const { return request_number_ > 0; }
-  bool IsOutstanding() const { return is_locking_; }
-  bool IsIncomplete() const { return is_locking_ || is_unsent_; }
-  bool IsWithdrawn() const { return is_withdrawn_; }
-  TimePoint GetSendTime() const { return send_time_; }
-  // Leaves the prepare to the commit. Requires: it is unsent.
-  void OmitPrepare() { request_.is_final = false; }
-  // Cancels the request, discards its result or error, and holds it back. The caller rolls its
-  // command back on the group. Requires: IsSent() and IsResultWithheld().
-  void Withdraw();
 
   Task<Result<ResultChunk>> ReadChunk() override;
   // After a lost link, or while it is queued, the request goes to the group that `choose_replica`
@@ -61,9 +40,7 @@ class FragmentStream final : public ResultStream, private GroupCall {
     choose_replica_ = std::move(choose_replica);
   }
 
-  // For the RequestSequencer.
-  HeldHook held_hook;
-  HeldHook pipeline_hook;
+  HeldHook held_hook;  // For the RequestSequencer.
 
  private:
   // A read must not pass an unsent write of its transaction.
@@ -116,7 +93,6 @@ class FragmentStream final : public ResultStream, private GroupCall {
   bool is_locking_ = false;      // It counts among the outstanding requests of its participant.
   bool is_fetch_due_ = false;
   bool is_resent_ = false;
-  bool is_withdrawn_ = false;
 };
 
 }  // namespace snapshard::coordinator

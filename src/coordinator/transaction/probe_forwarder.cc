@@ -15,14 +15,12 @@ constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 }  // namespace
 
 ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                               WaitContext& context, RowReservations& reservations,
-                               RequestSequencer& sequencer)
+                               WaitContext& context, RowReservations& reservations)
     : forwarders_(forwarders),
       age_(age),
       attempt_(attempt),
       context_(context),
-      reservations_(reservations),
-      sequencer_(sequencer) {
+      reservations_(reservations) {
   forwarders_[age_] = this;
 }
 
@@ -41,7 +39,7 @@ bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
   if (probe.initiator.age == age_ &&
       initiator_substitution_count_ >= kMaxInitiatorSubstitutionCount)
     return false;
-  // The overlapping requests of an interactive transaction get 40001, as they would if the holder
+  // The pipelined statements of an interactive transaction get 40001, as they would if the holder
   // committed a change.
   if (!is_in_statement_ && HasOvertakenRequest(attempt_)) return true;
   return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
@@ -89,7 +87,6 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   }
   // A whole attempt waits for the row instead of failing, so it needs no proof of a cycle.
   if (CanYieldReservation(probe) && attempt_.snapshot.IsWhole()) return reservations_.Release();
-  if (sequencer_.WithdrawLaterCommands(now)) return;  // A later probe finds a remaining cycle.
   // A statement that waits between two runs has only the locks of earlier statements.
   const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
   const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||

@@ -4,7 +4,6 @@
 
 #include "common/hash_map.h"
 #include "coordinator/transaction/attempt.h"
-#include "coordinator/transaction/request_sequencer.h"
 #include "coordinator/transaction/row_reservations.h"
 
 namespace snapshard::coordinator {
@@ -15,7 +14,7 @@ class ProbeForwarder {
  public:
   // Adds itself to `forwarders`. The arguments outlive it.
   ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                 WaitContext& context, RowReservations& reservations, RequestSequencer& sequencer);
+                 WaitContext& context, RowReservations& reservations);
   ProbeForwarder(const ProbeForwarder&) = delete;
   ~ProbeForwarder();
 
@@ -39,7 +38,6 @@ class ProbeForwarder {
   Attempt& attempt_;
   WaitContext& context_;
   RowReservations& reservations_;
-  RequestSequencer& sequencer_;
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.

@@ -1,6 +1,5 @@
 """A pipelined bulk INSERT of an interactive transaction commits without its spilled rows if an earlier statement waits for a row while another transaction waits for this one.
 
-Open: see the known issues in README.md.
 Severity: loss (a regression of "Keep the lock order of pipelines, scans and large transactions")
 Trigger: plain use
 Promise: P1 and P2
