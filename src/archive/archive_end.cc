@@ -22,11 +22,12 @@ bool HasCommit(std::span<const manager::Command> commands) {
 Result<Duration> ReadObjectDuration(const GroupArchive& archive, IndexRange range) {
   ASSIGN_OR_RETURN(const auto object,
                    ReadObject<LogObject>(archive.GetStore(), archive.GetLogKey(range)));
-  std::vector<Timestamp> times;
+  StepStopwatch stopwatch;
   for (const LogEntry& entry : object.entries) {
-    if (const auto time = FindStepTime(manager::DecodeStep(entry.payload))) times.push_back(*time);
+    if (const auto time = FindStepTime(manager::DecodeStep(entry.payload)))
+      stopwatch.AddStep(*time);
   }
-  return Duration(std::chrono::microseconds(times.empty() ? 0 : times.back() - times.front()));
+  return stopwatch.GetElapsedTime();
 }
 
 // Before cluster version 5, only the last objects of `steps` show it.
@@ -53,19 +54,26 @@ std::optional<Timestamp> FindStepTime(std::span<const manager::Command> commands
   return bounds != nullptr ? std::optional(bounds->time_us) : std::nullopt;
 }
 
+void StepStopwatch::AddStep(Timestamp time) {
+  if (last_time_ && time > *last_time_)
+    elapsed_time_ += std::chrono::microseconds(time - *last_time_);
+  last_time_ = time;
+}
+
 Status CheckIsArchiveEnd(const GroupArchive& group_archive, IndexRange missing_range,
                          IndexRange steps) {
   const GroupArchive manager_archive = group_archive.GetManagerArchive();
   ASSIGN_OR_RETURN(const Duration upload_interval, ReadUploadInterval(manager_archive, steps));
   ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(manager_archive, steps.first_index - 1));
   std::optional<Timestamp> commit_time;
+  StepStopwatch stopwatch;
   while (reader.GetIndex() < steps.last_index) {
     ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
     const std::vector<manager::Command> commands = manager::DecodeStep(payload);
     const std::optional<Timestamp> time = FindStepTime(commands);
     if (!commit_time && HasCommit(commands)) commit_time = time;
-    if (!time || !commit_time ||
-        std::chrono::microseconds(*time - *commit_time) <= kMaxUploadDelay + upload_interval)
+    if (time && commit_time) stopwatch.AddStep(*time);
+    if (!time || !commit_time || stopwatch.GetElapsedTime() <= kMaxUploadDelay + upload_interval)
       continue;
     Error error = group_archive.MakeGapError(missing_range);
     error.message += fmt::format(", which a commit at {} needs", FormatTimestamp(*commit_time));

@@ -17,6 +17,17 @@ inline constexpr std::chrono::seconds kMaxUploadDelay{5};
 // Nothing if the step's primary had no archive.
 std::optional<Timestamp> FindStepTime(std::span<const manager::Command> commands);
 
+// Measures the time that consecutive steps span. A clock that is set back does not reduce it.
+class StepStopwatch {
+ public:
+  void AddStep(Timestamp time);
+  Duration GetElapsedTime() const { return elapsed_time_; }
+
+ private:
+  std::optional<Timestamp> last_time_;
+  Duration elapsed_time_{};
+};
+
 // The first of the managers' `steps` needs `missing_range` of `group_archive`. Returns XX001,
 // unless each commit among `steps` is near their end. Requires: the last of `steps` was listed
 // before the group's log. Blocks.

@@ -143,10 +143,13 @@ Status BatchReader::CheckAwaitsUpload(const MissingEntries& missing, const Batch
   WriteReader& reader = write_readers_[missing.group];
   if (!batch.has_steps) RETURN_IF_ERROR(reader.FindNewObjectsAndGap());
   RETURN_IF_ERROR(reader.GetGap());
+  archive::StepStopwatch stopwatch;
+  for (const SourceStep& step : steps_) {
+    if (step.time != 0) stopwatch.AddStep(step.time);
+  }
   // This usual case needs no request.
   if (!step_reader_->HasUnreadEntries() && steps_.back().time != 0 &&
-      std::chrono::microseconds(steps_.back().time - steps_.front().time) <=
-          archive::kMaxUploadDelay)
+      stopwatch.GetElapsedTime() <= archive::kMaxUploadDelay)
     return {};
   return CheckIsArchiveEnd(reader.GetArchive(), missing.range,
                            {steps_.front().index, step_reader_->GetEndIndex()});
