@@ -48,12 +48,30 @@ Result<bool> IsHistoryIdArchived(const GroupArchive& archive, HistoryId id, bool
   return false;
 }
 
+// Returns nothing if the managers have no head.
+Result<std::optional<group_protocol::ArchivedPosition>> ReadArchivedPosition(
+    const GroupArchive& archive) {
+  ASSIGN_OR_RETURN(const auto head, FindObject<LogHead>(archive.GetStore(), archive.GetHeadKey()));
+  std::optional<group_protocol::ArchivedPosition> position;
+  if (!head) return position;
+  position = {{head->history_id, head->version}, head->last_index};
+  if (head->last_index == head->start_index) return position;
+  ASSIGN_OR_RETURN(const auto ranges, archive.ListLogRanges(head->last_index - 1));
+  if (ranges.empty() || ranges.front().last_index != head->last_index) return position;
+  const auto object = ReadObject<LogObject>(archive.GetStore(), archive.GetLogKey(ranges.front()));
+  if (IsDamageOrLoss(object.GetStatus())) return position;
+  RETURN_IF_ERROR(object.GetStatus());
+  position->term = object->entries.back().term;
+  return position;
+}
+
 }  // namespace
 
 LogUploader::LogUploader(NodeEnvironment& environment, ReplicatedLog& log,
                          const manager::ManagerState* manager_state, const GroupArchive& archive,
                          const ArchiveOptions& options)
-    : loop_(environment.loop),
+    : environment_(environment),
+      loop_(environment.loop),
       member_index_(environment.node_id.index),
       log_(log),
       manager_state_(manager_state),
@@ -127,11 +145,13 @@ Task<Status> LogUploader::RunRound() {
     if (!has_history.IsOk() || !*has_history) {
       is_uploading_ = false;
       stall_start_time_ = loop_.GetTime();
-      // The managers may have failed over, and lack the archive. A process that was started on old
-      // copies has uploaded nothing.
-      if (!has_history.IsOk() || verified_checksum_ == 0) co_return has_history.GetStatus();
+      CO_RETURN_IF_ERROR(has_history.GetStatus());
+      if (!continues_archive_) co_return co_await StartHistoryQuery();
+      history_query_.reset();
+      // The managers may have failed over or restarted, and lack the archive.
       co_return co_await ReportOverdueVersion(overdue_version);
     }
+    history_query_.reset();
     const bool is_primary = log_.GetState() == MemberState::kPrimary;
     if (is_primary && !head_) StartLog();
     if (!head_) co_return Status();
@@ -257,6 +277,24 @@ Task<Result<bool>> LogUploader::CheckHistory() {
   co_return archived_history_id_ != 0 && get_history_id() == archived_history_id_;
 }
 
+Task<Status> LogUploader::StartHistoryQuery() {
+  if (manager_state_ != nullptr || !head_ || !IsHeadWriter() || history_query_ ||
+      GetActiveClusterVersion() < 5)
+    co_return Status();
+  const auto read_position = [this] { return ReadArchivedPosition(archive_.GetManagerArchive()); };
+  CO_ASSIGN_OR_RETURN(const auto position,
+                      co_await AwaitBlockingCall(loop_, *worker_, read_position));
+  if (!position) co_return Status();
+  history_query_.emplace(
+      environment_, [position] { return group_protocol::Heartbeat{.archived_position = position}; },
+      [this](const group_protocol::HeartbeatReply& reply) {
+        // A manager forgets the terms of old entries, so its first answer is the most exact.
+        if (!reply.has_archived_position) refusing_history_id_ = reply.history.history_id;
+        continues_archive_ |= reply.history.history_id != refusing_history_id_;
+      });
+  co_return Status();
+}
+
 Task<Status> LogUploader::CheckArchiveIsWritable() {
   const Status status = co_await AwaitBlockingCall(loop_, *worker_, [this] {
     return WriteObject(archive_.GetStore(), archive_.GetProbeKey(), member_index_);
@@ -326,6 +364,7 @@ Task<Status> LogUploader::UploadEntries() {
     return WriteObject(archive_.GetStore(), archive_.GetLogKey(range), object);
   }));
   verified_checksum_ = head.last_checksum;
+  continues_archive_ = true;
   SetHead(head);
   co_return Status();
 }

@@ -8,6 +8,7 @@
 #include "archive/archive_options.h"
 #include "archive/layout.h"
 #include "common/metrics.h"
+#include "datanode/heartbeat_sender.h"
 #include "manager/manager_state.h"
 
 namespace snapshard::archive {
@@ -51,6 +52,9 @@ class LogUploader {
   Task<Status> SynchronizeHead();
   // Returns whether this member is known to have the history of the managers that is archived.
   Task<Result<bool>> CheckHistory();
+  // On a data primary whose HistoryId is not archived, asks the managers whether their history
+  // includes their stored head. A later round finds the answer in `continues_archive_`.
+  Task<Status> StartHistoryQuery();
   bool IsHeadWriter() const { return is_uploading_ || log_.GetState() == MemberState::kPrimary; }
   // On a data node, returns the version of the last commit that the managers should have archived.
   SnapshotVersion UpdateOverdueVersion();
@@ -66,6 +70,7 @@ class LogUploader {
   Task<Status> UploadEntries();
   void SetHead(const LogHead& head);
 
+  NodeEnvironment& environment_;
   EventLoop& loop_;
   const uint16_t member_index_;
   ReplicatedLog& log_;
@@ -80,6 +85,10 @@ class LogUploader {
   // be overdue.
   std::deque<std::pair<SnapshotVersion, TimePoint>> commit_versions_{{0, loop_.GetTime()}};
   SnapshotVersion archived_version_ = 0;  // Of the managers' head, as last read.
+  // This process is known not to run on old copies of the cluster's directories.
+  bool continues_archive_ = false;
+  std::optional<datanode::HeartbeatSender> history_query_;
+  HistoryId refusing_history_id_ = 0;  // Of the last manager primary that has denied it.
   bool is_uploading_ = false;
   bool has_head_regressed_ = false;
   bool has_known_primary_ = false;

@@ -484,6 +484,11 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   reply->history = BuildTransition(heartbeat.history_position.history_id);
   reply->has_history_mismatch = connection.has_history_mismatch;
   reply->has_write_history_mismatch = HasWriteHistoryMismatch(heartbeat, store_.GetState());
+  if (const auto& position = heartbeat.archived_position) {
+    reply->has_archived_position =
+        store_.GetState().MayContainPosition(position->history_position) &&
+        (position->term == 0 || log_.MayContainEntry(position->index, position->term));
+  }
   const std::optional<Route> route = store_.GetState().FindRoute(peer.group);
   reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =

@@ -77,6 +77,9 @@ class GroupMember final : public ReplicatedLog,
     return {GetRetainedBaseIndex(raft_, store_), raft_.GetApplicableIndex(), applied_index_,
             state_machine_.GetDurableIndex()};
   }
+  bool MayContainEntry(LogIndex index, Term term) const override {
+    return index < raft_.GetLog().GetBase().index || raft_.GetLog().Contains({term, index});
+  }
   Function<Result<std::vector<LogEntry>>()> PrepareRead(LogIndex first_index, LogIndex last_index,
                                                         size_t max_size) const override {
     last_index = std::min(last_index, raft_.GetApplicableIndex());

@@ -198,6 +198,8 @@ class ReplicatedLog {
   virtual void AdvanceTerm(Term term) = 0;
 
   virtual LogBounds GetBounds() const = 0;
+  // Returns false only if this member's log is known not to have an entry of `term` at `index`.
+  virtual bool MayContainEntry(LogIndex index, Term term) const = 0;
   // Returns a blocking call, for any thread, that reads about `max_size` bytes of committed entries
   // from `first_index` to `last_index`, and at least one. It fails if they are damaged or have been
   // removed. Requires: GetBounds() includes `first_index`.

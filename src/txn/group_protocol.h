@@ -24,6 +24,15 @@ struct SlotRetention {
   SNAPSHARD_FIELDS(epoch, confirmed_version)
 };
 
+// The end of the managers' log in the archive. It may be that of another history.
+struct ArchivedPosition {
+  HistoryPosition history_position;
+  uint64_t index = 0;
+  Term term = 0;  // Of the entry at `index`, or 0 if it is unknown.
+
+  SNAPSHARD_FIELDS(history_position, index, term)
+};
+
 // Sent by a primary when it is promoted, about four times a second afterwards, and at once when a
 // decision is late. The first one of a term registers the sender as the group's primary.
 struct Heartbeat {
@@ -55,11 +64,13 @@ struct Heartbeat {
   bool needs_catalog = false;
   // The slots that have confirmed no more than this version exceed the group's backlog limit.
   std::optional<SnapshotVersion> slot_overflow_version;
+  std::optional<ArchivedPosition> archived_position;  // Only with term 0.
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
                    max_logged_id, history_position, write_history_positions, reported_aborts,
                    resize, lists_all_transactions, needs_catalog, slot_overflow_version)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position))
 };
 
 struct FinishedTransaction {
@@ -109,6 +120,8 @@ struct HeartbeatReply {
   bool has_all_outcomes = false;
   std::shared_ptr<const CatalogDelta> catalog;  // For needs_catalog, from the empty image.
   SlotRetention slot_retention;
+  bool has_archived_position =
+      false;  // The manager's state and log may include that of the heartbeat.
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
@@ -116,6 +129,7 @@ struct HeartbeatReply {
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
                    wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
                    has_all_outcomes, catalog, slot_retention)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position))
 };
 
 }  // namespace snapshard::group_protocol

@@ -15,7 +15,7 @@ so this also works at cluster version 4, where earlier builds ignore it. The fir
 Rejected: any later commit in a group's log, because the loss of a site usually leaves one. Wall times of the data nodes, because a skewed clock would then refuse a promotion.
 A report by each process that has once found its `HistoryId` in the archive, because one on old copies finds its old ID before its first election (`ArchiveTest.OldCopiesCauseNoGapBeyondTheirBacklog` failed).
 
-Cost: under load, each group reads the managers' head about every 5 s. A standby reads each group's head twice a second. If all nodes restart while the managers lack the archive, no group writes to it, and the restart looks like the end of the archive.
+Cost: under load, each group reads the managers' head about every 5 s. A standby reads each group's head twice a second. A restart of all nodes needed [another fix](restart_hides_stalled_manager_log.md).
 
 Test: `tests/regressions/archive/promotion_ignores_stalled_manager_log.py`, and `StandbyTest.IsNotPromotedIfTheManagersEndLongBeforeTheGroups`.
 

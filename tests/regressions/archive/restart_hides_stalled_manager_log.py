@@ -1,6 +1,5 @@
 """If only the managers cannot write to the archive after a restart of all nodes, a promotion succeeds without any later commit.
 
-Open: see the known issues in README.md.
 Severity: loss
 Trigger: rare fault
 Promise: R7, R13; standby.md: pg_promote() loses "about its last second", and otherwise fails with 55000.

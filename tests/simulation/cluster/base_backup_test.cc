@@ -17,6 +17,14 @@ void UpdateRows(SimulatedCluster& cluster) {
   cluster.simulation.RunFor(1s);
 }
 
+void RestartMembers(SimulatedCluster& cluster) {
+  for (SimulatedNode& node : cluster.simulation.GetNodes()) {
+    if (node.GetEnvironment().node_id.role == NodeRole::kCoordinator) continue;
+    node.Kill();
+    CHECK_OK(node.Start());
+  }
+}
+
 TEST(BaseBackupTest, FollowsTheLossOfALogObject) {
   ArchivedRun run({});
   run.options.archive.backup_interval = 240s;
@@ -122,6 +130,25 @@ TEST(BaseBackupTest, LatestPointIsRefusedIfTheManagersStopUploadingAtAFailover) 
   }
   cluster.simulation.RunFor(8s);
   EXPECT_EQ(run.ListDefects(), "");
+  UpdateRows(cluster);
+  cluster.simulation.RunFor(6s);
+  EXPECT_THAT(PlanRestore(run.archive, {}).GetStatus().ToString(),
+              HasSubstr("the log of manager lacks"));
+}
+
+TEST(BaseBackupTest, LatestPointIsRefusedIfTheManagersStopUploadingAtRestartsOfAllMembers) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.simulation.RunFor(2s);
+  // After the second restart, no group has logged the HistoryId of the managers' head.
+  for (int count = 0; count < 2; ++count) {
+    RestartMembers(cluster);
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
+    cluster.simulation.RunFor(8s);
+    EXPECT_EQ(run.ListDefects(), "");
+  }
   UpdateRows(cluster);
   cluster.simulation.RunFor(6s);
   EXPECT_THAT(PlanRestore(run.archive, {}).GetStatus().ToString(),
