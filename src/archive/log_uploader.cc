@@ -160,6 +160,8 @@ Task<Status> LogUploader::RunRound() {
         (loop_.GetTime() - stall_start_time_) / options_.GetPollInterval();
     is_uploading_ |=
         is_primary || is_finishing_ || stalled_poll_count >= kTakeoverPollCount + 2 * member_index_;
+    uploads_for_primary_ =
+        is_uploading_ && !is_primary && !is_finishing_ && log_.GetPrimaryIndex().has_value();
     if (is_primary && head_->last_index > bounds.committed_index) {
       co_return MakeError(sql_state::kDataCorrupted,
                           "the archive has index {}, but this primary's log ends at index {}",
@@ -187,7 +189,8 @@ SnapshotVersion LogUploader::UpdateOverdueVersion() {
   if (version > commit_versions_.back().first) commit_versions_.emplace_back(version, now);
   // A commit ages only while the managers are known to run, because their log ends when they stop.
   // A standby gets no replies, so one that uploads for its primary assumes that they run.
-  const bool uploads_for_primary = is_uploading_ && log_.GetState() != MemberState::kPrimary &&
+  const bool uploads_for_primary = is_uploading_ && uploads_for_primary_ &&
+                                   log_.GetState() != MemberState::kPrimary &&
                                    log_.GetPrimaryIndex().has_value();
   const TimePoint manager_time = uploads_for_primary ? now
                                                      : std::max(commit_versions_.back().second,

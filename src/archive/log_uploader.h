@@ -90,6 +90,7 @@ class LogUploader {
   std::optional<datanode::HeartbeatSender> history_query_;
   HistoryId refusing_history_id_ = 0;  // Of the last manager primary that has denied it.
   bool is_uploading_ = false;
+  bool uploads_for_primary_ = false;  // As a standby, in the last round that had the history.
   bool has_head_regressed_ = false;
   bool has_known_primary_ = false;
   bool has_read_failed_ = false;  // Of the own log, in the last UploadEntries().

@@ -10,6 +10,7 @@ Result: `archive list` succeeds before `cluster stop`, and reports a gap after i
 Cause: a primary that has handed over keeps `is_uploading_`. LogUploader::UpdateOverdueVersion() takes it for a standby that uploads for its primary, assumes that the managers still run, and
 stores the last commit as overdue in the group's head.
 
-Fix: none yet.
+Fix: only a member that has been the uploader as a standby, in a round in which the archive had its `HistoryId`, makes that assumption, and none that stops. Without managers, no new term has such an ID.
+While the managers run, the primary reports the overdue commits.
 
 Test: `tests/regressions/archive/stop_after_loss_of_managers_blocks_promotion.py`.

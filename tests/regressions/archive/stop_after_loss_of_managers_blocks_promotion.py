@@ -1,6 +1,5 @@
 """If the managers are lost under load, and the operator then stops a data primary, `--latest` and pg_promote() fail for good.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: R7, R13; continuous-backup.md: `--latest` fails "if the log of a group or of the managers ends over 5 s and one
