@@ -5,7 +5,6 @@
 
 #include "crypto/crypto.h"
 #include "files/system_file_system.h"
-#include "files/whole_file.h"
 
 namespace snapshard::archive {
 namespace {
@@ -16,7 +15,7 @@ class DirectoryStore final : public ObjectStore {
 
   Result<std::string> Read(const std::string& key) override {
     RETURN_IF_ERROR(CheckRoot());
-    Result<std::string> bytes = ReadWholeFile(file_system_, root_ / key);
+    Result<std::string> bytes = ReadFile(root_ / key);
     RETURN_IF_ERROR(CheckRoot());
     return bytes;
   }
@@ -61,6 +60,12 @@ class DirectoryStore final : public ObjectStore {
       }
     }
     return {};
+  }
+
+  static Result<std::string> ReadFile(const Path& path) {
+    ASSIGN_OR_RETURN(const auto file, OpenReadOnlyFile(path));
+    ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+    return file->Read(0, size);
   }
 
   Status WriteFile(const Path& path, std::string_view bytes) {

@@ -202,6 +202,11 @@ FileSystem& GetSystemFileSystem() {
   return file_system;
 }
 
+Result<std::unique_ptr<File>> OpenReadOnlyFile(const Path& path) {
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenDescriptor(path, O_RDONLY));
+  return std::make_unique<SystemFile>(path, std::move(descriptor));
+}
+
 Error MakeFileError(std::string_view action, const Path& path, int error_number) {
   SqlState code = sql_state::kIoError;
   if (error_number == ENOENT) code = sql_state::kUndefinedFile;

@@ -8,6 +8,6 @@ Result: each read fails with "Read-only file system". Only snapshard_force_promo
 
 Cause: DirectoryStore::Read() calls ReadWholeFile(), and SystemFileSystem::OpenFile() opens every file with O_RDWR.
 
-Fix: none yet.
+Fix: the directory store opens its objects with O_RDONLY.
 
 Test: `tests/regressions/archive/read_only_archive_is_unreadable.py`.

@@ -1,6 +1,5 @@
 """If the archive's volume has become read-only, no command and no standby can read it, so pg_promote() fails.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: R10, R13; standby.md: pg_promote() "applies the rest of the archive". Only a restore is documented to need write access.
