@@ -18,7 +18,8 @@ struct ArchiveOptions {
   // Sizes in bytes.
   uint64_t max_backlog_size = uint64_t{4} << 30;  // Of the log that a member holds for the archive.
   size_t object_size = size_t{8} << 20;
-  std::string database_name;
+  // On a manager, returns the current name of the first database. Blocks.
+  std::function<std::string()> read_database_name = [] { return std::string(); };
   uint32_t group_incarnation = 0;  // Exceeds that of each removed group with the same number.
   // On a data node, returns the version of its BucketMap.
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };

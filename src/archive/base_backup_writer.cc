@@ -103,7 +103,6 @@ Task<Status> BaseBackupWriter::RunRound() {
   if (layout != nullptr && layout->IsInPhase(ResizePhase::kSwitched)) co_return Status();
   Manifest manifest{
       .group_count = layout != nullptr ? layout->map.group_count : environment_.group_count,
-      .database_name = options_.database_name,
       .map_version = layout != nullptr ? layout->map.version : options_.get_map_version()};
   is_log_check_due_ |= uploader_.TakeHeadRegression();
   const Timestamp now = GetTimestamp();
@@ -122,6 +121,7 @@ Result<bool> BaseBackupWriter::PlanBackup(const LogHead& head, Timestamp now,
                                           Manifest& new_manifest) {
   ASSIGN_OR_RETURN(const BackupNumber number, ReadRequestedNumber(archive_));
   const auto manifest = ReadObject<Manifest>(archive_.GetStore(), archive_.GetManifestKey(number));
+  if (manager_state_ != nullptr) new_manifest.database_name = options_.read_database_name();
   bool needs_next = false;
   if (manifest.IsOk()) {
     last_backup_time_ = manifest->time;
@@ -131,7 +131,9 @@ Result<bool> BaseBackupWriter::PlanBackup(const LogHead& head, Timestamp now,
     const bool precedes_gap = manifest->index < head.start_index;
     const bool precedes_switch =
         manager_state_ != nullptr && manifest->map_version < new_manifest.map_version;
-    needs_next = is_old || precedes_gap || precedes_switch;
+    const bool precedes_rename =
+        manager_state_ != nullptr && manifest->database_name != new_manifest.database_name;
+    needs_next = is_old || precedes_gap || precedes_switch || precedes_rename;
   }
   if (!needs_next) {
     ASSIGN_OR_RETURN(needs_next, IsPartUnusable(number, manifest));

@@ -4,6 +4,7 @@
 
 #include "archive/directory_store.h"
 #include "archive/s3/s3_store.h"
+#include "cluster/config_file.h"
 #include "cluster/secrets.h"
 
 namespace snapshard::cli {
@@ -33,11 +34,17 @@ Result<std::unique_ptr<archive::ObjectStore>> CreateObjectStore(const cluster::C
 }
 
 archive::ArchiveOptions BuildArchiveOptions(const cluster::Config& config) {
+  // A rename restarts only the coordinators. An unreadable file leaves the name as it was.
+  auto read_database_name = [file = config.file, name = config.database_name]() mutable {
+    if (const auto current = cluster::LoadConfig(file); current.IsOk())
+      name = current->database_name;
+    return name;
+  };
   return {.upload_interval = std::chrono::milliseconds(config.archive_interval_ms),
           .backup_interval = std::chrono::seconds(config.archive_backup_interval_s),
           .retention = std::chrono::seconds(config.archive_retention_s),
           .max_backlog_size = uint64_t{config.archive_backlog_mb} << 20,
-          .database_name = config.database_name};
+          .read_database_name = std::move(read_database_name)};
 }
 
 }  // namespace snapshard::cli

@@ -9,6 +9,8 @@ first database is unreachable until the operator edits cluster.toml.
 
 Cause: a manifest's `database_name` is that of the manager primary's configuration at its start (BuildArchiveOptions()), and the procedure restarts no manager.
 
-Fix: none yet.
+Fix: the manager primary reads the name from `cluster.toml` in each round, and requests a base backup if the last one has another name.
+
+Cost: one more base backup for a rename, and a read of that file every 2.5 s. A restore from an earlier base backup has the name of that backup, which `archive list` prints.
 
 Test: `tests/regressions/archive/renamed_database_blocks_restore.py`.

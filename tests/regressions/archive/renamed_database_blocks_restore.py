@@ -1,6 +1,5 @@
 """After the documented rename of the first database, new base backups keep the old name, and a restore refuses the current one.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use
 Promise: R8; configuration.md: "To rename it, change the key and restart the coordinators". continuous-backup.md: "run `snapshard cluster init`
