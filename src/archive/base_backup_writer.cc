@@ -8,6 +8,7 @@
 #include "archive/failure_reporter.h"
 #include "archive/log_reader.h"
 #include "common/logging.h"
+#include "datanode/log_record.h"
 #include "replication/seeding.h"
 
 namespace snapshard::archive {
@@ -18,6 +19,7 @@ using std::chrono::microseconds;
 // An attempt reads the whole store, so the delay after a failure doubles up to this factor.
 constexpr int kMaxBackoffFactor = 128;
 constexpr int kExpiriesPerBackupInterval = 24;
+constexpr int kProbePollCount = 24;  // The poll intervals between two probe entries.
 
 Gauge backup_age_gauge("archive_base_backup_age_seconds",
                        "On the manager primary, the time since the last complete base backup, or "
@@ -79,25 +81,40 @@ BaseBackupWriter::BaseBackupWriter(NodeEnvironment& environment, ReplicatedLog& 
   task_.Start();
 }
 
+bool BaseBackupWriter::IsWriter() const {
+  return manager_state_ != nullptr ? log_.GetState() == MemberState::kPrimary
+                                   : uploader_.IsUploading();
+}
+
 Task<> BaseBackupWriter::Run() {
   FailureReporter reporter("maintain the base backups");
   for (int backoff_factor = 1;;) {
     co_await Sleep(environment_.loop, backoff_factor * options_.GetPollInterval());
-    if (manager_state_ != nullptr ? log_.GetState() != MemberState::kPrimary
-                                  : !uploader_.IsUploading())
-      continue;
     const Status status = co_await RunRound();
     reporter.RecordResult(status, environment_.loop.GetTime());
+    if (!status.IsOk() || uploader_.HasFailed()) ProposeProbeEntry();
     backoff_factor = status.IsOk() ? 1 : std::min(2 * backoff_factor, kMaxBackoffFactor);
   }
 }
 
+void BaseBackupWriter::ProposeProbeEntry() {
+  const TimePoint now = environment_.loop.GetTime();
+  if (manager_state_ != nullptr || log_.GetState() != MemberState::kPrimary ||
+      now < next_probe_time_)
+    return;
+  next_probe_time_ = now + kProbePollCount * options_.GetPollInterval();
+  log_.Propose(Encode(datanode::LogRecord(datanode::CommitVersionRecord{0})));
+}
+
 Task<Status> BaseBackupWriter::RunRound() {
   EventLoop& loop = environment_.loop;
-  CO_RETURN_IF_ERROR(co_await RemoveUnusedObjects());
+  CO_RETURN_IF_ERROR(co_await RemoveFailedAttempt());
+  // A data primary does not upload while a full archive keeps the managers from storing their head.
+  if (IsWriter() || (log_.GetState() == MemberState::kPrimary && uploader_.MayArchiveBeFull()))
+    CO_RETURN_IF_ERROR(co_await RemoveUnusedObjects());
   // Only now, because the removal above may be what makes a full archive writable again.
   const std::optional<LogHead> head = uploader_.GetHead();
-  if (!head || uploader_.HasFailed()) co_return Status();
+  if (!IsWriter() || !head || uploader_.HasFailed()) co_return Status();
   const BucketLayout* layout = FindLayout();
   // The targets may still need the sources' commits.
   if (layout != nullptr && layout->IsInPhase(ResizePhase::kSwitched)) co_return Status();
@@ -353,14 +370,17 @@ Result<bool> BaseBackupWriter::HasGroupLog(const GroupArchive& archive, LogIndex
   return true;
 }
 
+Task<Status> BaseBackupWriter::RemoveFailedAttempt() {
+  if (!failed_attempt_) co_return Status();
+  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(environment_.loop, *worker_, [this] {
+    return RemoveChunks(archive_, *failed_attempt_, /*selects_attempt=*/true);
+  }));
+  failed_attempt_.reset();
+  co_return Status();
+}
+
 Task<Status> BaseBackupWriter::RemoveUnusedObjects() {
   EventLoop& loop = environment_.loop;
-  if (failed_attempt_) {
-    CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop, *worker_, [this] {
-      return RemoveChunks(archive_, *failed_attempt_, /*selects_attempt=*/true);
-    }));
-    failed_attempt_.reset();
-  }
   // Without a failure the archive may have room for both, and the other attempt may end first.
   if (has_upload_failed_ || uploader_.MayArchiveBeFull()) {
     CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(

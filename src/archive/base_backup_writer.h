@@ -23,8 +23,12 @@ class BaseBackupWriter {
 
  private:
   Timestamp GetTimestamp() const { return ConvertToTimestamp(environment_.loop.GetWallTime()); }
+  bool IsWriter() const;
   Task<> Run();
   Task<Status> RunRound();
+  // On a data primary, logs an entry without effect. If this member cannot upload it, a standby
+  // takes over the uploads and the base backups, which it otherwise never does in an idle group.
+  void ProposeProbeEntry();
   // Returns whether this group's part of a backup is due, and if so completes `new_manifest`.
   Result<bool> PlanBackup(const LogHead& head, Timestamp now, Manifest& new_manifest);
   // Returns whether a restore could not use this group's `part`, which is the result of its read.
@@ -47,6 +51,7 @@ class BaseBackupWriter {
                                       const std::vector<LogIndex>& indexes);
   // Returns whether the archive has the log from a group's part up to `index`, under `history_id`.
   Result<bool> HasGroupLog(const GroupArchive& archive, LogIndex index, HistoryId history_id);
+  Task<Status> RemoveFailedAttempt();
   Task<Status> RemoveUnusedObjects();
 
   NodeEnvironment& environment_;
@@ -57,6 +62,7 @@ class BaseBackupWriter {
   const ArchiveOptions options_;
   const Path checkpoint_directory_;
   TimePoint next_expiry_time_ = TimePoint::min();
+  TimePoint next_probe_time_ = TimePoint::min();
   // The task and its one job use these in turn.
   BackupExpiry expiry_{archive_, options_};
   bool is_log_check_due_ = true;

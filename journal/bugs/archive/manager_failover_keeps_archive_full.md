@@ -9,6 +9,7 @@ Result: the chunks stay, the volume stays full, and the latest restorable point 
 Cause: the new manager primary cannot store its HistoryId in the full archive, so LogUploader::RunRound() clears `is_uploading_` on each data member. BaseBackupWriter::Run() then skips every
 round, including RemoveUnusedObjects(), which alone would free the space.
 
-Fix: none yet.
+Fix: a member removes its own failed attempt in any role. A data primary that does not upload also removes other attempts and expired objects once the archive may be full. It learns that when it reports
+an overdue commit.
 
-Test: `tests/regressions/archive/manager_failover_keeps_archive_full.py`.
+Test: `tests/regressions/archive/manager_failover_keeps_archive_full.py`, and `BaseBackupTest.UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAllMembers`.

@@ -1,6 +1,5 @@
 """If the managers fail over while a base backup has filled the archive, nothing removes its chunks, and no log is ever archived again.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: ordinary fault
 Promise: R6, R9; CHANGELOG.md: "Failed attempts and canceled groups leave no objects".

@@ -155,6 +155,20 @@ TEST(BaseBackupTest, LatestPointIsRefusedIfTheManagersStopUploadingAtRestartsOfA
               HasSubstr("the log of manager lacks"));
 }
 
+TEST(BaseBackupTest, UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAllMembers) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  ASSERT_TRUE(*CreateLease(group, {.number = 2, .attempt_id = 1}));
+  run.store.is_full = true;
+  RestartMembers(cluster);
+  cluster.simulation.RunFor(8s);
+  UpdateRows(cluster);
+  cluster.simulation.RunFor(8s);
+  EXPECT_THAT(*group.ListChunkKeys(2), testing::IsEmpty());
+}
+
 TEST(BaseBackupTest, LatestPointIsRestorableIfTheGroupsOutliveTheManagers) {
   ArchivedRun run({});
   SimulatedCluster cluster(run.options);
