@@ -15,8 +15,14 @@ Status BackupExpiry::RemoveExpiredObjects(std::vector<Manifest> backups, const O
   ASSIGN_OR_RETURN(auto manifests, archive_.ListManifests());
   std::erase_if(manifests, has_expired);
   if (manifests.empty()) return {};
+  // A restore from the first base backup replays the whole log of a group that has joined since
+  // then, unless that group has written its part before the switch.
+  const bool needs_whole_log = !archive_.IsManagerArchive() &&
+                               !archive_.IsAmong(backups.front().group_incarnations) &&
+                               (manifests.front().number != number ||
+                                manifests.front().map_version > backups.front().map_version);
   RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
-      number, std::ranges::min(manifests, {}, &Manifest::index).index));
+      number, needs_whole_log ? 0 : std::ranges::min(manifests, {}, &Manifest::index).index));
   if (archive_.IsManagerArchive()) {
     std::erase_if(backups, has_expired);
     RETURN_IF_ERROR(RemoveRetiredGroups(backups, now.active_group_count));

@@ -322,8 +322,13 @@ void LogUploader::AdoptHead(const LogHead& stored_head) {
 
 void LogUploader::StartLog() {
   const LogBounds bounds = log_.GetBounds();
-  const LogIndex index =
+  LogIndex index =
       std::max(bounds.base_index, std::min(bounds.durable_index, bounds.committed_index));
+  // A restore across a switch can start an added group from an empty store.
+  const bool is_added_group =
+      manager_state_ == nullptr &&
+      (options_.group_incarnation != 0 || archive_.GetGroup() >= environment_.group_count);
+  if (is_added_group && !head_ && bounds.base_index == 0) index = 0;
   if (head_) ReportGap(archive_.MakeGapError({head_->last_index + 1, index}));
   SetHead({.start_index = index, .last_index = index, .history_id = archived_history_id_});
   next_poll_time_ = loop_.GetTime();

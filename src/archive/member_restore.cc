@@ -146,9 +146,11 @@ Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOption
   const GroupArchive archive(
       store, plan.source_cluster_id, member,
       member.role == NodeRole::kData ? plan.group_incarnations[member.group] : 0);
-  CO_ASSIGN_OR_RETURN(const auto manifest,
-                      ReadObject<Manifest>(store, archive.GetManifestKey(plan.backup_number)));
-  CO_RETURN_IF_ERROR(InstallBaseBackup(environment, open_store, archive, manifest));
+  if (member.role == NodeRole::kManager || !plan.group_cuts[member.group].starts_empty) {
+    CO_ASSIGN_OR_RETURN(const auto manifest,
+                        ReadObject<Manifest>(store, archive.GetManifestKey(plan.backup_number)));
+    CO_RETURN_IF_ERROR(InstallBaseBackup(environment, open_store, archive, manifest));
+  }
   if (member.role == NodeRole::kManager) {
     co_return co_await ReplayLog<ManagerReplay>(environment, options, open_store, archive, plan,
                                                 plan.manager_cut);

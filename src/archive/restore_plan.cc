@@ -4,7 +4,10 @@
 
 #include "archive/archive_end.h"
 #include "archive/log_reader.h"
+#include "common/cluster_version.h"
+#include "datanode/log_record.h"
 #include "manager/manager_state.h"
+#include "storage/write_set.h"
 #include "txn/standby_marker.h"
 
 namespace snapshard::archive {
@@ -115,6 +118,22 @@ Result<std::optional<BackupNumber>> FindBackupBeforeRegression(const GroupArchiv
   return std::optional<BackupNumber>();
 }
 
+// Whether `archive` has its group's log from the first entry up to the start of resize `resize_id`.
+// The log of another group with the same number lacks that resize.
+Result<bool> HasLogBeforeResize(const GroupArchive& archive, SnapshotVersion resize_id) {
+  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, 0));
+  bool has_resize = false;
+  while (!has_resize && reader.GetIndex() < reader.GetEndIndex()) {
+    ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
+    VisitRecords<datanode::LogRecord>(payload, [&](const datanode::LogRecord& record) {
+      const auto* change = std::get_if<datanode::LayoutRecord>(&record);
+      has_resize |=
+          change != nullptr && change->layout.resize && change->layout.resize->id == resize_id;
+    });
+  }
+  return has_resize;
+}
+
 class Planner {
  public:
   Planner(const GroupArchive& archive, const RestoreTarget& target)
@@ -197,8 +216,10 @@ class Planner {
       overdue_version_ = std::max(overdue_version_, version);
     }
     ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive_, backup.index));
-    for (GroupId group = 0; group < backup.group_count; ++group)
-      RETURN_IF_ERROR(OpenGroup(group).GetStatus());
+    for (GroupId group = 0; group < backup.group_count; ++group) {
+      ASSIGN_OR_RETURN(const Manifest part, ReadPart(group));
+      RETURN_IF_ERROR(OpenGroup(group, part));
+    }
     ASSIGN_OR_RETURN(const bool is_archived, AdvanceCuts(reader));
     if (!is_archived) {
       return MakeError(sql_state::kObjectNotInPrerequisiteState,
@@ -207,16 +228,31 @@ class Planner {
     return reader;
   }
 
-  Result<Manifest> OpenGroup(GroupId group) {
-    const GroupArchive archive = archive_.GetDataArchive(group, plan_.group_incarnations[group]);
-    ASSIGN_OR_RETURN(
-        auto manifest,
-        ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number)));
-    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, manifest.index));
+  GroupArchive GetGroupArchive(GroupId group) const {
+    return archive_.GetDataArchive(group, plan_.group_incarnations[group]);
+  }
+
+  Result<Manifest> ReadPart(GroupId group) const {
+    return ReadObject<Manifest>(archive_.GetStore(),
+                                GetGroupArchive(group).GetManifestKey(plan_.backup_number));
+  }
+
+  Status OpenGroup(GroupId group, const Manifest& manifest) {
+    ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(GetGroupArchive(group), manifest.index));
     const bool may_be_late = is_cut_before_switch_ || manifest.time > plan_.time;
     groups_.push_back({std::move(reader), may_be_late ? manifest.required_index : 0});
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
-    return manifest;
+    return {};
+  }
+
+  Status OpenEmptyGroup(GroupId group) {
+    const std::optional<Resize>& resize = state_.GetLayout()->resize;
+    if (!resize || GetActiveClusterVersion() < 5) return MakeSwitchError();
+    ASSIGN_OR_RETURN(const bool has_log, HasLogBeforeResize(GetGroupArchive(group), resize->id));
+    if (!has_log) return MakeSwitchError();
+    RETURN_IF_ERROR(OpenGroup(group, {}));
+    plan_.group_cuts[group].starts_empty = true;
+    return {};
   }
 
   // Returns whether it has reached the target, rather than the end of the archive.
@@ -287,7 +323,8 @@ class Planner {
       if (state_.GetRestoreIndex(group) >= groups_[group].late_checkpoint_index)
         groups_[group].late_checkpoint_index = 0;
       LogCut& cut = plan_.group_cuts[group];
-      cut = {GetRequiredIndex(group), std::max(cut.term, state_.GetRegisteredTerm(group))};
+      cut.last_index = GetRequiredIndex(group);
+      cut.term = std::max(cut.term, state_.GetRegisteredTerm(group));
     }
     plan_.manager_cut.last_index = manager_reader.GetIndex();
     plan_.first_id = state_.GetXmax();
@@ -296,8 +333,8 @@ class Planner {
     return true;
   }
 
-  // Continues with the groups of the new map. An added one needs a part of the same base backup,
-  // which it writes when it starts.
+  // Continues with the groups of the new map. An added one starts from its part of the same base
+  // backup, which it writes when it starts, or else from an empty store.
   Status FollowSwitch(Timestamp step_time) {
     if (!follows_switch_) return MakeSwitchError();
     const BucketMap& map = state_.GetLayout()->map;
@@ -310,11 +347,11 @@ class Planner {
     plan_.group_incarnations.resize(groups_.size());
     for (GroupId group = groups_.size(); group < map.group_count; ++group) {
       plan_.group_incarnations.push_back(incarnations[group]);
-      const Result<Manifest> part = OpenGroup(group);
+      const Result<Manifest> part = ReadPart(group);
+      if (!IsDamageOrLoss(part.GetStatus())) RETURN_IF_ERROR(part.GetStatus());
       // A later part may be that of a later group with the same number.
-      if (part.IsOk() ? part->time > step_time : IsDamageOrLoss(part.GetStatus()))
-        return MakeSwitchError();
-      RETURN_IF_ERROR(part.GetStatus());
+      const bool precedes_step = part.IsOk() && part->time <= step_time;
+      RETURN_IF_ERROR(precedes_step ? OpenGroup(group, *part) : OpenEmptyGroup(group));
     }
     map_version_ = map.version;
     return {};

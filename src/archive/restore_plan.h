@@ -22,9 +22,11 @@ struct RestoreTarget {
 
 struct LogCut {
   LogIndex last_index = 0;
-  Term term = 1;  // At least the group's registered one.
+  Term term = 1;              // At least the group's registered one.
+  bool starts_empty = false;  // An added group replays its whole log, and uses no base backup.
 
   SNAPSHARD_FIELDS(last_index, term)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(starts_empty))
 };
 
 // What all members of a new cluster restore.

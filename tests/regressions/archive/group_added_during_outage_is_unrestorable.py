@@ -1,6 +1,5 @@
 """If the archive is unreachable throughout add-group, no time from the switch to the next base backup can be restored.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: rare fault
 Promise: R9: while the archive is unreachable, "each member keeps up to archive_backlog_mb of log", and "the backlog is then uploaded"

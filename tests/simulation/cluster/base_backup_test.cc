@@ -227,6 +227,37 @@ TEST(BaseBackupTest, RestoresTheCommitsAfterAResizeWithoutALaterOne) {
   }
 }
 
+TEST(BaseBackupTest, RestoresAGroupThatWasAddedDuringAnOutageFromItsLog) {
+  ArchivedRun run({.replication = {.initial_segment_size = 512,
+                                   .max_segment_size = 1024,
+                                   .flush_request_size = 1024,
+                                   .max_retained_size = 1024}});
+  run.options.archive.backup_interval = 120s;  // An expiry follows every 5 s.
+  {
+    SimulatedCluster cluster(run.options);
+    cluster.history.initial_group_count = cluster.GetGroupCount();
+    WaitUntilRestorable(cluster, run);
+    run.store.failure_period = 1;
+    cluster.deployment.AddGroup(NodeRole::kData, 2);
+    cluster.StartWorkload();
+    CHECK_OK(cluster
+                 .SendResizeRequest({.action = ResizeRequest::Action::kStart,
+                                     .group_count = 3,
+                                     .options = {.max_rows_per_second = 10}})
+                 .GetStatus());
+    cluster.simulation.RunFor(20s);
+    FinishSource(cluster, run);
+    cluster.simulation.RunFor(40s);
+  }
+  ASSERT_EQ(run.archive.ListManifests()->back().group_count, 3);
+  const Result<archive::RestorePlan> plan = PlanRestore(run.archive, {.backup_number = 1});
+  ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+  EXPECT_TRUE(plan->group_cuts.at(2).starts_empty);
+  const auto ids = run.RestoreCluster({.backup_number = 1});
+  ASSERT_TRUE(ids.IsOk()) << ids.GetStatus().ToString();
+  EXPECT_EQ(*ids, *run.RestoreCluster({}));
+}
+
 TEST(BaseBackupTest, TheFirstRetainedOneHasNoRegressedTime) {
   constexpr archive::Timestamp kDayUs = std::chrono::microseconds(24h).count();
   MemoryObjectStore store;
