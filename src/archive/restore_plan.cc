@@ -21,6 +21,8 @@ constexpr TransactionId kIdRangeSize = TransactionId{1} << 48;
 constexpr ClusterVersion kIdRangeVersion = 4;
 // A longer time between two steps is a stop of the cluster, or a jump of the clock.
 constexpr Timestamp kMaxStepIntervalUs = 5'000'000;
+// An idle cluster has about five steps a second. A longer time is a stall, or a jump of the clock.
+constexpr Timestamp kMaxUsualStepIntervalUs = 1'000'000;
 
 bool HasFinished(const ManagerState& state, const std::optional<TransactionId>& id) {
   return id && *id < state.GetXmax() && !state.IsInFlight(*id);
@@ -72,20 +74,26 @@ Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing cro
   const auto is_jump = [&] { return crossing.GetInterval() > kMaxStepIntervalUs; };
   std::optional<Timestamp> last_earlier_time;
   Timestamp previous_time = crossing.time;
+  Timestamp usual_time_us = 0;  // The sum of the usual intervals after the crossing.
   while (reader.GetIndex() < reader.GetEndIndex()) {
     const Result<std::string_view> payload = reader.ReadEntry();
     if (IsDamageOrLoss(payload.GetStatus())) break;  // It must not prevent an earlier restore.
     RETURN_IF_ERROR(payload.GetStatus());
     const std::optional<Timestamp> time = FindStepTime(manager::DecodeStep(*payload));
     if (!time) continue;
-    // A jump within the crossing, and so its correction, is at most the crossing's interval.
-    if (!is_jump() &&
-        std::max(*time - target_time, previous_time - *time) > crossing.GetInterval() &&
-        previous_time > target_time)
+    const Timestamp interval = *time - previous_time;
+    if (interval > 0 && interval <= kMaxUsualStepIntervalUs) usual_time_us += interval;
+    // A jump within the crossing, and so its correction, is at most the crossing's interval. A
+    // clock that seems to have jumped there may jump again, in both directions.
+    const Timestamp distance = crossing.GetInterval() > kMaxUsualStepIntervalUs
+                                   ? usual_time_us
+                                   : std::max(*time - target_time, -interval);
+    if (!is_jump() && distance > crossing.GetInterval() && previous_time > target_time)
       return crossing.index;
     if (*time <= target_time) {
       last_earlier_time = time;
-    } else if (previous_time <= target_time && *time - previous_time < crossing.GetInterval()) {
+    } else if (previous_time <= target_time && interval < crossing.GetInterval()) {
+      usual_time_us = 0;
       crossing = {reader.GetIndex(), previous_time, *time};
     }
     previous_time = *time;
