@@ -332,6 +332,12 @@ Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {
     // Only a stored head makes a cluster on old copies notice that these entries are not its own.
     const std::optional<LogHead>& stored_head = uploader_.GetStoredHead();
     if (stored_head && stored_head->last_index >= manifest.required_index) co_return Status();
+    // Only the removal of this attempt may let the log reach the archive.
+    if (uploader_.MayArchiveBeFull()) {
+      co_return MakeError(sql_state::kDiskFull,
+                          "the archive may be full, and lacks the log up to index {}",
+                          manifest.required_index);
+    }
     uploader_.RequestHeadWrite();
     co_await Sleep(environment_.loop, options_.upload_interval);
   }

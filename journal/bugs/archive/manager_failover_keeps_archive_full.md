@@ -10,6 +10,7 @@ Cause: the new manager primary cannot store its HistoryId in the full archive, s
 round, including RemoveUnusedObjects(), which alone would free the space.
 
 Fix: a member removes its own failed attempt in any role. A data primary that does not upload also removes other attempts and expired objects once the archive may be full. It learns that when it reports
-an overdue commit.
+an overdue commit. An attempt that waits for its log then fails, because only its removal may let that log be written.
 
-Test: `tests/regressions/archive/manager_failover_keeps_archive_full.py`, and `BaseBackupTest.UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAllMembers`.
+Test: `tests/regressions/archive/manager_failover_keeps_archive_full.py`, `BaseBackupTest.UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAllMembers` and
+`BaseBackupTest.AttemptThatAwaitsItsLogIsRemovedFromAFullArchive`.

@@ -169,6 +169,31 @@ TEST(BaseBackupTest, UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAl
   EXPECT_THAT(*group.ListChunkKeys(2), testing::IsEmpty());
 }
 
+TEST(BaseBackupTest, AttemptThatAwaitsItsLogIsRemovedFromAFullArchive) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetDataNodeId(0, index)).GetLoop().HangWorker("archive-log", 3s);
+  cluster.StartWorkload();
+  cluster.simulation.RunFor(1s);
+  ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+  ASSERT_TRUE(cluster.simulation.RunUntil([&] { return !group.ListChunkKeys(2)->empty(); }, 1s));
+  cluster.simulation.RunFor(500ms);
+  ASSERT_FALSE(run.store.objects.contains(group.GetManifestKey(2)));
+  run.store.is_full = true;
+  // No standby uploads without the managers' new HistoryId, so none removes the attempt.
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    cluster.GetNode(GetManagerId(index)).Kill();
+    CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
+  }
+  for (const uint16_t index : {1, 2})
+    cluster.GetNode(GetDataNodeId(0, index)).GetLoop().HangWorker("archive-log", 10s);
+  cluster.simulation.RunFor(20s);
+  EXPECT_THAT(*group.ListChunkKeys(2), testing::IsEmpty());
+}
+
 TEST(BaseBackupTest, LatestPointIsRestorableIfTheGroupsOutliveTheManagers) {
   ArchivedRun run({});
   SimulatedCluster cluster(run.options);
