@@ -19,4 +19,5 @@ Cost: under load, each group reads the managers' head about every 5 s. A standby
 
 Test: `tests/regressions/archive/promotion_ignores_stalled_manager_log.py`, and `StandbyTest.IsNotPromotedIfTheManagersEndLongBeforeTheGroups`.
 
-Of seeds 100 to 230 of `RandomStandbyTest`, seed 133 aborts in the test's setup. It creates its standby while faults have stopped the uploads of data-0 for over 5 s, which the earlier rule for data groups refuses.
+Of seeds 100 to 230 of `RandomStandbyTest`, seed 133 aborted in the test's setup. It created its standby while faults had stopped the uploads of data-0 for over 5 s, which the earlier rule for data groups refuses.
+The test now creates it at the next upload after which the archive has no gap.

@@ -138,6 +138,19 @@ size_t WaitForBaseBackup(SimulatedCluster& cluster, const ArchivedRun& run) {
   return run.store.uploads.size();
 }
 
+// No standby can be created while faults have stalled the uploads of a group. Returns the first
+// number of uploads from `min_count` on at which the archive has no gap.
+size_t FindRestorableUploadCount(const ArchivedRun& source, size_t min_count) {
+  ArchivedRun run(source.options);
+  size_t count = 0;
+  for (const auto& [key, bytes] : source.store.uploads) {
+    if (count >= min_count && !archive::IsDamage(PlanRestore(run.archive, {}).GetStatus())) break;
+    run.store.objects[key] = bytes;
+    ++count;
+  }
+  return count;
+}
+
 Rows ReadRows(SimulatedCluster& cluster) {
   RecordedTransaction& report = cluster.Begin(0);
   CHECK_OK(cluster.Run(0, ScanAllGroups(report, cluster.GetGroupCount())));
@@ -173,8 +186,10 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
       cluster.simulation.RunFor(5s);
     }
     const size_t later_count = source.store.uploads.size() - upload_count;
-    StandbyRun standby(source, upload_count + random.GenerateBelow(later_count / 8),
-                       size_t{1} << random.GenerateBetween(12, 18));
+    StandbyRun standby(
+        source,
+        FindRestorableUploadCount(source, upload_count + random.GenerateBelow(later_count / 8)),
+        size_t{1} << random.GenerateBetween(12, 18));
     SimulatedCluster& cluster = *standby.cluster;
     FaultInjector faults(cluster.deployment);
     const bool is_forced = random.IsOneIn(4);  // At any time during the faults.
