@@ -13,6 +13,12 @@ each statement takes its snapshot after the locks of the earlier ones. No messag
 | Lock markers for `FOR KEY SHARE` and `FOR UPDATE`, which only READ COMMITTED observes | It retries only after a real conflict, but every foreign key check at any level would log a marker, and it needs cluster version 5 |
 
 Cost: beside other writers of its table, a whole READ COMMITTED transaction with a missing or unmatched row runs a second time, now also on an idle coordinator, so its sequences get gaps.
-That attempt takes a round trip for each statement, and two more for each missing row. Its commit does not overlap with others on a hot row. A session that is the table's only writer is not retried.
+That attempt takes a round trip for each statement, and two more for each missing row. Its commit does not overlap with others on a hot row. If no other commit uses the table, the transaction stays whole, and has no additional retry.
+
+| Model-run loads on an overloaded machine, once each | d0d242a9 | With the fix |
+|---|---|---|
+| Details that remain without their post, of 6,000 racing pairs of transactions | 459 | 0 |
+| Commits of 6 clients in 5 s: an update and a missing row of its table | 4,408 | 4,735 |
+| The same with 50 missing rows | 1,984 | 1,120 |
 
 Test: `tests/regressions/read_committed/whole_transaction_misses_unawaited_commit.py`, and `SnapshotValidityTest.ReadAfterALockNeedsAnUnusedTableAtReadCommitted`.

@@ -5,6 +5,6 @@ Found at 3f5e11b6 by the model-run tests of the area `commit` (promise, rare fau
 Fix: every expiry pins the session's recent snapshots. The manager cannot tell a reset by a filter from one by a crashed process's kernel.
 
 Cost: after a coordinator has crashed or stopped, the data nodes keep superseded row versions as for a long report, until it restarts or for 60 s. Before, only a silent failure had that cost.
-`InterleavingTest.SnapshotThatLapsedIsNeverServedAgain` used this bug to make a snapshot lapse. It now waits 61 s for that.
+`InterleavingTest.SnapshotThatLapsedIsNeverServedAgain` used this bug to make a snapshot lapse. It now waits 61 s for that, and fails with the mutation "A snapshot below the horizon is never newly pinned".
 
 Test: `InterleavingTest.RecentSnapshotOutlivesAClosedLink`, and `tests/regressions/transactions/rejecting_partition_ends_new_report.py`.
