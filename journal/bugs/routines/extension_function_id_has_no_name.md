@@ -1,0 +1,7 @@
+# The rows of extensions' functions in pg_proc have IDs that most functions do not resolve
+
+Found by a model-run tester, in a comparison with PostgreSQL 15. It is a regression of d97f488b. The test's docstring has the promise, the symptom and the cause.
+
+Fix: none yet.
+
+Test: `tests/regressions/routines/extension_function_id_has_no_name.py`.
