@@ -7,6 +7,14 @@
 #include "pgwire/message_writer.h"
 
 namespace snapshard::pgwire {
+namespace {
+
+// The signature, no flags, and an empty header extension.
+void WriteBinaryHeader(MessageWriter& writer) {
+  writer.WriteBytes(kBinaryCopySignature).WriteInteger<uint32_t>(0).WriteInteger<uint32_t>(0);
+}
+
+}  // namespace
 
 CopyWriter::CopyWriter(const CopyFormat& format) : format_(format) {
   const bool is_csv = format.kind == CopyFormat::Kind::kCsv;
@@ -16,13 +24,7 @@ CopyWriter::CopyWriter(const CopyFormat& format) : format_(format) {
 }
 
 void CopyWriter::WriteHeader(std::string& output) const {
-  if (format_.kind == CopyFormat::Kind::kBinary) {
-    // The signature, no flags, and an empty header extension.
-    MessageWriter(output, backend::kCopyData)
-        .WriteBytes(kBinaryCopySignature)
-        .WriteInteger<uint32_t>(0)
-        .WriteInteger<uint32_t>(0);
-  } else if (format_.header != CopyFormat::Header::kNone) {
+  if (format_.kind != CopyFormat::Kind::kBinary && format_.header != CopyFormat::Header::kNone) {
     std::vector<Field> names;
     names.reserve(format_.columns.size());
     for (const CopyFormat::Column& column : format_.columns) names.emplace_back(column.name);
@@ -30,19 +32,22 @@ void CopyWriter::WriteHeader(std::string& output) const {
   }
 }
 
-void CopyWriter::WriteRow(std::span<const Field> fields, std::string& output) const {
+void CopyWriter::WriteRow(std::span<const Field> fields, bool is_first_row,
+                          std::string& output) const {
   if (format_.kind != CopyFormat::Kind::kBinary) {
     return WriteLine(fields, /*is_header=*/false, output);
   }
   MessageWriter writer(output, backend::kCopyData);
+  if (is_first_row) WriteBinaryHeader(writer);
   writer.WriteInteger<int16_t>(fields.size());
   for (const Field& field : fields) writer.WriteValue(field);
 }
 
-void CopyWriter::WriteTrailer(std::string& output) const {
-  if (format_.kind == CopyFormat::Kind::kBinary) {
-    MessageWriter(output, backend::kCopyData).WriteInteger<int16_t>(-1);
-  }
+void CopyWriter::WriteTrailer(bool has_rows, std::string& output) const {
+  if (format_.kind != CopyFormat::Kind::kBinary) return;
+  MessageWriter writer(output, backend::kCopyData);
+  if (!has_rows) WriteBinaryHeader(writer);
+  writer.WriteInteger<int16_t>(-1);
 }
 
 void CopyWriter::WriteLine(std::span<const Field> fields, bool is_header,

@@ -18,10 +18,12 @@ class CopyWriter {
   // `format` outlives the writer.
   explicit CopyWriter(const CopyFormat& format);
 
+  // Writes nothing in the binary format. As in PostgreSQL, that header starts the message of the
+  // first row, or that of the trailer if there is no row.
   void WriteHeader(std::string& output) const;
   // `fields` holds the text or binary form of each column.
-  void WriteRow(std::span<const Field> fields, std::string& output) const;
-  void WriteTrailer(std::string& output) const;
+  void WriteRow(std::span<const Field> fields, bool is_first_row, std::string& output) const;
+  void WriteTrailer(bool has_rows, std::string& output) const;
 
  private:
   void WriteLine(std::span<const Field> fields, bool is_header, std::string& output) const;

@@ -138,10 +138,10 @@ TEST(CopyWriterTest, RandomRowsSurviveARoundTrip) {
         while (random() % 4 != 0) text += kAlphabet[random() % kAlphabet.size()];
         fields.push_back(random() % 5 == 0 ? CopyWriter::Field() : text);
       }
-      writer.WriteRow(fields, messages);
+      writer.WriteRow(fields, /*is_first_row=*/row_index == 0, messages);
       expected += FormatRow(fields);
     }
-    writer.WriteTrailer(messages);
+    writer.WriteTrailer(/*has_rows=*/true, messages);
     ASSERT_EQ(ReadAllRows(format, ConcatenateCopyData(messages), 1 + random() % 40), expected)
         << "iteration " << iteration;
   }

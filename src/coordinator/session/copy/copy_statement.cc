@@ -226,7 +226,7 @@ class CopyOutput {
 
   const pgwire::CopyWriter& GetWriter() const { return writer_; }
 
-  void WriteRow(sql::RowView row, std::string& output) {
+  void WriteRow(sql::RowView row, bool is_first_row, std::string& output) {
     for (size_t index = 0; index < row.size(); ++index) {
       fields_[index].reset();
       if (row[index].IsNull()) continue;
@@ -235,7 +235,7 @@ class CopyOutput {
       fields_[index] = texts_[index];
     }
     const size_t start_size = output.size();
-    writer_.WriteRow(fields_, output);
+    writer_.WriteRow(fields_, is_first_row, output);
     if (checker_ == nullptr) return;
     const Status status = checker_->CheckRow(row, fields_, output.size() - start_size);
     if (!status.IsOk())
@@ -282,8 +282,10 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
     for (size_t index = 0; index < batch.GetRowCount();) {
       if (IsWideRow(batch.GetRow(index))) [[unlikely]] {
         auto write = [format, checker, result = prepared.plan->result,
+                      is_first_row = row_count + index == 0,
                       settings = session.GetSettings()](sql::RowView row, std::string& row_output) {
-          CopyOutput(format, result->types, settings, checker).WriteRow(row, row_output);
+          CopyOutput(format, result->types, settings, checker)
+              .WriteRow(row, is_first_row, row_output);
           return Status();
         };
         CO_RETURN_IF_ERROR(co_await WriteWideRow(session, batch.GetRow(index++), std::move(write)));
@@ -291,7 +293,8 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
       const TimePoint start_time = loop.GetTime();
       while (index < batch.GetRowCount() && !session.connection.IsOutputFull() &&
              !IsWideRow(batch.GetRow(index))) {
-        encoder.WriteRow(batch.GetRow(index++), output);
+        encoder.WriteRow(batch.GetRow(index), /*is_first_row=*/row_count + index == 0, output);
+        ++index;
       }
       work_duration += loop.GetTime() - start_time;
       if (!session.connection.IsOutputFull()) continue;
@@ -299,7 +302,7 @@ Task<Result<uint64_t>> RunCopyTo(SessionState& session, PreparedStatement& prepa
       CO_RETURN_IF_ERROR(co_await PaceExport(session, std::exchange(work_duration, {})));
     }
   }
-  encoder.GetWriter().WriteTrailer(output);
+  encoder.GetWriter().WriteTrailer(/*has_rows=*/row_count > 0, output);
   pgwire::WriteEmptyMessage(output, pgwire::backend::kCopyDone);
   co_return row_count;
 }
