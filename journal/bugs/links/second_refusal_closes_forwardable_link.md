@@ -16,6 +16,7 @@ Found by the model-run tests of the area `accounting`.
   timer. It closes the channel after 0.3 s, and the connector needs 0.5 s to notice the stall.
 - Repeats: 4 of 4 runs on 5a984fe; control 0 of 2; 45c4b11 1 of 1. Twice also with no relay paused at the filter's start.
 
-Fix: none yet.
+Fix: 1839bb14, which was written for slow forwarders. An open link between a coordinator and a data node no longer starts the refusal timer.
+The script passes on d0d242a9 (3 of 3 runs). With only that condition removed, it fails and its control passes (1 run each), so it still reaches the second refusal.
 
 Test: `tests/regressions/links/second_refusal_closes_forwardable_link.py`.

@@ -1,7 +1,5 @@
 """A one-way filter that resets connections aborts open transactions, although a third host reaches both sides. Needs root.
 
-Open: see the known issues in README.md.
-
 Severity: promise
 Trigger: ordinary fault. The coordinator's host rejects the packets of the data primary's host with
   TCP resets, and the two relays of the latter report that at different times. The script forces the
