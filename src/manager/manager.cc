@@ -33,10 +33,16 @@ Manager::Manager(NodeEnvironment& environment, std::unique_ptr<manager::ManagerS
     : environment_(environment),
       retained_outcome_count_(retained_outcome_count),
       store_(std::move(store)),
-      redirect_reporter_(environment.network),
+      redirect_reporter_(environment.network, environment.node_id.index,
+                         [this](uint16_t standby_index, std::span<const NodeId> nodes) {
+                           if (primary_ != nullptr)
+                             primary_->RecordRedirectedNodes(standby_index, nodes);
+                         }),
       tick_timer_(environment.loop.CreateTimer([this] { Tick(); })) {}
 
 void Manager::AcceptLink(Service service, std::unique_ptr<Link> link) {
+  if (service == Service::kManagerSession && link->GetPeer().role == NodeRole::kManager)
+    return redirect_reporter_.AcceptLink(std::move(link));
   if (primary_ != nullptr) return primary_->AcceptLink(service, std::move(link));
   redirect_reporter_.RecordRedirect(link->GetPeer());
 }
@@ -51,8 +57,8 @@ void Manager::Tick() {
   tick_timer_->Start(manager::kTickInterval);
   metrics_.Update(GetState(), environment_.loop.GetTime());
   if (primary_ != nullptr && HasSaveBacklog()) log_->TransferPrimary(std::nullopt);
-  if (primary_ != nullptr) return primary_->Tick();
-  redirect_reporter_.SendReport(log_->GetPrimaryIndex());
+  if (primary_ != nullptr) primary_->Tick();
+  redirect_reporter_.Tick(log_->GetPrimaryIndex());
 }
 
 bool Manager::HasSaveBacklog() const {

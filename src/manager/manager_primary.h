@@ -33,6 +33,9 @@ class ManagerPrimary {
   ~ManagerPrimary();
 
   void AcceptLink(Service service, std::unique_ptr<Link> link);
+  void RecordRedirectedNodes(uint16_t standby_index, std::span<const NodeId> nodes) {
+    failure_detector_.RecordRedirectedNodes(standby_index, nodes);
+  }
   // Returns the commands that this primary proposed at `index`, which need no decoding then.
   std::optional<std::vector<Command>> TakeProposedCommands(LogIndex index);
   void HandleStepApplied(LogIndex index, std::span<const SessionId> opened_session_ids);
