@@ -585,6 +585,8 @@ TEST_F(ReadCommittedTest, DeadlockVictimDoesNotWaitForItsOwnLock) {
 TEST_F(ReadCommittedTest, DeadlockOfAParallelStatementEndsAfterTwoProbes) {
   for (const std::string_view mode : {"KEY SHARE", "SHARE", "UPDATE"}) {
     RunSuccessfully(*client_, fmt::format("SELECT FROM accounts WHERE id = 1 FOR {}", mode));
+    // The younger transaction is the victim, so the other coordinator's prefetched IDs must expire.
+    simulation_.RunFor(500ms);
     RunSuccessfully(*other_client_, fmt::format("{}; {}", kBegin, FormatAddition(2, 1)));
     client_->SendQuery(FormatAddition(2, 1));
     other_client_->SendQuery("SELECT FROM accounts FOR UPDATE");
