@@ -4,7 +4,7 @@ Severity: loss (a regression of "Keep the lock order of pipelines, scans and lar
 Trigger: plain use
 Promise: P1 and P2
 Expected: after "INSERT 0 20000" and COMMIT, the table has 20,000 rows.
-Got: about 14,000 rows, and no error. A group that was withdrawn from keeps only the first 4,096 rows of the statement.
+Got: about 14,000 rows, and no error. A group that was withdrawn from keeps only the first 4,096 rows or 4 MiB of the statement. The statements of a routine are affected too.
 Cause: RequestSequencer::WithdrawFrom() (src/coordinator/transaction/request_sequencer.cc) rolls a command back and sends it again with the same command ID.
   SpillQueue::RollBackToCommand() (src/datanode/spill_queue.cc) has logged that ID as rolled back, and BulkLoadTable treats every spilled row with it as aborted.
 Control: no transaction waits for the one that inserts, so no probe withdraws the statement.
@@ -17,7 +17,13 @@ import psycopg
 from support import connect, fetch_value, run_reproduction, start_cluster, wait_until
 
 ROW_COUNT = 20000
-INSERTIONS = [f"INSERT INTO entries SELECT generate_series(1, {ROW_COUNT})", "INSERT INTO entries SELECT id FROM staged_entries"]
+DEBIT = "UPDATE accounts SET balance = balance - 1 WHERE id = 1"
+EXPECTED_ROW_COUNTS = {
+    f"{DEBIT}; INSERT INTO entries SELECT generate_series(1, {ROW_COUNT})": ROW_COUNT,
+    f"{DEBIT}; INSERT INTO entries SELECT id FROM staged_entries": ROW_COUNT,
+    f"{DEBIT}; INSERT INTO entries SELECT id, repeat('x', 100000) FROM staged_entries WHERE id > {ROW_COUNT - 200}": 200,
+    f"DO $$BEGIN {DEBIT}; INSERT INTO entries SELECT id FROM staged_entries; END$$": ROW_COUNT,
+}
 
 
 def has_uncommitted_last_row(connection):
@@ -42,12 +48,12 @@ def reproduce(is_control):
         def sum_metric(name):
             return sum(links_support.get_metric(node, name) for node in data_nodes)
 
-        for insertion in INSERTIONS:
-            observer.execute("DROP TABLE IF EXISTS entries; CREATE TABLE entries (id int PRIMARY KEY)")
+        for query, expected_row_count in EXPECTED_ROW_COUNTS.items():
+            observer.execute("DROP TABLE IF EXISTS entries; CREATE TABLE entries (id int PRIMARY KEY, memo text)")
             waiter.execute("BEGIN; SELECT count(*) FROM accounts")
             holder.execute("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
             loader.execute("BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 2")
-            pipeline = pool.submit(loader.execute, f"UPDATE accounts SET balance = balance - 1 WHERE id = 1; {insertion}")
+            pipeline = pool.submit(loader.execute, query)
             # A fix may hold the insertion back, so a timeout is no failure.
             wait_until(lambda: sum_metric("data_lock_waits") > 0 and has_uncommitted_last_row(observer), timeout_s=10)
             if not is_control:
@@ -58,12 +64,11 @@ def reproduce(is_control):
                     raise RuntimeError("the wait for account 2 has sent no probe")
             waiter.execute("ROLLBACK")
             holder.execute("ROLLBACK")
-            cursor = pipeline.result(60)
-            cursor.nextset()
+            pipeline.result(60)
             loader.execute("COMMIT")
             row_count = fetch_value(observer, "SELECT count(*) FROM entries")
-            if row_count != ROW_COUNT:
-                violations.append(f"{insertion}: after {cursor.statusmessage} and COMMIT, the table has {row_count} rows")
+            if row_count != expected_row_count:
+                violations.append(f"{query}: after COMMIT, the table has {row_count} of {expected_row_count} rows")
     return violations
 
 
