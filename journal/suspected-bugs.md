@@ -4,21 +4,17 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- From reading: a retry at READ COMMITTED whose request locks other rows than before ignores that request's wait. An open transaction does not notice a new function that shadows a built-in one.
-- A revoked `EXECUTE` on an extension's function is not enforced in a row policy, nor for `public.gen_random_uuid()`. `set_config('timezone')` in a select list does not reach a subquery of the same row.
-- `ALTER INDEX ... ATTACH` accepts an index that an equal index of the parent has, and a backup does not keep that exchange. The adoption of a partition's foreign key drops its comment.
-- Three `pg_dump` round trips of partitions differed, probably in the firing order of a cascading and a plain foreign key on one column.
-- The feed omits the writes to a table that one transaction creates and drops, even under the name of an earlier published table. PostgreSQL sends them.
-- From reading: if all nodes restart while the managers lack the archive, a promotion takes the restart for the archive's end.
-- From reading: if the clock was behind by less than the time since the previous base backup, and that one has expired, a `--time` just before the retention period can restore a later state.
-- Grants on an extension's functions cover all overloads, are not checked for stored defaults, checks or indexes, and are not in a `pg_dump`. A `REVOKE` of one can apply late to a running transaction.
-- Seen once each, against PostgreSQL: `EXISTS (SELECT f())` runs a volatile `f`. An upsert can move a row between partitions. A trigger `UPDATE OF` a generated column fires less often.
-  An open transaction ignores a new check of a domain to which a policy's function casts. A bound portal returns its rows after its transaction has revoked the privilege and run `SET ROLE`.
-  A locking query whose function updates the next row returns more rows.
+- From reading: `EXECUTE` on a user's function that is inlined in a check, an index or a generated column is not checked at a write. A stored `uuid_generate_v4()` needs no grant, and an extension's grants cover all overloads.
+- A row of only NULLs skips `NOT NULL` domains if it comes from a row variable, or from a query that uses one, a function or a domain. The manual says so.
+- PostgreSQL's manual leaves these differences open: `EXISTS (SELECT f())` runs a volatile `f`, `set_config('timezone')` in a select list does not reach a subquery of the same row, a prepared statement keeps its `DateStyle` after DDL,
+  a dump can change the firing order of two foreign keys, a locking query whose function updates the next row can return more rows, and an unused `(SELECT f())` in a locking subquery is not run.
+- At a commit, a deferred trigger fires before the deferred check of a foreign key. PostgreSQL checks the key first.
+- One round of a replay on PostgreSQL was flagged during a resize with faults. The checker then counted its own 40001 as a mismatch; that round was not replayed after its correction.
+- At cluster version 4, one random run of the feed with dropped, detached and republished tables gave a subscriber other rows. The manual says that this version omits such changes; the run was not reduced.
+- A clock that was once far ahead hides a later one that is behind during the oldest base backup ([details](bugs/archive/expiry_hides_regressed_clock.md)).
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
 - A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs. `--time` picks one of two steps if the clock showed that time twice.
-- After `SET DateStyle` and then DDL, a prepared statement keeps its first date order, where PostgreSQL reads the literal again.
 
 [The review of the statement order](statement-order-review.md) lists the differences from PostgreSQL that its manual allows.
 
@@ -32,7 +28,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - With 10% packet loss on a primary's host, half of the handovers took over 10 s.
 - Writers that overlap without end and each idle for over 8 s starve DDL. Recorded histories on an overloaded machine had lock and DDL waits of 15 to 29 s, and delays of 1.1 to 1.4 s on groups without a fault.
 - An upsert upgrades its lock if the unique value changes after its probe. Clients that take `FOR SHARE` and then update had 171 deadlocks for 3 commits.
-- A lock timeout in some waits of an automatic retry fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.
+- A lock timeout in an automatic retry's wait for a table lock fails the first statement, before its savepoints exist. With session-level locks, retries of DDL, or on a contended row, can take 20 s.
 - A kill during the compaction after `DROP TABLE` left its 96 MB until the next drop. Continuous `COPY` may starve the sweeps, and a start with a damaged store may load the whole retained log.
 - `DROP`, `TRUNCATE` and `ALTER` succeed under the session's own open cursor, where PostgreSQL gives 55006. In 1,500 random cases the cursor kept its rows.
 - A rolled-back `TRUNCATE` of an empty table gives 40001 to an older transaction that writes it and then reads.
@@ -64,27 +60,36 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Traffic that always takes `FOR KEY SHARE` made a whole transaction wait for over 3 s in the simulator.
 - `read_committed_deadlocks_end_slowly` took 22 s in one of 18 runs after its fix, while three clusters and four simulations shared four cores.
 - A pipelined DDL transaction still ran after 15 s across five faults, and one of eight runs of a ledger with triggers and failovers hung for 80 s. Both were on an overloaded machine.
-- A resize watches only the free disk space of a target's primary, and a rate limit of 200 rows/s was exceeded fivefold. A copy that restarts after the switch keeps its buckets unavailable meanwhile.
-- A coordinator that starts and crashes within 250 ms can lose a notification, which listeners learn only when it returns.
+- A copy that restarts after the switch keeps its buckets unavailable meanwhile.
 - With cold caches on a saturated host, two parallel reports once took 11 and 18 s.
-- Seeds 7100074 and 9100050 of `RandomFeedTest` once stalled in a queue of 12 to 15 DDL statements of about 5 s each ([details](bugs/global_locks/table_lock_starves_behind_waiting_writers.md)). They pass now, but no change addressed that queue.
+- Seeds 7100074 and 9100050 of `RandomFeedTest` once stalled in a queue of 12 to 15 DDL statements of about 5 s each ([details](bugs/global_locks/table_lock_starves_behind_waiting_writers.md)). In the second, that is an ordered queue under overload, in which each statement waits for two or four generations of writers. The first was not replayed.
 - A standby stops at a resize. Only the manager's primary completes base backups, so none may follow if only its host loses the archive.
-- After a pause of over 60 s across a `remove-group`, a report's read of the removed group waited 30 s and got 57P03 instead of 40001.
 - Beside 100 to 160 transactions of 2 MiB a second on moving rows, the copy of a resize started again and again, and ended only after them.
 - A primary that alone gets 53100 from the archive revokes the base backups of its standby.
 - With 60 to 70% packet loss on one coordinator, DDL on the others took 20 to 24 s.
-- Transactions that lock hot rows in opposite orders commit about 70 times a second. `lock_timeout` and `pg_terminate_backend()` abort the transactions that have taken over their victim's locks.
+- Transactions that lock hot rows in opposite orders need about 8 ms for each cycle, so a large backlog drains slowly. `lock_timeout` aborts the transactions that have taken over its victim's locks.
 - From reading: a session that waits for the backlog of its notifications ignores cancel requests and `statement_timeout`.
 - A look-up in a grouped view that also reads an outer column with many values runs once for each combination.
 - `drizzle-kit push` ended without output or effect. pg-boss 10's `send()`, graphile-worker's `addJobs()` and DBD::Pg's `table_info` get 0A000.
 - `cluster verify` reads stores with known damage. From reading, a member cannot upload its good copy of an extent if its preceding extent is damaged.
 - At READ COMMITTED, a function that returns a table's rows gives 40001 if a column is dropped while it waits. PostgreSQL gives 42804.
 - Each database with a session has its own copy of all roles on each event loop, and `LISTEN` subscriptions are not charged.
-- `ON CONFLICT DO NOTHING` always gives 55000 on a table with a deferrable unique key. A transaction that exchanges unique values and then drops that constraint stops a subscriber that still has it.
+- `ON CONFLICT DO NOTHING` always gives 55000 on a table with a deferrable unique key.
+- Interactive transactions with the same first statement deadlock 270 to 450 times in 6 s although they lock in one order, probably through a retry's reserved rows ([limits](lock-inversions.md#limits)).
+- On starved cores, the 1 s `kPredecessorTimeout` aborts chained commits ([details](bugs/hot_rows/read_before_fee_transfer_stops_commits.md)).
+- A statement that reads a table and takes several new session-level advisory locks is not retried. A row that `DO NOTHING` skips for a row that is newer than its snapshot keeps the lock on its earlier key.
+- A READ COMMITTED transaction that only reads gets 40001 after a 3 s pause of its coordinator. `read-committed.md` allows that, but `guarantees.md` says that a report survives 60 s.
+- Once, six SERIALIZABLE transactions waited 19 s, until paused nodes resumed. A rerun did not repeat it, and the history was not kept.
+- Under overload at full size, statements stalled for over 1 s around voluntary handovers whose elections took at most 0.3 s ([details](time-breakdown.md)).
+- Deleting a parent row needs all groups if a child table has no index, even if the foreign key distributes that child.
+- A function's notice seems to arrive only at the end of its statement. `LOCK` and `DECLARE` are accepted in a pipeline without `BEGIN`. A bound `SELECT ... FOR UPDATE` fails after `SET ROLE` to a role without the privilege.
+- An `add-group` command of 3f5e11b6 keeps waiting across `raise-version`, although the resize ends.
+- The commits that a target accepts while a source is down after the switch have no restore point until that source returns.
+- From reading: a source transaction near 10 million entries may stop a standby with 54000, and a source's `VACUUM FULL` erases nothing on its standby.
+- If a listener's coordinator does not answer a publisher's first `NOTIFY` within 2 s, its listeners learn of a lost notification only when the publisher returns.
 
 ## Tests
 
-- Seed 133 of `RandomStandbyTest` aborts in its setup: it creates a standby while a group's uploads have stalled, which is refused. CI runs seeds 1 to 12.
 - No suite of the mutation run detects five of its 156 entries: "A member that lost committed entries elects no log without them", "A counter operation depends on its owner's definition",
   "An online build that loses a deadlock releases its builder's locks", "Index entries are passed on with their row" and "The lost primaries of a waiting request do not end its retries".
 
