@@ -228,3 +228,11 @@ The clients, their timeouts, the faults and the limits are the same. A first att
 
 The run with 0.9 s failed another check, at a load average of 94 on 32 cores: 4 s after the last fault, a primary handed over because its round trips were slower than its standbys', which aborted one open writer.
 That is the [rule for a degraded host](primary-placement.md), which an overloaded machine can trigger.
+
+## `SharedDeltasTest.ManagerSendsEachDeltaOncePerCoordinator`
+
+It aborted with a corrupted heap in a CI run, after unrelated fixes had shifted the simulation's random sequence. The workload then skipped IDs within the observed second. No delta describes a skip, so the manager rightly sent full snapshots.
+The test's `std::get` threw, and a simulation cannot be destroyed from within an event.
+
+The test now observes another second if a skip occurred, and fails on any full snapshot in a second without one. Its seed and its other assertions are the same.
+With other seeds, 6 of 60 runs have fewer than the 100 deltas that it requires, and 5 of 60 at d0d242a9. That was not traced.

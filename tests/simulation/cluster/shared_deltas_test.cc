@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace snapshard::simulation {
@@ -35,11 +37,19 @@ TEST(SharedDeltasTest, ManagerSendsEachDeltaOncePerCoordinator) {
   cluster.StartWorkload();
   cluster.simulation.RunFor(500ms);
   std::map<std::pair<NodeId, SnapshotVersion>, int> copy_counts;
+  std::set<TransactionId> skipped_end_ids;
+  size_t full_snapshot_count = 0;
   cluster.simulation.GetNetwork().SetObserver([&](const ObservedMessage& message) {
     if (message.service != Service::kManagerSession || message.sender.role != NodeRole::kManager)
       return;
     const auto count_deltas = [&](const auto& reply) {
+      if constexpr (requires { reply.skipped_end_id; })
+        skipped_end_ids.insert(reply.skipped_end_id);
       if constexpr (requires { reply.update; }) {
+        if (std::holds_alternative<Snapshot>(reply.update.snapshot)) {
+          ++full_snapshot_count;
+          return;
+        }
         auto [version, bytes] = std::get<DeltaRange>(reply.update.snapshot);
         for (Decoder decoder(bytes); !decoder.IsAtEnd(); decoder.Read<std::string_view>())
           ++copy_counts[{message.receiver, version++}];
@@ -48,9 +58,18 @@ TEST(SharedDeltasTest, ManagerSendsEachDeltaOncePerCoordinator) {
     std::visit(count_deltas, *Decode<session_protocol::Reply>(message.bytes));
   });
   cluster.simulation.RunFor(1s);
+  // The workload skips IDs at random times. No delta describes that, so each loop gets a snapshot.
+  while (skipped_end_ids.size() > 1) {
+    cluster.simulation.RunFor(100ms);
+    copy_counts.clear();
+    skipped_end_ids = {*skipped_end_ids.rbegin()};
+    full_snapshot_count = 0;
+    cluster.simulation.RunFor(1s);
+  }
   cluster.simulation.GetNetwork().SetObserver(nullptr);
   EXPECT_GT(copy_counts.size(), 100);
   EXPECT_THAT(copy_counts, testing::Each(testing::Pair(testing::_, 1)));
+  EXPECT_EQ(full_snapshot_count, 0);
   EXPECT_THAT(cluster.Finish(), testing::IsEmpty());
 }
 
