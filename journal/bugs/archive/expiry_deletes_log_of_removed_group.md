@@ -1,0 +1,11 @@
+# A failover of the managers deletes the archived log of a group that was added and removed without a checkpoint
+
+Found at 6906e39e by a model-run tester of the archive (loss of restorable times, rare use). d0d242a9 deletes that log too, but could not restore from it.
+
+Result: a time at which the group served is restored before a switchover of the managers, and refused after it. `archive check` reports an intact archive.
+
+Cause: `RemoveRetiredGroups()` deletes each group that is in no base backup and has no part. A restore from the preceding base backup needs its whole log.
+
+Fix: none yet.
+
+Test: `tests/regressions/archive/expiry_deletes_log_of_removed_group.py`.
