@@ -1,6 +1,8 @@
 #include "archive/member_restore.h"
 
 #include "archive/log_reader.h"
+#include "archive/open_writes.h"
+#include "common/cluster_version.h"
 #include "datanode/group_state.h"
 #include "manager/manager_store.h"
 #include "replication/log_builder.h"
@@ -116,6 +118,11 @@ Task<Status> ReplayLog(NodeEnvironment& environment, const ReplicationOptions& o
                        const RestorePlan& plan, LogCut cut) {
   CO_ASSIGN_OR_RETURN(const auto state, Replay::State::Open(environment, open_store));
   CO_ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, state->GetDurableIndex()));
+  std::optional<OpenWrites> open_writes;
+  if constexpr (std::same_as<Replay, DataReplay>) {
+    if (plan.target.is_standby && GetActiveClusterVersion() >= 5)
+      open_writes = StartOpenWrites(*state);
+  }
   size_t size_since_turn = 0;
   size_t size_since_flush = 0;
   while (reader.GetIndex() < cut.last_index) {
@@ -131,6 +138,15 @@ Task<Status> ReplayLog(NodeEnvironment& environment, const ReplicationOptions& o
     co_await Sleep(environment.loop, Duration::zero());
     while (Replay::IsBacklogged(*state, options.flush_request_size / 2))
       co_await Sleep(environment.loop, kBacklogPollInterval);
+  }
+  if constexpr (std::same_as<Replay, DataReplay>) {
+    if (open_writes) {
+      while (!state->GetPendingSpills().empty())
+        co_await Sleep(environment.loop, kBacklogPollInterval);
+      CO_RETURN_IF_ERROR(
+          StoreOpenWrites(*state, *std::move(open_writes), archive.GetStore(),
+                          GetOpenWritesKey(environment.cluster_id, archive.GetGroup())));
+    }
   }
   CO_ASSIGN_OR_RETURN(LogReader tail_reader, LogReader::Open(archive, state->GetDurableIndex()));
   co_return WriteLog(environment, options, std::move(tail_reader), cut,

@@ -165,6 +165,13 @@ Status BatchReader::ReadEarlyTransactions(const SourceStep& step) {
       const Status status = reader.ReadTransactionAgain(id, {index + 1, position.index});
       if (!archive::IsDamageOrLoss(status)) RETURN_IF_ERROR(status);
       if (status.IsOk()) continue;
+      ASSIGN_OR_RETURN(const auto writes,
+                       archive::FindObject<archive::OpenWrites>(
+                           store_, archive::GetOpenWritesKey(cluster_id_, position.group)));
+      if (writes && !writes->prepared_ids.contains(id)) {
+        reader.AddOpenWrites(id, *writes);
+        continue;
+      }
       return MakeError(sql_state::kObjectNotInPrerequisiteState,
                        "transaction {} of the source began before the standby's base backup, and "
                        "{}; create a new standby",

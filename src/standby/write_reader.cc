@@ -79,8 +79,10 @@ void WriteReader::DiscardFinished(const Snapshot& snapshot) {
 
 LogIndex WriteReader::ComputeRestartIndex() const {
   LogIndex index = log_.GetIndex();
-  for (const auto& [id, transaction] : transactions_)
-    index = std::min(index, transaction.records.front().index - 1);
+  for (const auto& [id, transaction] : transactions_) {
+    if (!transaction.records.empty())
+      index = std::min(index, transaction.records.front().index - 1);
+  }
   return index;
 }
 
@@ -97,6 +99,32 @@ Status WriteReader::ReadTransactionAgain(TransactionId transaction_id, archive::
   return {};
 }
 
+void WriteReader::AddOpenWrites(TransactionId transaction_id, const archive::OpenWrites& writes) {
+  const auto chunks = writes.spills.find(transaction_id);
+  if (chunks == writes.spills.end()) return;
+  // The chunks replace the spills up to the cut, and follow each abort and rollback until then.
+  std::vector<Record>& records = transactions_[transaction_id].records;
+  std::vector<Record> kept_records;
+  for (Record& record : records) {
+    if (!record.chunk_key.empty()) continue;
+    if (record.index > writes.cut_index || record.kind == Record::Kind::kPrepare) {
+      kept_records.push_back(std::move(record));
+    } else if (record.kind == Record::Kind::kAbort) {
+      kept_records.clear();
+    }
+  }
+  records.clear();
+  // With offset 0, they precede each record of the log after the checkpoint.
+  const LogIndex index = writes.checkpoint_index + 1;
+  for (const auto& [key, command_id, size] : chunks->second)
+    records.push_back({.kind = Record::Kind::kSpill,
+                       .first_command_id = command_id,
+                       .index = index,
+                       .size = size,
+                       .chunk_key = key});
+  std::ranges::move(kept_records, std::back_inserter(records));
+}
+
 Status WriteReader::QueueCommit(TransactionId transaction_id, LogIndex write_index) {
   const auto entry = transactions_.find(transaction_id);
   if (entry == transactions_.end()) {
@@ -106,7 +134,8 @@ Status WriteReader::QueueCommit(TransactionId transaction_id, LogIndex write_ind
   }
   const ptrdiff_t first_position = std::ssize(queue_);
   for (Record& record : entry->second.records) {
-    if (record.index > write_index) break;  // It stems from a late request.
+    // It stems from a late request.
+    if (record.index > write_index && record.chunk_key.empty()) break;
     if (record.kind == Record::Kind::kPrepare || record.kind == Record::Kind::kSpill) {
       if (record.size > 0) queue_.push_back(std::move(record));
       continue;
@@ -148,6 +177,12 @@ Result<std::string> WriteReader::TakeWrites() {
 }
 
 Result<std::string_view> WriteReader::ReadWritesAgain(const Record& record) {
+  if (!record.chunk_key.empty()) {
+    ASSIGN_OR_RETURN(chunk_, archive::ReadObjectBody(archive_.GetStore(), record.chunk_key));
+    if (chunk_.size() == record.size) return std::string_view(chunk_);
+    return MakeError(sql_state::kDataCorrupted, "archive object {} has {} bytes instead of {}",
+                     record.chunk_key, chunk_.size(), record.size);
+  }
   if (!second_log_)
     RETURN_IF_ERROR(second_log_.emplace(archive_, record.index - 1).FindNewObjects());
   while (second_log_->GetIndex() < record.index) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "archive/log_reader.h"
+#include "archive/open_writes.h"
 #include "common/hash_map.h"
 #include "manager/manager_state.h"
 
@@ -33,6 +34,9 @@ class WriteReader {
 
   // Reads the records of one transaction in `range`, which may precede the restart index.
   Status ReadTransactionAgain(TransactionId transaction_id, archive::IndexRange range);
+  // Completes the records of one transaction with the rows that the standby's restore has stored.
+  // Requires: the transaction is not among `writes.prepared_ids`.
+  void AddOpenWrites(TransactionId transaction_id, const archive::OpenWrites& writes);
   // Queues the rows of a commit. Requires: `write_index` <= GetIndex().
   Status QueueCommit(TransactionId transaction_id, LogIndex write_index);
   size_t GetQueuedSize() const { return queued_size_; }
@@ -50,7 +54,8 @@ class WriteReader {
     // Of its RowWrites in the entry.
     size_t offset = 0;
     size_t size = 0;
-    std::string writes;  // Empty if they must be read again.
+    std::string writes;     // Empty if they must be read again.
+    std::string chunk_key;  // Of the object with its RowWrites, unless they are in the log.
   };
 
   struct LoggedTransaction {
@@ -74,6 +79,7 @@ class WriteReader {
   bool is_queue_sorted_ = true;
   size_t queued_size_ = 0;
   std::optional<archive::LogReader> second_log_;
+  std::string chunk_;                // The last one of the OpenWrites that was read.
   std::string_view second_payload_;  // The last entry of `second_log_`.
 };
 

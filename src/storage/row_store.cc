@@ -402,6 +402,26 @@ Status RowStore::ScanCommitted(KeyRange& range, VersionVisitor visitor) const {
                      });
 }
 
+Status RowStore::ScanUndecided(
+    TransactionId transaction_id, KeyRange& range,
+    absl::FunctionRef<void(std::string_view key, const RowVersion&)> visitor) const {
+  size_t size = 0;
+  return store_.Scan(Keyspace::kRows, std::exchange(range, {.begin = range.end, .end = range.end}),
+                     ReadMode::kSequential, [&](std::string_view key, std::string_view bytes) {
+                       const StoredRow row(bytes);
+                       if (row.writer_id != transaction_id) return true;
+                       const RowVersion version = row.Resolve(bulk_loads_);
+                       if (!version.undecided_command_id) return true;
+                       if (size >= kSweepSize) {
+                         range.begin = key;
+                         return false;
+                       }
+                       size += key.size() + row.value.size();
+                       visitor(key, version);
+                       return true;
+                     });
+}
+
 void RowStore::AddRangeRemoval(const KeyRange& range, WriteBatch& batch) {
   batch.DeleteRange(Keyspace::kRows, range.begin, range.end);
   batch.DeleteRange(Keyspace::kHistory, range.begin, range.end);

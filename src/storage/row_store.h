@@ -84,6 +84,12 @@ class RowStore {
 
   // As in VersionOverlay. It blocks.
   Status ScanCommitted(KeyRange& range, VersionVisitor visitor) const;
+  // Visits the rows that an undecided load has spilled and not rolled back, for a prefix of
+  // `range`, and removes that prefix from `range`. The prefix does not depend on other rows. It
+  // blocks.
+  Status ScanUndecided(
+      TransactionId transaction_id, KeyRange& range,
+      absl::FunctionRef<void(std::string_view key, const RowVersion&)> visitor) const;
 
   uint64_t EstimateTotalRowCount() const { return store_.EstimateKeyCount(Keyspace::kRows); }
   uint64_t EstimateSupersededRowCount() const {

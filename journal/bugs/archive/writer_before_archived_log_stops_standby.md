@@ -6,7 +6,12 @@ Result: the standby serves the state before that commit, names the transaction i
 
 Cause: the writer's spilled rows are only in the checkpoint, and the follower reads only the log.
 
-Fix: none yet. The follower would have to open a checkpoint, or the restore would have to keep the rows of open writers instead of aborting them. A write position has its first index only for published tables,
-so the follower cannot even tell that an old transaction has written only after the checkpoint. Holding back the expiry for open transactions would let one forgotten session fill the archive.
+Fix: the restore of a standby has the checkpoint open anyway. It stores the spilled rows of the writers that are open both there and at its cut, as `OpenWrites` in the archive. If the log lacks the start of a
+transaction, the follower uses these rows instead of the spills up to the cut. The same object shows that any other old transaction has written only after the checkpoint.
 
-Test: `tests/regressions/archive/writer_before_archived_log_stops_standby.py`.
+Rejected: holding back the expiry for open transactions, because one forgotten session would fill the archive.
+
+Cost: a copy of those rows under the standby's cluster ID, which nothing removes, and a scan of each such writer's key range. The objects need cluster version 5, so a standby that was created below that version
+still stops. So does one whose writer was prepared from before the base backup until after the cut, if that part of the log has expired.
+
+Test: `tests/regressions/archive/writer_before_archived_log_stops_standby.py`, [a variant with savepoints](old_writer_with_savepoints_stops_standby.md), and `StandbyTest.AppliesACommitThatBeganBeforeTheArchivedLog`.

@@ -1,6 +1,5 @@
 """A writer that is open from before the archived log until after a standby's creation stops that standby for good.
 
-Open: see the known issues in README.md.
 Severity: promise
 Trigger: plain use, with a transaction that is older than the continuous backup or than archive_retention_s
 Promise: R13.
