@@ -6,6 +6,7 @@ namespace snapshard::standby {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(3);
 
 Task<Status> RedefineMarker(const StandbyTransaction& standby) {
   standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/true));
@@ -49,6 +50,7 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
     CO_RETURN_IF_ERROR(
         co_await WaitUntilCaughtUp(loop, service, cluster_id, standby->progress.batch_count));
   }
+  Duration max_retry_delay = kPollInterval;
   // A follower that holds the lock of the Progress releases it once the marker has changed.
   for (bool has_redefined_marker = false;;) {
     standby.reset();
@@ -63,7 +65,12 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
       status = co_await RedefineMarker(*standby);
       has_redefined_marker = status.IsOk();
     }
-    if (!status.HasCode(sql_state::kSerializationFailure)) CO_RETURN_IF_ERROR(status);
+    if (status.IsOk()) continue;
+    if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
+    // Without a random delay, concurrent promotions fail each other's seals indefinitely.
+    standby.reset();
+    co_await Sleep(loop, Duration(loop.GenerateRandom() % max_retry_delay.count()));
+    max_retry_delay = std::min(2 * max_retry_delay, kMaxRetryDelay);
   }
 }
 

@@ -372,6 +372,26 @@ TEST(StandbyTest, AppliesACommitThatBeganBeforeTheArchivedLog) {
   EXPECT_EQ(standby.rows, expected_rows);
 }
 
+TEST(StandbyTest, ConcurrentPromotionsEnd) {
+  ArchivedRun source(GenerateClusterOptions(/*seed=*/332));
+  size_t upload_count = 0;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  SimulatedCluster& cluster = *standby.cluster;
+  cluster.simulation.RunFor(10s);
+  for (int count = 0; count < 40; ++count) {
+    standby.StartPromotion(cluster.GetCoordinator(count % source.options.coordinator_count),
+                           /*is_forced=*/true);
+    cluster.simulation.RunFor(13ms);
+  }
+  cluster.simulation.RunFor(20s);
+  EXPECT_THAT(standby.Promote(/*is_forced=*/false).ToString(),
+              HasSubstr("recovery is not in progress"));
+}
+
 TEST(StandbyTest, FollowsAfterACommitBetweenItsBaseBackupAndItsCreation) {
   ArchivedRun source({});
   size_t upload_count = 0;
