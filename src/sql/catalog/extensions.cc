@@ -38,6 +38,8 @@ const Extension* FindDefiningExtension(std::string_view function_name) {
   return entry == extensions_by_function->end() ? nullptr : entry->second;
 }
 
+std::span<const Extension> ListExtensions() { return kExtensions; }
+
 const Extension* FindExtension(std::string_view name) {
   const auto* extension = std::ranges::find(kExtensions, name, &Extension::name);
   return extension == std::end(kExtensions) ? nullptr : extension;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct Extension {
   std::string_view function_names;  // Separated by spaces. Some are not implemented.
 };
 
+std::span<const Extension> ListExtensions();
 const Extension* FindExtension(std::string_view name);
 // Returns the name of the built-in function that `name` denotes through a created extension, or an
 // empty string. Fails with 0A000 if that function is not implemented.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/registry.h"
@@ -210,11 +211,17 @@ Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const Ac
 bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access,
                       const RoutineDefinition& routine) {
   const std::vector<ObjectId> type_ids = routine.ListInputTypeIds();
+  const auto routines = *LookUpRoutines(catalog, access, {.name = routine.name});
+  const auto first = std::ranges::find(routines, type_ids, &RoutineDefinition::ListInputTypeIds);
+  // It is an extension's function, and pg_catalog has none of its name.
+  if (routine.id < kFirstUserObjectId && FindFunctionExtension(routine.name) != nullptr) {
+    return first == routines.end() &&
+           std::ranges::count(GetSearchSchemas(catalog, access), routine.schema_id,
+                              &SchemaDefinition::id) > 0;
+  }
   for (const FunctionDefinition* built_in : FindOverloads(routine.name)) {
     if (std::ranges::equal(built_in->argument_types, type_ids, {}, &Type::GetOid)) return false;
   }
-  const auto routines = *LookUpRoutines(catalog, access, {.name = routine.name});
-  const auto first = std::ranges::find(routines, type_ids, &RoutineDefinition::ListInputTypeIds);
   return first != routines.end() && (*first)->id == routine.id;
 }
 

@@ -134,7 +134,8 @@ OptionalText GetComment(int64_t id, std::optional<std::string_view> /*table_name
   const Catalog& catalog = GetHost(call).GetCatalog();
   if (const auto* schema = catalog.Find<SchemaDefinition>(id)) return OmitEmpty(schema->comment);
   if (const auto* type = catalog.Find<UserTypeDefinition>(id)) return OmitEmpty(type->comment);
-  if (const auto* routine = catalog.Find<RoutineDefinition>(id)) return OmitEmpty(routine->comment);
+  if (const auto routine = FindRoutine(GetHost(call), catalog, id))
+    return OmitEmpty(routine->comment);
   if (const Relation relation = FindRelation(call, id); relation.Exists()) {
     return OmitEmpty(relation.index != nullptr ? relation.index->comment
                                                : relation.GetOwnedObject().comment);
@@ -210,7 +211,11 @@ Result<Value> TestPrivilege(const FunctionCall& call) {
   ASSIGN_OR_RETURN(const PrivilegeMask privileges,
                    ParsePrivileges(call.arguments.back().AsString()));
   const OwnedObject* object = catalog.Find<SchemaDefinition>(id.AsInteger());
-  if (kType == kRegprocedure) object = catalog.Find<RoutineDefinition>(id.AsInteger());
+  std::optional<RoutineDefinition> routine;
+  if (kType == kRegprocedure) {
+    routine = FindRoutine(GetHost(call), catalog, id.AsInteger());
+    object = routine ? &*routine : nullptr;
+  }
   if (kType == kRegclass) {
     const Relation relation = catalog.FindRelation(id.AsInteger());
     object = relation.Exists() ? &relation.GetOwnedObject() : nullptr;
@@ -236,7 +241,7 @@ Result<Value> TestRole(const FunctionCall& call) {
 
 Value ReturnNull() { return {}; }
 
-// array_in is the only function that has an OID.
+// array_in is the only function of pg_catalog that has an OID.
 Value ConvertOidToFunction(int64_t id, const FunctionCall& call) {
   if (const auto name = FormatRoutineReference(id, call)) return Value::FromNamedOid(id, *name);
   if (id != kArrayInputFunctionId)

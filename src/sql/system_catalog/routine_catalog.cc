@@ -6,6 +6,7 @@
 #include "sql/catalog/triggers.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/string_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/system_catalog/system_tables.h"
 
@@ -86,22 +87,60 @@ void WriteRoutine(RowWriter& writer, const RoutineDefinition& routine) {
        {"proacl", FormatRoutineAccessList(writer.GetHost(), routine)}});
 }
 
-const RoutineDefinition* FindRoutine(const FunctionCall& call, int64_t id) {
-  return call.GetHost<SystemCatalogHost>().GetCatalog().Find<RoutineDefinition>(id);
+// The overloads of the functions of the created extensions. Their IDs do not depend on `catalog`.
+std::vector<RoutineDefinition> ListAllExtensionRoutines(SystemCatalogHost& host,
+                                                        const Catalog& catalog) {
+  std::vector<RoutineDefinition> routines;
+  ObjectId next_id = kFirstExtensionRoutineId;
+  for (const Extension& extension : ListExtensions()) {
+    const SchemaDefinition* schema = FindExtensionSchema(catalog, extension.name);
+    for (const std::string_view word : SplitText(extension.function_names, " ")) {
+      const std::string name(word);
+      // No grant lets another role than a superuser call it.
+      if (name == "pg_stat_statements_reset") continue;
+      for (const FunctionDefinition* function : FindOverloads(GetBuiltInName(name))) {
+        const ObjectId id = next_id++;
+        if (schema == nullptr) continue;
+        RoutineDefinition routine{{.id = id,
+                                   .schema_id = schema->id,
+                                   .name = name,
+                                   .owner = std::string(host.GetAdministratorName()),
+                                   .grants = DescribeExtensionFunction(*schema, name).grants}};
+        routine.language = "sql";
+        routine.result_type_id = function->result_type.GetOid();
+        routine.volatility = function->volatility;
+        for (const Type& type : function->argument_types)
+          routine.parameters.push_back({.type_id = type.GetOid()});
+        routines.push_back(std::move(routine));
+      }
+    }
+  }
+  return routines;
+}
+
+// Returns the ID of the only routine of ListExtensionRoutines() that `name` denotes, or else 0.
+Result<ObjectId> FindExtensionRoutineId(SystemCatalogHost& host, const ast::RoutineName& name) {
+  const Catalog& catalog = host.GetCatalog();
+  if (FindFunctionSchema(catalog, name.name) == nullptr) return ObjectId{0};
+  std::vector<ObjectId> type_ids;
+  for (size_t index = 0; name.parameters && index < name.parameters->size(); ++index) {
+    ASSIGN_OR_RETURN(const ResolvedType type, ResolveDeclaredType(catalog, host.GetAccessContext(),
+                                                                  (*name.parameters)[index].type));
+    type_ids.push_back(type.id);
+  }
+  std::vector<RoutineDefinition> routines = ListExtensionRoutines(host, catalog);
+  std::erase_if(routines, [&](const RoutineDefinition& routine) {
+    return routine.name != name.name.name ||
+           (name.parameters && routine.ListInputTypeIds() != type_ids);
+  });
+  return routines.size() == 1 ? routines[0].id : ObjectId{0};
 }
 
 template <RoutineFormatter kFormat>
 std::optional<std::string> DescribeRoutine(int64_t id, const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
-  const RoutineDefinition* routine = FindRoutine(call, id);
-  std::vector<RoutineDefinition> extension_routines;
-  if (id >= kFirstExtensionRoutineId && id < kFirstUserObjectId) {
-    extension_routines = ListExtensionRoutines(host, host.GetCatalog());
-    if (id - kFirstExtensionRoutineId < std::ssize(extension_routines))
-      routine = &extension_routines[id - kFirstExtensionRoutineId];
-  }
-  if (routine == nullptr || (routine->is_procedure && kFormat == FormatRoutineResult))
-    return std::nullopt;
+  const auto routine = FindRoutine(host, host.GetCatalog(), id);
+  if (!routine || (routine->is_procedure && kFormat == FormatRoutineResult)) return std::nullopt;
   return kFormat(host.GetCatalog(), host.GetAccessContext(), *routine);
 }
 
@@ -120,8 +159,8 @@ std::optional<std::string> DescribeTrigger(int64_t id, std::optional<bool> is_pr
 
 std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
   auto& host = call.GetHost<SystemCatalogHost>();
-  const RoutineDefinition* routine = FindRoutine(call, id);
-  if (routine == nullptr) return std::nullopt;
+  const auto routine = FindRoutine(host, host.GetCatalog(), id);
+  if (!routine) return std::nullopt;
   return IsRoutineVisible(host.GetCatalog(), host.GetAccessContext(), *routine);
 }
 
@@ -129,28 +168,22 @@ std::optional<bool> TestVisibility(int64_t id, const FunctionCall& call) {
 
 std::vector<RoutineDefinition> ListExtensionRoutines(SystemCatalogHost& host,
                                                      const Catalog& catalog) {
-  std::vector<RoutineDefinition> routines;
-  for (const auto* schema : catalog.List<SchemaDefinition>()) {
-    for (const auto& [name, grants] : schema->function_grants) {
-      // No grant lets another role than a superuser call it.
-      if (name == "pg_stat_statements_reset") continue;
-      for (const FunctionDefinition* function : FindOverloads(GetBuiltInName(name))) {
-        RoutineDefinition routine{
-            {.id = kFirstExtensionRoutineId + static_cast<ObjectId>(routines.size()),
-             .schema_id = schema->id,
-             .name = name,
-             .owner = std::string(host.GetAdministratorName()),
-             .grants = grants}};
-        routine.language = "sql";
-        routine.result_type_id = function->result_type.GetOid();
-        routine.volatility = function->volatility;
-        for (const Type& type : function->argument_types)
-          routine.parameters.push_back({.type_id = type.GetOid()});
-        routines.push_back(std::move(routine));
-      }
-    }
-  }
+  std::vector<RoutineDefinition> routines = ListAllExtensionRoutines(host, catalog);
+  std::erase_if(routines, [&](const RoutineDefinition& routine) {
+    return !catalog.Find<SchemaDefinition>(routine.schema_id)
+                ->function_grants.contains(routine.name);
+  });
   return routines;
+}
+
+std::optional<RoutineDefinition> FindRoutine(SystemCatalogHost& host, const Catalog& catalog,
+                                             int64_t id) {
+  if (const auto* routine = catalog.Find<RoutineDefinition>(id)) return *routine;
+  if (id < kFirstExtensionRoutineId || id >= kFirstUserObjectId) return std::nullopt;
+  for (RoutineDefinition& routine : ListAllExtensionRoutines(host, catalog)) {
+    if (routine.id == id) return std::move(routine);
+  }
+  return std::nullopt;
 }
 
 void WriteRoutines(RowWriter& writer) {
@@ -218,7 +251,6 @@ void WriteLanguages(RowWriter& writer) {
 }
 
 std::optional<std::string> FormatRoutineReference(int64_t id, const FunctionCall& call) {
-  if (id < kFirstUserObjectId) return std::nullopt;
   return call.result_type.Is(kRegproc) ? DescribeRoutine<FormatRoutineName>(id, call)
                                        : DescribeRoutine<FormatRoutineSignature>(id, call);
 }
@@ -234,9 +266,13 @@ Result<ObjectId> ParseRoutineReference(std::string_view text, const FunctionCall
     return MakeError(sql_state::kInvalidTextRepresentation, R"(invalid {} value "{}")",
                      call.result_type.ToString(), text);
   auto& host = call.GetHost<SystemCatalogHost>();
-  ASSIGN_OR_RETURN(const RoutineDefinition* routine,
-                   ResolveRoutine(host.GetCatalog(), host.GetAccessContext(), *name));
-  return routine->id;
+  const auto routine = ResolveRoutine(host.GetCatalog(), host.GetAccessContext(), *name);
+  if (routine.IsOk()) return (*routine)->id;
+  if (routine.GetStatus().HasCode(sql_state::kUndefinedFunction)) {
+    ASSIGN_OR_RETURN(const ObjectId id, FindExtensionRoutineId(host, *name));
+    if (id != 0) return id;
+  }
+  return routine.GetStatus();
 }
 
 void AddRoutineReaders(FunctionSet& set) {

@@ -144,9 +144,12 @@ std::vector<PublicationMember> ListPublicationMembers(const Catalog& catalog, bo
 
 // In routine_catalog.cc.
 // The overloads of those functions of extensions whose grants have been changed. pg_dump finds
-// these grants in pg_proc. The IDs are valid only for `catalog`.
+// these grants in pg_proc.
 std::vector<RoutineDefinition> ListExtensionRoutines(SystemCatalogHost& host,
                                                      const Catalog& catalog);
+// Resolves the OID of a routine of `catalog`, or of a function of one of its extensions.
+std::optional<RoutineDefinition> FindRoutine(SystemCatalogHost& host, const Catalog& catalog,
+                                             int64_t id);
 void WriteLanguages(RowWriter& writer);
 void WriteRoutines(RowWriter& writer);
 void WriteEventTriggers(RowWriter& writer);

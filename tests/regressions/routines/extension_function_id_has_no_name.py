@@ -7,7 +7,6 @@ Expected: a migration that grants EXECUTE on each function in pg_proc succeeds, 
 Got: 42601, because oid::regprocedure is a number. has_function_privilege() and pg_function_is_visible() are NULL for those rows.
 Cause: d97f488b adds the rows of ListExtensionRoutines() to pg_proc, but of the functions that take an ID only DescribeRoutine() knows them.
 Control: the extension is not installed.
-Open: after a REVOKE on an extension's functions, their rows in pg_proc have a number as regprocedure, and NULL as has_function_privilege().
 """
 
 import support
@@ -37,6 +36,16 @@ def reproduce(is_control):
         for call in ("has_function_privilege('application', oid, 'EXECUTE')", "pg_function_is_visible(oid)"):
             if row_count := support.fetch_value(connection, f"SELECT count(*) {FUNCTIONS} AND {call} IS NULL"):
                 violations.append(f"{call} is NULL for {row_count} rows of pg_proc")
+        query = f"SELECT array_agg(oid::regprocedure::text) {FUNCTIONS} AND oid::regprocedure::text::regprocedure <> oid"
+        if not violations and (signatures := support.fetch_value(connection, query)):
+            violations.append(f"the signatures {signatures} resolve to other IDs")
+        if not violations and not is_control:
+            function_id = support.fetch_value(connection, "SELECT 'hmac(text,text,text)'::regprocedure::oid")
+            connection.execute("GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO PUBLIC")
+            connection.execute("REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM application")
+            signature = support.fetch_value(connection, f"SELECT {function_id}::regprocedure::text")
+            if signature != "hmac(text,text,text)":
+                violations.append(f"after a change of the grants, the ID of hmac() is that of {signature}")
     return violations
 
 
