@@ -179,16 +179,21 @@ class Interpreter {
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) {
     Result<QueryResult> result =
         co_await host_.RunQuery(requests, [&] { return UpdateInputs(requests); });
-    if (result.IsOk() && result->lacks_domains) result->lacks_domains = !MayReadFields(requests[0]);
+    if (result.IsOk() && result->lacks_domains)
+      result->lacks_domains = !MayReadDomains(requests[0]);
     co_return result;
   }
 
-  // The fields of a row variable can be NULL despite their domains.
-  bool MayReadFields(const QueryRequest& request) const {
+  // The fields of a row variable can be NULL despite their domains. So can any value of a domain,
+  // after an outer join or lag().
+  bool MayReadDomains(const QueryRequest& request) const {
     if (request.dynamic_text) return !request.inputs.values.empty();
     return request.inputs.HasRows() ||
            std::ranges::any_of(program_.queries[request.index].references,
-                               [](const Reference& entry) { return !entry.target.field.empty(); });
+                               [&](const Reference& entry) {
+                                 return !entry.target.field.empty() ||
+                                        variables_.GetType(entry.target.variable).domain_id != 0;
+                               });
   }
 
   bool UpdateInputs(std::span<QueryRequest> requests) {

@@ -7,7 +7,6 @@ Expected: the rows (1, 7) and (2, NULL), as in PostgreSQL 15 and in d0d242a9. Th
 Got: 23502.
 Cause: since 76b3d28c, LacksDomains() and Interpreter::MayReadFields() ignore the parameters and scalar variables that have a domain.
 Control: the value is a column of that domain.
-Open: a function gives 23502 if an outer join or lag() makes a parameter of a NOT NULL domain NULL in a result field of that domain.
 """
 
 import psycopg
