@@ -367,10 +367,15 @@ class ConflictHandler {
                                 MakeColumnSources(proposed_row_, ListAllPositions(table_)),
                                 change_.is_update ? LockMode::kNoKeyUpdate : LockMode::kKeyShare};
     if (is_probe) find.existing_row_mode = physical::FindConflict::kProbeMode;
+    Route route = GetRowRoute(builder_, table_, proposed_row_, &index);
+    // The key of an excluded row may raise an error. Any group can check that row's constraints.
+    if (index.predicate && route.key && !GetColumn(*route.key)) {
+      route.key = MakeConditional(BindToColumns(index.predicate, proposed_row_.columns), *route.key,
+                                  MakeConstant({}, (*route.key)->type));
+    }
     RunOnGroups(
-        builder_, plan, GetRowRoute(builder_, table_, proposed_row_, &index), nullptr,
-        ApplyKind::kInner, [&](Subplan& row) { builder_.AddNode(row, std::move(find), owner); },
-        owner);
+        builder_, plan, route, nullptr, ApplyKind::kInner,
+        [&](Subplan& row) { builder_.AddNode(row, std::move(find), owner); }, owner);
     return owner;
   }
 

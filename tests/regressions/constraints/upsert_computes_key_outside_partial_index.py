@@ -7,7 +7,6 @@ Expected: the row is inserted, as without ON CONFLICT and in PostgreSQL 15.
 Got: 22P02 from the key's cast, for every such row.
 Cause: ConflictHandler::AddConflictSearch() routes each row by GetRowRoute(), which evaluates the first key without the index's predicate.
 Control: the statements have no ON CONFLICT.
-Open: INSERT ... ON CONFLICT fails if the first key of a partial global unique index raises an error for a row that the index excludes.
 """
 
 import support
