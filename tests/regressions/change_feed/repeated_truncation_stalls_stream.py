@@ -7,7 +7,6 @@ Expected: the subscriber has the 500,000 rows within 60 s, as it has if the job 
 Got: the transaction takes a few seconds, and the stream delivers nothing for minutes.
 Cause: each TRUNCATE that is not sent is a round of ChangeDecoder, and each pass of each round reads all writes of the commit, also those to other tables.
 Control: DELETE empties the outbox.
-Open: each TRUNCATE that a publication does not send makes its stream read the whole transaction again, so 1,000 of them beside 500,000 rows stall it for minutes.
 """
 
 import feed_support

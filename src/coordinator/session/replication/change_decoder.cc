@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <utility>
 
 #include "sql/catalog/publications.h"
 
@@ -210,12 +211,14 @@ Status ChangeDecoder::StartCommit(const change_log_protocol::CommitEntry& commit
                                : Status();
 }
 
-void ChangeDecoder::FinishPass() {
+void ChangeDecoder::AdvancePass() {
   const auto is_required = [&](int pass) { return (required_passes_ >> pass & 1) != 0; };
   if (is_required(static_cast<int>(Pass::kTransientRows)) && !key_update_table_ids_.empty()) {
     RequirePass(Pass::kTransientKeys);
     RequirePass(Pass::kSplitUpdates);
   }
+  // The last round alone is not worth a pass.
+  if (next_round_ < rounds_.split_indexes.size()) RequirePass(Pass::kLaterRounds);
   int next_pass = static_cast<int>(pass_) + 1;
   while (!is_required(next_pass)) ++next_pass;
   pass_ = static_cast<Pass>(next_pass);
@@ -225,11 +228,37 @@ void ChangeDecoder::FinishPass() {
   ResetContainer(taken_key_hashes_);
   ResetContainer(transient_key_hashes_);
   ResetContainer(key_update_table_ids_);
-  if (next_round_ != SIZE_MAX) return StartRound(next_round_);
+}
+
+Status ChangeDecoder::DecodeBufferedRounds() {
+  const RoundBuffer buffer = std::exchange(round_buffer_, {});
+  for (const auto& [round_index, round] : buffer.GetRounds()) {
+    for (StartRound(round_index); IsInCommit(); AdvancePass()) {
+      for (const auto& [is_spilled, writes] : round.parts) {
+        // The buffer has no spill that was rolled back, so the group and the command do not matter.
+        const auto kind = is_spilled ? WritePart::Kind::kSpill : WritePart::Kind::kPrepare;
+        RETURN_IF_ERROR(DecodePart(/*group=*/0, {.kind = kind, .writes = writes}));
+      }
+    }
+  }
+  next_round_ = buffer.GetFirstOmittedRound();
+  return {};
+}
+
+Status ChangeDecoder::FinishPass() {
+  const bool has_filled_buffer = pass_ == Pass::kLaterRounds;
+  AdvancePass();
+  if (IsInCommit()) return {};
+  if (has_filled_buffer) RETURN_IF_ERROR(DecodeBufferedRounds());
+  if (next_round_ != SIZE_MAX) {
+    StartRound(next_round_);
+    return {};
+  }
   writer_.FinishTransaction();
   if (!rounds_.split_indexes.empty()) rounds_ = {};
   ResetContainer(undecodable_tables_);
   ResetContainer(former_tables_);
+  return {};
 }
 
 Status ChangeDecoder::DecodeBatch(const changelog::CommitBatch& batch) {
@@ -239,9 +268,10 @@ Status ChangeDecoder::DecodeBatch(const changelog::CommitBatch& batch) {
     const auto begin = end;
     while (end != parts.end() && end->commit_index == commit_index) ++end;
     RETURN_IF_ERROR(StartCommit(batch.commits[commit_index]));
-    for (; IsInCommit(); FinishPass()) {
+    while (IsInCommit()) {
       for (const auto& part : std::span(begin, end))
         RETURN_IF_ERROR(DecodePart(part.group, part.part));
+      RETURN_IF_ERROR(FinishPass());
     }
   }
   return {};
@@ -260,13 +290,15 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
   };
   if (is_spilled) {
     const bool may_be_transient = pass_ == Pass::kTransientKeys || pass_ == Pass::kTransientRows;
-    if ((pass_ != Pass::kInsertions && !may_be_transient) ||
+    if ((pass_ != Pass::kInsertions && pass_ != Pass::kLaterRounds && !may_be_transient) ||
         std::ranges::any_of(spill_rollbacks_, discards_part))
       return {};
   }
 
   for (Decoder decoder(part.writes); !decoder.IsAtEnd();) {
+    std::string_view encoded_write = decoder.GetRemainingBytes();
     auto write = decoder.Read<RowWrite>();
+    encoded_write.remove_suffix(decoder.GetRemainingBytes().size());
     if (write.change.kind == RowChange::Kind::kReplacedWrite) {
       ASSIGN_OR_RETURN(write, Decode<RowWrite>(write.change.old_row));
     }
@@ -282,6 +314,10 @@ Status ChangeDecoder::DecodePart(GroupId group, const WritePart& part) {
         table->is_in_first_round
             ? 0
             : rounds_.GetRound(table->stored.GetDefinition().id, write.change.catalog_index);
+    if (pass_ == Pass::kLaterRounds) {
+      if (round > round_) round_buffer_.Add(round, is_spilled, encoded_write);
+      continue;
+    }
     if (round > round_) next_round_ = std::min(next_round_, round);
     if (round != round_) continue;
     RETURN_IF_ERROR(pass_ == Pass::kDeletions ? AnalyzeWrite(*table, write)

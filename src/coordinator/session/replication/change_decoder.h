@@ -8,6 +8,7 @@
 #include "changelog/write_reader.h"
 #include "common/hash_map.h"
 #include "coordinator/session/replication/pgoutput_writer.h"
+#include "coordinator/session/replication/round_buffer.h"
 #include "coordinator/session/replication/stream_routes.h"
 #include "sql/executor/stored_table.h"
 #include "storage/write_set.h"
@@ -19,7 +20,8 @@ namespace snapshard {
 // A transaction's net changes leave in an order that keeps every unique key: truncations,
 // deletions, transient rows, updates, insertions. A transient row is one that the transaction has
 // added and removed again, and is sent as an insertion and a deletion. So its writes are read in
-// several passes, and need not fit into memory. Each of its CommitRounds has its own passes.
+// several passes, and need not fit into memory. Each of its CommitRounds has its own passes,
+// which read a RoundBuffer if the round fits into one.
 class ChangeDecoder {
  public:
   ChangeDecoder(PublicationFilter filter, PgoutputWriter writer)
@@ -34,7 +36,7 @@ class ChangeDecoder {
   // Each pass gets all parts of the commit, in the same order.
   Status DecodePart(GroupId group, const change_log_protocol::WritePart& part);
   // Starts the next pass, or finishes the commit.
-  void FinishPass();
+  Status FinishPass();
   bool IsInCommit() const { return pass_ != Pass::kFinished; }
 
   // Calls the above for each commit.
@@ -50,6 +52,7 @@ class ChangeDecoder {
     kTransientRows,
     kUpdates,
     kInsertions,
+    kLaterRounds,  // Fills `round_buffer_`.
     kFinished
   };
 
@@ -83,6 +86,10 @@ class ChangeDecoder {
   void AddTable(const sql::TableDefinition& definition);
   Status ApplyCatalogChange(const CatalogChange& change, SnapshotVersion version);
   void StartRound(size_t round);
+  // Starts the next pass of the round, if any.
+  void AdvancePass();
+  // Runs all passes of the rounds in `round_buffer_`, and empties it.
+  Status DecodeBufferedRounds();
   void RequirePass(Pass pass) { required_passes_ |= 1 << static_cast<int>(pass); }
 
   // Fails if the commit's DDL has made `write` undecodable, which release 3f5e11b6 could commit.
@@ -115,6 +122,7 @@ class ChangeDecoder {
   CommitRounds rounds_;
   size_t round_ = 0;
   size_t next_round_ = 0;  // The lowest later one with a write so far, or SIZE_MAX.
+  RoundBuffer round_buffer_;
   Pass pass_ = Pass::kFinished;
   uint8_t required_passes_ = 0;
   std::vector<SpillRollback> spill_rollbacks_;

@@ -176,10 +176,8 @@ class ChangeStream {
         if (!has_record)
           co_return changelog::MakeMissingTransactionError(position.group, commit->transaction_id);
       }
-      CO_RETURN_IF_ERROR(co_await RunDecoder(commit->end_lsn, [commit](ChangeDecoder& decoder) {
-        decoder.FinishPass();
-        return Status();
-      }));
+      CO_RETURN_IF_ERROR(co_await RunDecoder(
+          commit->end_lsn, [commit](ChangeDecoder& decoder) { return decoder.FinishPass(); }));
     }
     co_return Status();
   }
