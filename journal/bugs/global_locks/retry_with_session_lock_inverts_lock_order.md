@@ -3,6 +3,6 @@
 Found by a model-run tester of the retries, by reading ddfdfac7, which introduced it. The test's docstring has the promise, the symptom and the cause.
 It showed in 10 of 10 rounds, and also at SERIALIZABLE. Before that commit, the first transaction got 40001 and the waiter no error.
 
-Fix: none yet. From reading, a rejected commit needs care too: it has released the transaction-level locks before the rewind.
+Fix: none yet.
 
 Test: `tests/regressions/global_locks/retry_with_session_lock_inverts_lock_order.py`.
