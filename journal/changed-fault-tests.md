@@ -236,3 +236,8 @@ The test's `std::get` threw, and a simulation cannot be destroyed from within an
 
 The test now observes another second if a skip occurred, and fails on any full snapshot in a second without one. Its seed and its other assertions are the same.
 With other seeds, 6 of 60 runs have fewer than the 100 deltas that it requires, and 5 of 60 at d0d242a9. That was not traced.
+
+## `test_restores_before_during_and_after_resizes`
+
+It failed once at a load average of 100: the refusal of a standby named the resize to 1 group instead of that to 3. It assumed that a base backup completes between the two resizes, and none had.
+It now waits for that base backup. Its assertions are the same, and `archive/later_add_group_hides_removed_group` has resizes without a base backup in between.

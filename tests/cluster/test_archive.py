@@ -255,6 +255,8 @@ def test_restores_before_during_and_after_resizes(start_cluster, archive, tmp_pa
             record_point(1)
             report.commit()
         removal.result()
+        # A standby is refused at the first switch after its base backup.
+        wait_until(lambda: ", 1 groups" in archive.run("list", check=False).stdout)
         source.run("add-group", "--count", 2)  # Group 1 returns with empty disks.
         record_point(3)
     wait_until(lambda: ", 3 groups" in archive.run("list", check=False).stdout)
