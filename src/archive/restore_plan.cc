@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "archive/archive_end.h"
+#include "archive/layout_records.h"
 #include "archive/log_reader.h"
 #include "common/cluster_version.h"
-#include "datanode/log_record.h"
 #include "manager/manager_state.h"
-#include "storage/write_set.h"
 #include "txn/standby_marker.h"
 
 namespace snapshard::archive {
@@ -126,20 +125,13 @@ Result<std::optional<BackupNumber>> FindBackupBeforeRegression(const GroupArchiv
   return std::optional<BackupNumber>();
 }
 
-// Whether `archive` has its group's log from the first entry up to the start of resize `resize_id`.
+// Whether the log of `archive` continues from `previous_index` to a record of resize `resize_id`.
 // The log of another group with the same number lacks that resize.
-Result<bool> HasLogBeforeResize(const GroupArchive& archive, SnapshotVersion resize_id) {
-  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, 0));
-  bool has_resize = false;
-  while (!has_resize && reader.GetIndex() < reader.GetEndIndex()) {
-    ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
-    VisitRecords<datanode::LogRecord>(payload, [&](const datanode::LogRecord& record) {
-      const auto* change = std::get_if<datanode::LayoutRecord>(&record);
-      has_resize |=
-          change != nullptr && change->layout.resize && change->layout.resize->id == resize_id;
-    });
-  }
-  return has_resize;
+Result<bool> HasResizeRecord(const GroupArchive& archive, LogIndex previous_index,
+                             SnapshotVersion resize_id) {
+  const auto is_recent = [&](const BucketLayout& layout) { return layout.revision >= resize_id; };
+  ASSIGN_OR_RETURN(const auto layout, FindLoggedLayout(archive, previous_index, is_recent));
+  return layout && layout->resize && layout->resize->id == resize_id;
 }
 
 class Planner {
@@ -256,7 +248,7 @@ class Planner {
   Status OpenEmptyGroup(GroupId group) {
     const std::optional<Resize>& resize = state_.GetLayout()->resize;
     if (!resize || GetActiveClusterVersion() < 5) return MakeSwitchError();
-    ASSIGN_OR_RETURN(const bool has_log, HasLogBeforeResize(GetGroupArchive(group), resize->id));
+    ASSIGN_OR_RETURN(const bool has_log, HasResizeRecord(GetGroupArchive(group), 0, resize->id));
     if (!has_log) return MakeSwitchError();
     RETURN_IF_ERROR(OpenGroup(group, {}));
     plan_.group_cuts[group].starts_empty = true;
@@ -346,23 +338,51 @@ class Planner {
   Status FollowSwitch(Timestamp step_time) {
     if (!follows_switch_) return MakeSwitchError();
     const BucketMap& map = state_.GetLayout()->map;
-    ASSIGN_OR_RETURN(auto incarnations, archive_.ListGroupIncarnations(map.group_count));
     ASSIGN_OR_RETURN(const auto backups, archive_.ListManifests());
     const auto next_backup = std::ranges::find(backups, map.version, &Manifest::map_version);
-    if (next_backup != backups.end()) incarnations = next_backup->group_incarnations;
     while (groups_.size() > map.group_count) groups_.pop_back();
     plan_.group_cuts.resize(groups_.size());
     plan_.group_incarnations.resize(groups_.size());
     for (GroupId group = groups_.size(); group < map.group_count; ++group) {
-      plan_.group_incarnations.push_back(incarnations[group]);
+      ASSIGN_OR_RETURN(const uint32_t incarnation,
+                       next_backup != backups.end()
+                           ? Result<uint32_t>(next_backup->group_incarnations[group])
+                           : FindAddedIncarnation(group));
+      plan_.group_incarnations.push_back(incarnation);
       const Result<Manifest> part = ReadPart(group);
       if (!IsDamageOrLoss(part.GetStatus())) RETURN_IF_ERROR(part.GetStatus());
-      // A later part may be that of a later group with the same number.
       const bool precedes_step = part.IsOk() && part->time <= step_time;
       RETURN_IF_ERROR(precedes_step ? OpenGroup(group, *part) : OpenEmptyGroup(group));
     }
     map_version_ = map.version;
     return {};
+  }
+
+  // Returns the incarnation of `group` that the current resize has added.
+  Result<uint32_t> FindAddedIncarnation(GroupId group) const {
+    ASSIGN_OR_RETURN(const auto last_incarnations, archive_.ListGroupIncarnations(group + 1));
+    Status status = MakeSwitchError();
+    for (uint32_t incarnation = last_incarnations[group] + 1; incarnation-- > 0;) {
+      const Result<bool> is_added = IsAddedByResize(archive_.GetDataArchive(group, incarnation));
+      if (is_added.IsOk() && *is_added) return incarnation;
+      if (!IsDamageOrLoss(is_added.GetStatus())) RETURN_IF_ERROR(is_added.GetStatus());
+      if (!is_added.IsOk()) status = DescribeGap(is_added.GetStatus());
+    }
+    return status.GetError();
+  }
+
+  Result<bool> IsAddedByResize(const GroupArchive& archive) const {
+    const BucketLayout& layout = *state_.GetLayout();
+    if (!layout.resize) return false;
+    Result<bool> has_record = HasResizeRecord(archive, 0, layout.resize->id);
+    if (has_record.IsOk() && *has_record) return true;
+    // The log before its part may be damaged, expired, or never archived.
+    const auto part =
+        ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number));
+    if (IsDamageOrLoss(part.GetStatus())) return has_record;
+    RETURN_IF_ERROR(part.GetStatus());
+    if (part->map_version == layout.map.version) return true;
+    return HasResizeRecord(archive, part->index, layout.resize->id);
   }
 
   Error MakeSwitchError() const {

@@ -6,6 +6,8 @@ Result: if a group is added and removed without a base backup in between, its ti
 
 Cause: without a base backup of the new map, `FollowSwitch()` tries only the latest incarnation of an added group.
 
-Fix: none yet.
+Fix: `FindAddedIncarnation()` tries each incarnation, and [selects it by the ID of the resize](restore_uses_canceled_group.md).
+
+Cost: a few requests to the store for each later incarnation.
 
 Test: `tests/regressions/archive/later_add_group_hides_removed_group.py`.

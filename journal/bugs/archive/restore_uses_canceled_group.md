@@ -7,6 +7,8 @@ It needs the second group's log to end between the canceled group's checkpoint a
 
 Cause: without a base backup of the new map, `FollowSwitch()` takes the latest incarnation that has objects, and accepts its part by the time alone. Only `OpenEmptyGroup()` requires the record of this resize.
 
-Fix: none yet.
+Fix: `FindAddedIncarnation()` accepts only an incarnation whose log has a record of this resize, or whose part has the version of the new map. If there is none, the restore fails.
+
+Cost: if the log before the group's part is missing, the planner reads the log from that part to the next layout record.
 
 Test: `tests/regressions/archive/restore_uses_canceled_group.py`.

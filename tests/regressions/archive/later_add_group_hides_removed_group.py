@@ -6,7 +6,6 @@ Promise: R6, R9; operations.md: until the base backup after a switch is complete
 Expected: a time at which the earlier group served can be restored after the later add-group, as it can before.
 Got: the restore fails with "a resize to 2 groups has switched the buckets", although the archive has the whole log of that group.
 Cause: without a base backup of the new map, Planner::FollowSwitch() tries only the latest incarnation of an added group.
-Open: see the known issues in README.md.
 """
 
 import time

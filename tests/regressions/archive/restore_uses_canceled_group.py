@@ -7,7 +7,6 @@ Expected: `archive check` and the restore fail, as they do without the canceled 
 Got: both exit with 0. The restored cluster serves, and lacks about half of the rows, which were archived before either resize.
 Cause: without a base backup of the new map, Planner::FollowSwitch() takes the latest incarnation that has objects. It accepts that
     group's part by its time alone. Only OpenEmptyGroup() requires the record of this resize.
-Open: see the known issues in README.md.
 """
 
 import subprocess
