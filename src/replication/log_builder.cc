@@ -23,8 +23,7 @@ Status LogBuilder::AppendEntry(std::string payload) {
 
 Status LogBuilder::WriteFrame() {
   LogWrite write{.is_reset = end_offset_ == kSegmentHeaderSize, .previous = written_position_};
-  for (const std::string& payload : payloads_)
-    write.entries.push_back({written_position_.term, payload});
+  for (const std::string& payload : payloads_) write.entries.push_back({term_, payload});
   written_position_ = write.GetLastPosition();
   write.commit_index = written_position_.index;
   std::string frame = EncodeFrame(tail_.next_frame_number++, write);

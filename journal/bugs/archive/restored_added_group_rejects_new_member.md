@@ -8,6 +8,8 @@ It lasts across a restart of all nodes, and `cluster verify` exits with 1. The g
 Cause: `WriteLog()` gives the log the base `{cut.term, 0}` if the replay has flushed nothing. An empty log has the base `{0, 0}`, so the member rejects each append.
 The primary offers no checkpoint, because its log starts at index 1.
 
-Fix: none yet.
+Fix: `LogBuilder` stores a base at index 0 with term 0. The entries keep the term of the cut.
+
+Cost: none.
 
 Test: `tests/regressions/archive/restored_added_group_rejects_new_member.py`.

@@ -7,7 +7,6 @@ Expected: `cluster wait --all` succeeds, as it does for a group that was restore
 Got: the member never catches up, so the group keeps two copies.
 Cause: WriteLog() (archive/member_restore.cc) gives the log the base {cut.term, 0} if the replay has flushed nothing. An empty log has
     the base {0, 0}, so the member rejects each append. The primary offers no checkpoint, because its log starts at index 1.
-Open: see the known issues in README.md.
 """
 
 import shutil
