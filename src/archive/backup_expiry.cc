@@ -3,9 +3,26 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/layout_records.h"
+
 namespace snapshard::archive {
+namespace {
 
 using std::chrono::microseconds;
+
+// Whether a restore from `backup` can replay the log of `archive` from its first entry to a later
+// bucket map that includes its group.
+Result<bool> IsRestorableFromLog(const GroupArchive& archive, const Manifest& backup) {
+  const auto layout = FindLoggedLayout(archive, 0, [&](const BucketLayout& candidate) {
+    return candidate.map.version > backup.map_version &&
+           candidate.map.group_count > archive.GetGroup();
+  });
+  if (IsDamageOrLoss(layout.GetStatus())) return false;
+  RETURN_IF_ERROR(layout.GetStatus());
+  return layout->has_value();
+}
+
+}  // namespace
 
 Status BackupExpiry::RemoveExpiredObjects(std::vector<Manifest> backups, const Observation& now) {
   const BackupNumber number =
@@ -69,8 +86,9 @@ Status BackupExpiry::RemoveRetiredGroups(const std::vector<Manifest>& backups,
       continue;
     // A group that runs without buckets still writes its parts, and removes its own objects.
     ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
-    if (parts.empty() || parts.back().number < number)
-      RETURN_IF_ERROR(archive.RemoveObjectsBefore(number, UINT64_MAX));
+    if (!parts.empty() && parts.back().number >= number) continue;
+    ASSIGN_OR_RETURN(const bool is_restorable, IsRestorableFromLog(archive, backups.front()));
+    if (!is_restorable) RETURN_IF_ERROR(archive.RemoveObjectsBefore(number, UINT64_MAX));
   }
   return {};
 }

@@ -6,6 +6,10 @@ Result: a time at which the group served is restored before a switchover of the 
 
 Cause: `RemoveRetiredGroups()` deletes each group that is in no base backup and has no part. A restore from the preceding base backup needs its whole log.
 
-Fix: none yet.
+Fix: it keeps a group whose log leads from the first entry to a bucket map that includes the group, and that is later than the map of the oldest base backup. A canceled group has no such map.
+
+Cost: each expiry reads the log of such a group up to its switch, and that of a canceled group once to its end.
+
+Remaining, by reading: an expiry that runs after `remove-group` has released the group, while that group has not yet uploaded its log up to the switch that added it, still deletes the uploaded objects. A restore of those times then fails.
 
 Test: `tests/regressions/archive/expiry_deletes_log_of_removed_group.py`.

@@ -7,7 +7,6 @@ Expected: a time at which the group served can be restored after the failover, a
 Got: the restore fails with "a resize to 2 groups has switched the buckets", and `archive check` reports an intact archive.
 Cause: BackupExpiry::RemoveRetiredGroups() deletes each group that is in no base backup and has no part. A restore from the preceding
     base backup needs its whole log. A new manager primary runs that removal although no base backup has expired.
-Open: see the known issues in README.md.
 """
 
 import time
