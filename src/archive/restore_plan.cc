@@ -65,12 +65,31 @@ struct TimeCrossing {
   Timestamp GetInterval() const { return time - previous_time; }
 };
 
+// Returns the index of `shortest_crossing`, which is one of `crossings`. Fails if there are several
+// and none has a usual interval, because the log does not distinguish a stall from a jump.
+Result<LogIndex> SelectCrossing(const std::vector<TimeCrossing>& crossings,
+                                const TimeCrossing& shortest_crossing, Timestamp target_time) {
+  if (crossings.size() == 1 || shortest_crossing.GetInterval() <= kMaxUsualStepIntervalUs)
+    return shortest_crossing.index;
+  std::string candidates;
+  for (const TimeCrossing& crossing : crossings) {
+    candidates +=
+        fmt::format("{}between the steps at {} and {}", candidates.empty() ? "" : ", or ",
+                    FormatTimestamp(crossing.previous_time), FormatTimestamp(crossing.time));
+  }
+  return MakeError(
+      sql_state::kInvalidParameterValue,
+      "the manager primary's clock has jumped across {} in both directions; that time is {}",
+      FormatTimestamp(target_time), candidates);
+}
+
 // `crossing` is the first one, and may be a jump of the clock that was corrected later. Returns the
 // index of the crossing with the shortest interval, at which the clock has shown `target_time`.
 Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing crossing,
                                    Timestamp target_time) {
   ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, crossing.index));
   const auto is_jump = [&] { return crossing.GetInterval() > kMaxStepIntervalUs; };
+  std::vector<TimeCrossing> crossings = {crossing};
   std::optional<Timestamp> last_earlier_time;
   Timestamp previous_time = crossing.time;
   Timestamp usual_time_us = 0;  // The sum of the usual intervals after the crossing.
@@ -88,16 +107,18 @@ Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing cro
                                    ? usual_time_us
                                    : std::max(*time - target_time, -interval);
     if (!is_jump() && distance > crossing.GetInterval() && previous_time > target_time)
-      return crossing.index;
+      return SelectCrossing(crossings, crossing, target_time);
     if (*time <= target_time) {
       last_earlier_time = time;
-    } else if (previous_time <= target_time && interval < crossing.GetInterval()) {
+    } else if (previous_time <= target_time) {
       usual_time_us = 0;
-      crossing = {reader.GetIndex(), previous_time, *time};
+      crossings.push_back({reader.GetIndex(), previous_time, *time});
+      if (interval < crossing.GetInterval()) crossing = crossings.back();
     }
     previous_time = *time;
   }
-  if (!last_earlier_time || (!is_jump() && previous_time > target_time)) return crossing.index;
+  if (!last_earlier_time || previous_time > target_time)
+    return SelectCrossing(crossings, crossing, target_time);
   return MakeError(sql_state::kInvalidParameterValue,
                    "the manager primary's clock has jumped across {} in both directions; the last "
                    "step before that time has {}",

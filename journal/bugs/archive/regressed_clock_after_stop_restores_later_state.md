@@ -6,6 +6,6 @@ Result: after a stop of 6 s, a commit, and a regression of the clock by 4 s that
 
 Cause: as in [the opposite order](stall_after_clock_jump_truncates_restore.md), `FindStepAfterTime()` takes the crossing with the shortest interval, although the clock has shown the target in neither.
 
-Fix: none yet.
+Fix: the same as for the opposite order, with the same cost and limit. The restore fails, and prints the candidate times.
 
 Test: `tests/regressions/archive/regressed_clock_after_stop_restores_later_state.py`.

@@ -6,6 +6,10 @@ Result: after a jump of 4 s, its correction, five commits and a stall of 6 s, a 
 
 Cause: `FindStepAfterTime()` takes the crossing with the shortest interval. That is the jump if the stall or stop across the target is longer.
 
-Fix: none yet.
+Fix: of several crossings, `SelectCrossing()` accepts the shortest only if its interval is at most 1 s. Otherwise the restore fails, and prints the two step times of each crossing.
+
+Cost: a restore of such a time fails also if the shortest crossing is the right one.
+
+Remaining: a jump of at most 1 s looks like an ordinary interval, so it is still preferred to a later stall across the same time.
 
 Test: `tests/regressions/archive/stall_after_clock_jump_truncates_restore.py`.

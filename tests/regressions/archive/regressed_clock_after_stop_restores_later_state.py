@@ -6,7 +6,6 @@ Promise: R7; continuous-backup.md: `--time T` has no commit "that was requested 
 Expected: no row, or the refusal that a regression of over 5 s gets.
 Got: exit status 0, and the row that was inserted after the restart, when the clock was correct and later than T.
 Cause: FindStepAfterTime() takes the crossing with the shortest interval, which is the correction of the clock if the stop is longer.
-Open: see the known issues in README.md.
 """
 
 import datetime

@@ -7,7 +7,6 @@ Promise: R7, G1; continuous-backup.md: `--time T` has "every commit that was ack
 Expected: every row, or the refusal that a jump of over 5 s gets.
 Got: exit status 0, and no row.
 Cause: FindStepAfterTime() takes the crossing with the shortest interval. That is the jump if the stall or stop across T is longer.
-Open: see the known issues in README.md.
 """
 
 import datetime
