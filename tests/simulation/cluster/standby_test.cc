@@ -139,12 +139,16 @@ size_t WaitForBaseBackup(SimulatedCluster& cluster, const ArchivedRun& run) {
 }
 
 // No standby can be created while faults have stalled the uploads of a group. Returns the first
-// number of uploads from `min_count` on at which the archive has no gap.
+// number of uploads from `min_count` on at which a restore reports no stalled upload.
 size_t FindRestorableUploadCount(const ArchivedRun& source, size_t min_count) {
   ArchivedRun run(source.options);
+  const auto is_stalled_upload = testing::Matches(testing::ContainsRegex(
+      "the archive has a gap: .*, which (a commit at .* needs|the data groups have known for)"));
   size_t count = 0;
   for (const auto& [key, bytes] : source.store.uploads) {
-    if (count >= min_count && !archive::IsDamage(PlanRestore(run.archive, {}).GetStatus())) break;
+    if (count >= min_count &&
+        !is_stalled_upload(PlanRestore(run.archive, {}).GetStatus().ToString()))
+      break;
     run.store.objects[key] = bytes;
     ++count;
   }
@@ -186,10 +190,10 @@ TEST(RandomStandbyTest, ShowsWholeTransactionsUnderTheFaultsOfBothClusters) {
       cluster.simulation.RunFor(5s);
     }
     const size_t later_count = source.store.uploads.size() - upload_count;
-    StandbyRun standby(
-        source,
-        FindRestorableUploadCount(source, upload_count + random.GenerateBelow(later_count / 8)),
-        size_t{1} << random.GenerateBetween(12, 18));
+    const size_t min_count = upload_count + random.GenerateBelow(later_count / 8);
+    const size_t restorable_count = FindRestorableUploadCount(source, min_count);
+    if (seed >= 1 && seed <= 12) ASSERT_EQ(restorable_count, min_count);
+    StandbyRun standby(source, restorable_count, size_t{1} << random.GenerateBetween(12, 18));
     SimulatedCluster& cluster = *standby.cluster;
     FaultInjector faults(cluster.deployment);
     const bool is_forced = random.IsOneIn(4);  // At any time during the faults.
