@@ -333,7 +333,8 @@ Task<Status> DistributedTransaction::Retry() {
     policy.RaiseLockOrder(LockOrder::kSequentialClaims);
   has_inherited_rows_ = reserves_rows;
   if (!reserves_rows) reservations_.Release();
-  if (reserves_rows && attempt_.snapshot.IsWhole()) co_await locks_.ReserveLocksThatPrecedeRows();
+  if (reserves_rows && attempt_.snapshot.IsWhole()) locks_.ReserveLocksThatPrecedeRows();
+  co_await locks_.ConfirmReservedLocks();
   commit_.AbortAttempt(reserves_rows);
   if (const auto backoff = policy.GetLossBackoff()) co_await Sleep(cluster_.loop, *backoff);
   if (locks_.WasAbortedByTableLock())
@@ -347,7 +348,7 @@ Task<Status> DistributedTransaction::Retry() {
     const Status status = co_await reservations_.Acquire(attempt_.age, /*is_revocable=*/false);
     // Only the statement that waits for the row reports a timeout, since it may have a handler.
     if (!status.HasCode(sql_state::kLockNotAvailable)) CO_RETURN_IF_ERROR(status);
-    if (!status.IsOk()) locks_.RecordSpentLockTimeout();
+    if (!status.IsOk()) policy.RecordReservationTimeout();
   } else if (max_backoff > Duration::zero()) {
     co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % max_backoff.count()));
   }

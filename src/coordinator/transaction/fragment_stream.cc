@@ -28,6 +28,19 @@ bool MayContradictRead(const data_protocol::Response& response,
          });
 }
 
+size_t HashRequest(const FragmentRequest& request) {
+  const std::hash<std::string_view> hash;
+  return (hash(request.code->bytes) * 31 + hash(request.arguments)) * 31 + request.group;
+}
+
+// The timeout of a row's reservation counts only for the request that has conflicted on that row.
+std::chrono::milliseconds ChooseLockTimeout(const FragmentRequest& request, WaitContext& context) {
+  RetryPolicy& policy = context.retry_policy;
+  if (policy.HasReservationTimedOut() && policy.ConsumeContendedRequest(HashRequest(request)))
+    return std::min(context.lock_timeout, kRemainingLockTimeout);
+  return context.lock_timeout;
+}
+
 }  // namespace
 
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
@@ -116,7 +129,7 @@ void FragmentStream::SendRequest() {
       .locks_first = read_mode_.locks_first,
       .is_read_committed = read_mode_.is_read_committed,
       .is_dry_run = attempt_.is_dry_run,
-      .lock_timeout_ms = static_cast<uint32_t>(context_.lock_timeout.count()),
+      .lock_timeout_ms = static_cast<uint32_t>(ChooseLockTimeout(request_, context_).count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
       .arguments = request_.arguments,
@@ -184,7 +197,8 @@ Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response
       request_, read_mode_, response, /*has_attempt_failed=*/!attempt_.fatal_status.IsOk());
   if (effect.contended_row) {
     conflict_counter.Increment();
-    context_.retry_policy.RecordContendedRow(*std::move(effect.contended_row));
+    context_.retry_policy.RecordContendedRow(*std::move(effect.contended_row),
+                                             HashRequest(request_));
   }
   return std::move(effect.status);
 }

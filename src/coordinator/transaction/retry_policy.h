@@ -9,6 +9,9 @@
 
 namespace snapshard::coordinator {
 
+// The limit of a wait for which a retry has already spent a whole lock timeout.
+inline constexpr std::chrono::milliseconds kRemainingLockTimeout{500};
+
 // How a whole attempt sends locking requests to different groups.
 enum class LockOrder : uint8_t {
   kParallel,
@@ -32,7 +35,20 @@ class RetryPolicy {
   bool IsIdExposed() const { return is_id_exposed_; }
   bool CanRetry(const Status& error) const;
 
-  void RecordContendedRow(ContendedRow row) { contended_row_ = std::move(row); }
+  // `request_hash` identifies the request that has conflicted, in any attempt.
+  void RecordContendedRow(ContendedRow row, std::optional<size_t> request_hash = {}) {
+    contended_row_ = std::move(row);
+    contended_request_hash_ = request_hash;
+    has_reservation_timed_out_ = false;
+  }
+  void RecordReservationTimeout() { has_reservation_timed_out_ = true; }
+  bool HasReservationTimedOut() const { return has_reservation_timed_out_; }
+  // Returns true at most once for each recorded row.
+  bool ConsumeContendedRequest(size_t request_hash) {
+    if (contended_request_hash_ != request_hash) return false;
+    contended_request_hash_.reset();
+    return true;
+  }
   const std::optional<ContendedRow>& GetContendedRow() const { return contended_row_; }
   // After a rollback of the conflict, or a reservation of its row.
   void ClearContendedRow() { contended_row_.reset(); }
@@ -86,6 +102,8 @@ class RetryPolicy {
   bool is_id_exposed_ = false;
   bool has_outdated_catalog_ = false;
   std::optional<ContendedRow> contended_row_;
+  std::optional<size_t> contended_request_hash_;
+  bool has_reservation_timed_out_ = false;
   std::optional<Duration> loss_backoff_;
 };
 

@@ -369,9 +369,11 @@ Task<Result<std::unique_ptr<SessionLock>>> TransactionLocks::AcquireSessionLock(
 void TransactionLocks::UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
                                         bool has_other_session_locks) {
   if (!has_other_session_locks) session_lock_client_id_.reset();
-  // The victim of a deadlock must release its locks.
-  const bool reserves_locks = !locks.empty() && deadlocked_request_ == nullptr &&
-                              !WasAbortedByTableLock() && !WasAbortedByAdvisoryLock();
+  // The victim of a deadlock must release its locks. So must an attempt whose commit has failed: it
+  // has released its other locks and its rows, and the next one would reverse the lock order.
+  const bool reserves_locks = !locks.empty() && explicit_ != nullptr &&
+                              deadlocked_request_ == nullptr && !WasAbortedByTableLock() &&
+                              !WasAbortedByAdvisoryLock();
   for (std::unique_ptr<SessionLock>& lock : locks) {
     std::unique_ptr<Request> request(static_cast<Request*>(lock.release()));
     request->is_used = false;  // Its release must not fail the next holder.
@@ -379,7 +381,7 @@ void TransactionLocks::UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>
     const GlobalLockRequest& parameters = request->GetLock().request;
     if (reserves_locks) reserved_locks_[{parameters.keys[0], parameters.mode}] = std::move(request);
   }
-  if (!reserves_locks || explicit_ == nullptr) return;
+  if (!reserves_locks) return;
   // The next attempt's request for an unreserved lock would end the reservations.
   for (const HeldLock& lock : explicit_->locks) {
     if (!IsTableLock(lock.parameters)) ReserveLock(lock.parameters);
@@ -543,15 +545,19 @@ void TransactionLocks::ReserveLock(const GlobalLockRequest& parameters) {
     request = std::make_unique<Request>(cluster_.locks, AcquireLock{parameters});
 }
 
-Task<> TransactionLocks::ReserveLocksThatPrecedeRows() {
+void TransactionLocks::ReserveLocksThatPrecedeRows() {
   if (!HasExplicitLocks() || !explicit_->locks[0].precedes_row_locks || HasTableLock() ||
       explicit_->has_rolled_back_lock || holder_.has_lost_locks) {
-    co_return;
+    return;
   }
   for (const HeldLock& lock : explicit_->locks) {
     if (lock.precedes_row_locks) ReserveLock(lock.parameters);
   }
-  // The reservations must precede the abort, which would grant the locks to their waiters.
+}
+
+Task<> TransactionLocks::ConfirmReservedLocks() {
+  const auto is_answered = [](const auto& entry) { return entry.second->IsAnswered(); };
+  if (std::ranges::all_of(reserved_locks_, is_answered)) co_return;
   const Request barrier(cluster_.locks, {});
   co_await WaitForAnswer(barrier);
 }

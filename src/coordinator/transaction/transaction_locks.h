@@ -86,8 +86,6 @@ class TransactionLocks {
   std::chrono::milliseconds LimitLockTimeout(std::chrono::milliseconds timeout) const {
     return has_spent_lock_timeout_ ? std::min(timeout, kRemainingLockTimeout) : timeout;
   }
-  // The same follows the timeout of a row's reservation.
-  void RecordSpentLockTimeout() { has_spent_lock_timeout_ = true; }
   bool HasReservedLocks() const { return !reserved_locks_.empty(); }
   void ReleaseReservedLocks() {
     reserved_locks_.clear();
@@ -99,7 +97,9 @@ class TransactionLocks {
   bool NeedsReservedRows() const { return explicit_ != nullptr && explicit_->needs_reserved_rows; }
   // Precedes an abort that reserves rows. The next attempt inherits the advisory locks that were
   // taken before any row lock, because a wait for one would release those rows.
-  Task<> ReserveLocksThatPrecedeRows();
+  void ReserveLocksThatPrecedeRows();
+  // The reservations must precede the abort, which would grant the locks to their waiters.
+  Task<> ConfirmReservedLocks();
   // A table lock excludes the writes of every other ID, so it cannot be inherited. The next attempt
   // acquires it before its first statement instead, and then needs a new snapshot.
   bool HasPendingReservations() const { return !pending_reservations_.empty(); }
@@ -113,8 +113,6 @@ class TransactionLocks {
   }
 
  private:
-  static constexpr std::chrono::milliseconds kRemainingLockTimeout{500};
-
   enum class WaitKind { kExplicitLock, kImplicitLock, kManagerReply, kAfterAbort };
 
   using Request = GlobalLockClient::Request;

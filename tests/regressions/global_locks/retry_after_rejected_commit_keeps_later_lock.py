@@ -1,6 +1,5 @@
 """Two transactions that lock a row and then take a session-level advisory lock deadlock if the first one's commit is rejected and retried.
 
-Open: see the known issues in README.md.
 Severity: needless failure (a regression of "Retry a transaction that has taken a session-level advisory lock")
 Trigger: plain use
 Promise: G16, G29

@@ -1,6 +1,5 @@
 """Two sessions that take a transaction-level and then a session-level advisory lock in the same order deadlock when one of them is retried.
 
-Open: see the known issues in README.md.
 Severity: needless failure (a regression of "Retry a transaction that has taken a session-level advisory lock")
 Trigger: plain use
 Promise: G16, G29; docs/locks.md: the automatic retry of a transaction keeps its advisory locks

@@ -1,6 +1,5 @@
 """After a function has handled its own lock timeout in a retry, a later statement gets 55P03 after 0.5 s, although its lock_timeout is 60 s.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: G16, F4 and C10
