@@ -4,6 +4,6 @@ Found by a model-run tester: a consumer that never confirmed anything got only 2
 It came with the fix of [large_transaction_times_out_busy_subscriber](large_transaction_times_out_busy_subscriber.md): d0d242a9 has it, and 3f5e11b6 and PostgreSQL 15 pass the test.
 Newer versions of pgjdbc have the same rule in `processKeepAliveMessage()`, which was read and not run.
 
-Fix: none yet.
+Fix: a keepalive waits for the next message with a position. The decoder writes a change and its Relation and Type messages into one output, so no other keepalive can separate them. It costs nothing.
 
 Test: `tests/regressions/change_feed/keepalive_after_relation_confirms_transactions.py`.

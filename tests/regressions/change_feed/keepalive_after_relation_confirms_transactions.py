@@ -7,7 +7,6 @@ Expected: a consumer that has confirmed nothing gets both transactions again aft
 Got: confirmed_flush_lsn has passed the first transaction, and it is never sent again.
 Cause: ChangeStream::WriteMessages() adds a keepalive with sent_lsn_ after any message that completes 64 KiB, also after a Relation or Type message, whose position is 0. psycopg2 takes a keepalive's position as flushed if the application has confirmed the position of the last message, and 0 always counts as confirmed.
 Control: the first row is shorter, so that no keepalive follows the Relation message.
-Open: a keepalive directly after a Relation message makes psycopg2 confirm all transactions that it has received, so a consumer that restarts before it has stored them loses them.
 """
 
 import feed_support

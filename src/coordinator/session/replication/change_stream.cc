@@ -74,6 +74,14 @@ bool IsLarge(const CommitEntry& commit) {
   return commit.end_lsn - commit.start_lsn > kMaxBatchSize;
 }
 
+// Relation and Type messages have position 0, and a change always follows them. No keepalive may
+// come in between: psycopg2 confirms its position if that of the preceding message is confirmed.
+bool HasPosition(const pgwire::Message& data_message) {
+  pgwire::MessageReader reader(data_message.body);
+  reader.ReadBytes(1);
+  return reader.ReadInteger<uint64_t>() != 0;
+}
+
 // A pipeline of three stages: reading from the cluster, decoding on a thread, and sending.
 class ChangeStream {
  public:
@@ -213,10 +221,12 @@ class ChangeStream {
   Status WriteMessages(std::string_view messages) {
     while (!messages.empty()) {
       size_t size = 0;
-      while (size < messages.size() && size_since_request_ + size < kReplyRequestSpacing) {
+      for (bool may_end = true; size < messages.size() &&
+                                (!may_end || size_since_request_ + size < kReplyRequestSpacing);) {
         ASSIGN_OR_RETURN(const auto message,
                          pgwire::PeekMessage(messages.substr(size), messages.size()));
         size += message->GetFramedSize();
+        may_end = HasPosition(*message);
       }
       connection_.GetOutput() += messages.substr(0, size);
       messages.remove_prefix(size);
