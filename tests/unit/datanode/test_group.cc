@@ -231,7 +231,7 @@ std::string TestGroup::Await(RequestId request_id, Duration timeout) {
 
 std::string TestGroup::Run(TestTransaction& transaction, std::string_view script,
                            protocol::Execute fields) {
-  return Await(Send(transaction, script, fields), 30s);
+  return Await(Send(transaction, script, std::move(fields)), 30s);
 }
 
 std::string TestGroup::RunAlone(std::string_view script) {
