@@ -330,6 +330,7 @@ TEST(StandbyTest, AppliesACommitThatBeganBeforeItsBaseBackup) {
   objects.erase(archive::GetOpenWritesKey(standby.run.last_cluster_id, 0));
   EXPECT_THAT(standby.WaitForFollowerError(), HasSubstr("began before the standby's base backup"));
   objects.insert(all_objects.begin(), all_objects.end());
+  objects.erase(archive::GetOpenWritesKey(standby.run.last_cluster_id, 0));
   ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
   standby.CheckPromotedCluster();
   EXPECT_EQ(standby.rows, expected_rows);
