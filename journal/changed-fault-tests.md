@@ -241,3 +241,21 @@ With other seeds, 6 of 60 runs have fewer than the 100 deltas that it requires, 
 
 It failed once at a load average of 100: the refusal of a standby named the resize to 1 group instead of that to 3. It assumed that a base backup completes between the two resizes, and none had.
 It now waits for that base backup. Its assertions are the same, and `archive/later_add_group_hides_removed_group` has resizes without a base backup in between.
+
+## Reviews of the tests that changed after d0d242a9
+
+Each is model-labelled, by a tester that did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The recorder's probes | See above | As strict, by reading |
+| `SharedDeltasTest` | See above | Wrong before, and as strict. It fails without sharing, and with injected snapshots |
+| `SnapshotValidityTest.EachAwaitedRequestRetriesAWholeTransactionOnce` | Replaced, because it asserted a bug | As strict on safety. It no longer has a wait in a later whole attempt |
+| `InterleavingTest.SnapshotThatLapsedIsNeverServedAgain` | It used a bug to end a snapshot, and now waits 61 s | As strict. It fails with its mutation |
+| `ReadCommittedTest.DeadlockOfAParallelStatementEndsAfterTwoProbes` | It waits until prefetched IDs have expired | It assumed an order of IDs that is not promised. As strict |
+| `change_feed/table_that_leaves_stream_loses_changes` | One case expects the insertion that PostgreSQL sends | Wrong before, and as strict |
+| `hot_rows/parallel_locks_deadlock_in_one_order`, `resize/copy_fills_volume_of_target` | Split, or moved to a support module | As strict |
+| `links/mtu_black_hole_keeps_manager_primary` | One more attempt | Stricter. That attempt ignores a failed switchover |
+| `RandomStandbyTest` | Its setup skips moments with a stalled upload | Weaker at first. It now skips only those two messages, and nothing for CI's seeds |
+| `StandbyTest.AppliesACommitThatBeganBeforeItsBaseBackup` | It removes the new object of open writes | Weaker at first; the reviewer's correction is applied |
+| The resizes of `tests/faults/run.py`, and `mutations.toml` | Additions, and entries that follow their code | As strict, by reading |
