@@ -10,7 +10,6 @@ Cause: ManagerPrimary::HandleHeartbeat() accepts the progress of the leaving gro
     RecordRestoreBounds follows the ChangeLayout in the log, and ManagerState::Apply() adds the erased entry to reported_indexes_ again.
     The script does not force that race. It pauses the manager standbys, which is not necessary, and repeats the resizes.
 Control: no commits and no pauses during remove-group, so the leaving groups append nothing.
-Open: see the known issues in README.md.
 """
 
 import signal
