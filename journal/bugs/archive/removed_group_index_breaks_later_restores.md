@@ -4,7 +4,7 @@ Found by a model-run tester in random resizes with restores. The test's docstrin
 
 Result: after `remove-group` under load and a later `add-group`, no base backup completes, `--latest` fails, and `archive check` reports a gap from the new group's last index to the removed group's.
 That lasts until the new group's log is as long as that of the removed one. Then a restore of a time in between exits with 0, but cuts the new group at that index, and the restored managers stop with XX001.
-It showed in about one of five removals of three groups, also without any fault.
+With three leaving groups, it showed in 3 of about 19 removals with paused manager standbys, and in 1 of 13 without any fault. 3f5e11b6 has the same erasure, but passed 13 removals without a fault.
 
 Cause: by reading, a heartbeat of a leaving group arrives between the proposal and the application of the `ChangeLayout` that releases it. Its `RecordRestoreBounds` then adds the erased entry to `reported_indexes_` again,
 and the `ChangeLayout` of the next `add-group` keeps it. In the random run, the plans of all times within 3 s of the switch cut the new group at index 95, which its predecessor had reached at its release.
