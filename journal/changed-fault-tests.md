@@ -259,3 +259,4 @@ Each is model-labelled, by a tester that did not write the change.
 | `RandomStandbyTest` | Its setup skips moments with a stalled upload | Weaker at first. It now skips only those two messages, and nothing for CI's seeds |
 | `StandbyTest.AppliesACommitThatBeganBeforeItsBaseBackup` | It removes the new object of open writes | Weaker at first; the reviewer's correction is applied |
 | The resizes of `tests/faults/run.py`, and `mutations.toml` | Additions, and entries that follow their code | As strict, by reading |
+| `test_restores_before_during_and_after_resizes` | See above | As strict, by reading |

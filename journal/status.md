@@ -1,97 +1,111 @@
 # Status
 
 The state of release 0.5.0, which only fixes bugs of 3f5e11b6. All tests and reviews named here are model-run. The version of this file at 3f5e11b6 has the speed, failover and scale targets with their results,
-and the one at 78f3819f has the first testers' work.
+and those at 78f3819f and d0d242a9 have the earlier testers' work and the costs of the earlier fixes. This one covers the work since d0d242a9.
 
 ## Open bugs, worst first
 
-The [known issues](../README.md#known-issues) list each script that is an expected failure. [Suspected bugs](suspected-bugs.md) have no script. No open script loses a confirmed commit or shows a security hole.
+The [known issues](../README.md#known-issues) list each script that is an expected failure. [Suspected bugs](suspected-bugs.md) have no script.
 
 | Kind | Bugs | State |
 |---|---|---|
-| Wrong answer, rare use | A whole READ COMMITTED transaction [misses a row of a `FOR KEY SHARE` holder](bugs/read_committed/whole_transaction_misses_unawaited_commit.md) | Three designs, **none built** |
-| Wrong feed, rare use | A row that is [written before and after its table leaves a stream](bugs/change_feed/row_written_after_leaving_sends_net_change.md) has the later change | **Not attempted**. It was omitted before |
-| Omitted changes | [Writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as in PostgreSQL | A fix sent private keys and filled the slots, and was undone |
-| Hangs | A resize beside steady bulk inserts, after a source's loss of its majority, or after repeated failovers of the manager; hot rows in opposite orders, or with terminated clients; very slow links | Not attempted, or fixed in part |
-| Regressions of this release | 54000 after [thousands of truncations](bugs/change_feed/repeated_truncation_exceeds_catalog_limit.md); 42710 for [a generated name](bugs/partitions/generated_foreign_key_name_blocks_attach.md); 57P01 for [a new coordinator's listeners](bugs/notifications/earlier_notification_disconnects_new_listeners.md) | The fixes that cause them stay, because each ended a loss |
-| Needless failures | The rest, mainly in the archive, links and retries | Not attempted |
+| Lost restore points, rare fault | [An added group expires log](bugs/archive/added_group_expires_log_before_next_backup.md) that a later base backup needs. The restore fails, but `archive check` passes | Found late, **not attempted** |
+| Omitted changes | [Writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as in PostgreSQL | One fix was undone, and two models see no safe one. The promise needs a decision |
+| Wrong answer, rare use | [`has_function_privilege()` ignores an earlier extension](bugs/routines/function_name_ignores_extension_in_search_path.md) in `search_path` | Found late, **not attempted** |
+| Hang | Reports on links below 30 KB/s | Not attempted |
+| Deadlocks in one lock order | [Interactive pipelines](bugs/hot_rows/parallel_locks_deadlock_in_one_order.md), and requests after the 32nd | A fix [lost committed rows](bugs/hot_rows/withdrawn_bulk_insert_loses_rows.md), and was removed |
+| A stopped standby | [A bulk insert that outlasts the retention](bugs/archive/long_writer_outlives_log_of_standby.md) | Found late, not attempted |
+| Needless failures | The rest: retries, slow links, views and a domain's NULL | Not attempted, or no fix keeps both promises |
 
-Known limits without a script or a new attempt: three damaged stores are not merged, managers that all lose commits cannot always detect it, and a standby stops at a resize.
+Known without a script:
+
+- `--time` can omit up to 1 s of commits if a corrected clock jump of at most 1 s and a later stall both cross the target. That is from reading.
+- Below cluster version 5, a promotion can omit commits if only the managers lack the archive after a restart of all nodes. Several fixes of resizes and of the feed also need that version.
+- Three damaged stores are not merged, managers that all lose commits cannot always detect it, and a standby stops at a resize.
 
 ## Fixed
 
-Of the 74 scripts that were open at 78f3819f, 61 pass. So do 49 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each. New formats and messages need cluster version 5.
-
-CI now builds 3f5e11b6 and f82de28, runs the scripts that need them, and rolls real processes from 3f5e11b6 to version 5. It has resizes among its faults, simulations at both versions, and random tests of routines, DDL and parallel reports that each fail on 3f5e11b6.
+Of the 28 scripts that were open at d0d242a9, 20 pass; one of those had been fixed before. So do 63 new ones. [The changelog](../CHANGELOG.md) has the causes, and [bugs](bugs) one file for each.
 
 These results are weaker than a full fix:
 
-- A resize does not switch while a member of a target is down or very slow. That ends a loss, but narrows the promise that it continues after any node's failure.
-- An error or a rollback waits up to 5 s until its locks are free. Without a manager, or on a slow link, the connection is then closed with 57P01.
-- Several fixes, such as those of hot rows, table locks and the feed, are complete only at cluster version 5.
-- Two sentences of the manual were corrected instead of the product: a standby's report gets 40001 after row security is enabled, and a restored cluster finishes a purge.
-- A row of only NULLs skips the `NOT NULL` domains of a row variable's fields.
-- A parallel self-join still gets 53200 at `query_memory_mb = 64`, where its serial plan succeeds.
-- Three scripts of hot rows count deadlocks and retries instead of time. Only a simulation checks the recovery within 10 s ([review](changed-fault-tests.md)).
-- `test_restores_before_during_and_after_resizes` expects nothing of a plain `--time` restore right after a switch.
+- A resize does not switch while a member of a target is down. [No design](bugs/resize/switch_drops_third_copy.md) was found that also keeps three copies.
+- An error or a rollback waits up to 5 s until its locks are free, and the connection is then closed with 57P01. Only the case of a lost link is fixed.
+- Three sentences of the manual were narrowed instead of changing the product: a standby's report gets 40001 after row security is enabled, a restored cluster finishes a purge, and a retry after a failed commit keeps no advisory lock.
+- A row of only NULLs still skips `NOT NULL` domains in some queries. A parallel self-join gets 53200 at `query_memory_mb = 64`.
+- A standby still stops at a writer that stays prepared from before its base backup until after its creation. The rows that its restore copies for open writers never expire.
+- An ambiguous `--time` is refused, even if one of its crossings was right. Four of five candidate times that such refusals printed were refused too.
+- Three scripts of hot rows count deadlocks and retries instead of time, and `test_restores_before_during_and_after_resizes` expects nothing of a plain `--time` restore right after a switch.
 
 ## What the testers found
 
 | Tester | Work | Finds |
 |---|---|---|
-| Core | 20 recorded histories with 1.6 million transactions, 358 faults and 164 resizes, with clock jumps, disk faults and up to 16 event loops; 15 of them on 78f3819f | No loss or wrong answer. Three hangs: one fixed, one in part. Of 31 reports of delays, it read 8 singly, and attributed all to its harness |
-| Clients | 31,000 commits into a PostgreSQL subscriber, 10,000 pipelines, 10,000 queries under policies, 11 client libraries | Two holes in policy checks, a loss in the feed, two wrong answers and a protocol error; all fixed |
-| Operator | 160,000 commits under faults with an archive, a slot and a standby; SeaweedFS as S3; upgrades from 3f5e11b6 | Three losses and three broken promises; all fixed |
-| Of the fixes: routines, `cluster down` | 1,580 comparisons, 41 kinds of write skew, 60 stops | Two older losses, and two incomplete fixes; all fixed |
-| Of the fixes: wrong answers | About 3,700 comparisons | One regression and four older bugs, fixed; one open |
-| Of the fixes: locks | 400 online builds, 120 interleavings | Three regressions, of which one gave wrong answers, and one older bug; all fixed |
-| Of the fixes: hot rows | 9 histories with 69 faults | One regression, fixed; three older bugs, open |
-| Of the fixes: resizes, archive | 37 resizes, 5 runs with a standby | Three regressions, fixed |
-| Of the fixes: feed | 785 random transactions with DDL | Six regressions: four fixed, of which three sent wrong changes; two open |
-| Of the fixes: plans | 760 statements, 4,198 steps on partitions | One regression, fixed; one slowdown |
-| Of the fixes of those finds | Two testers, for 13 and 7 minutes instead of 30 | Three regressions, two fixed; one older omission in the feed, fixed |
+| Core, 50 minutes | 9 recorded histories with 458,000 transactions, 129 faults and 30 resizes; 27,000 rounds replayed on PostgreSQL | A wrong answer, a hang and five needless failures; all fixed |
+| Clients, 45 minutes | 65,000 payments into a PostgreSQL subscriber under faults, 195,000 random statements, six drivers' own suites in part | A wrong stream and two needless failures; all fixed |
+| Operator, 38 minutes | Five runs under faults with an archive and a standby, two on SeaweedFS; mixed versions | Two losses, a wrong restore, a hang and three needless failures; all fixed |
+| Of the fixes: locks | 1,400 random pipelines, four histories | **A new loss of committed rows**, in a fix that was then removed |
+| Of the fixes: resizes | 8,000 answers with a source down, 14 failovers during an export, upgrades | None |
+| Of the fixes: feed, SQL | 2,300 random transactions, 120,000 upserts | Two regressions and two older bugs; all fixed |
+| Of the fixes: archive | Restores across resizes and clock jumps; upgrades from 3f5e11b6; data and a backup of f82de28 | One regression and five older bugs, of which two were silent losses; all fixed |
+| Of the fixes: retries, links | 35,000 transactions, one history | Two regressions and an incomplete fix; all fixed |
+| Of the later fixes: feed, SQL | 2,500 random transactions | A loss in the feed from an earlier fix, fixed; two older bugs, open |
+| Final histories, standby | 10 histories with 740,000 transactions, the last on b60b8442; 66 standby runs; two rolling upgrades from 3f5e11b6 | No loss or wrong row; one older bug, open. Two histories had waits of 18 to 22 s, which it attributes to documented retries beside DDL, without a comparison |
+| Of the last fixes, 20 minutes | 77 restores across random resizes, 12 ambiguous times, a psycopg2 consumer | Two older bugs: base backups that stop after a removal and an addition, fixed; lost restore points, open |
 
-No new tester has tried 25fc58e8, 182a46ff, 555fe6da, 76e994f2, 660c6a40, 3dd7e254, 5a8dc49c, 064ba88d, or the fixes of those last two finds in the feed. No history was recorded on the final commit.
+No new tester has tried the fix of [a removed group's log index](bugs/archive/removed_group_index_breaks_later_restores.md), and no history was recorded after it.
+The fixers found further bugs from [the suspected ones](suspected-bugs.md), among them unenforced grants on extensions' functions, three wrong answers at READ COMMITTED, and two losses after clock jumps.
 
 ## Costs
 
-**Nothing was timed against 3f5e11b6 on a quiet machine.** The figures are from single runs on a loaded one. Each bug's file has the cost of its fix.
+3f5e11b6 against 6906e39e, alternately on an otherwise idle machine with 32 cores: 4 groups, 2 coordinators, TLS, 4 million accounts, and 8 s for each load. Cells list the three runs in order.
+No median is worse than the worst run of 3f5e11b6, except that the whole runs took 1.3% more CPU time. The later fixes were not timed.
+
+| Load | Transactions/s, 3f5e11b6 | Now | Transfer p99 in ms, 3f5e11b6 | Now |
+|---|---|---|---|---|
+| Open loop at 60,000/s | 59,994, 59,964, 59,891 | 59,906, 59,978, 60,070 | 29, 28, 54 | 34, 30, 28 |
+| Interactive | 81,070, 82,784, 80,888 | 81,186, 81,860, 83,945 | 39, 43, 42 | 42, 42, 40 |
+| Pipelined | 113,856, 117,362, 107,168 | 114,386, 112,828, 117,463 | 26, 25, 28 | 25, 27, 25 |
+| Fee accounts | 53,902, 55,334, 56,286 | 54,605, 53,608, 56,426 | 62, 59, 59 | 61, 61, 60 |
+| Interactive, Zipf 0.99 | 4,331, 3,863, 4,448 | 4,249, 4,401, 4,523 | 3,342, 3,113, 3,637 | 3,047, 2,753, 4,096 |
+
+[Where the time goes](time-breakdown.md) has the wallet at full size. These costs are from single runs on a loaded machine, and each bug's file has more:
 
 | Area | Cost |
 |---|---|
-| Hot rows | Three noisy pairs do not exclude 15% fewer plain transfers, or 37% fewer on one hot account. A transaction can commit after its client has left |
-| Definitions | Any DDL on a used function, view or domain gives 40001 to open writers. An interactive transaction makes one more round trip to the manager for a routine's first read of a table, and for a definer's first use of a view or routine |
-| READ COMMITTED | A round trip for each nested query that does not lock all it reads. `read_committed_deadlocks_end_slowly` reached 1.9 s of its limit of 2 s, against 0.95 s |
-| Routines | A statement that has caught an exception makes one more round trip. Writes with a volatile call in a policy, `RETURNING` or `WHEN` run row by row |
-| Partitions | A read and DDL in one transaction can give 40001 without `LOCK TABLE`. 20,000 rows through a trigger on 300 partitions take 1.9 s instead of 1.0 s. Writes to 8 tables of 40 partitions and 900 columns are half as fast |
-| Change feed | Rows that one transaction inserts and deletes are logged. A loop of `INSERT` and `DELETE` on a new table is 2 to 5 times slower. A commit that removes a written table from a stream carries its definitions again |
-| Archive | `cluster down` takes 2 s longer, and 12 s after a canceled resize. `remove-group` waits for the archive. `archive check` took 2.2 s instead of 1.2 s for 145 MiB |
-| Storage | `VACUUM FULL` waits for free space. A resize on a slow store causes handovers: 4 in 80 s, with syncs of 2.5 s |
-| Sequences | Their DDL waits for open callers of `nextval()`, and can deadlock with them, as in PostgreSQL. A forward `setval()` takes a second round trip |
-| Restores | Beside other data, new roles get no `LOGIN` or attributes. After a failed restore, only superusers can use the database |
+| A stopped coordinator | Its snapshots stay for 60 s unless it restarts, also after a clean stop. `add-group` then took 57 s instead of 2 s, and `VACUUM FULL` 60 s instead of 7 s. `snapshard_snapshots` does not list that pin |
+| READ COMMITTED | A whole transaction with a missing row in a busy table is retried one statement at a time: 44% fewer commits with 50 such rows |
+| Hot rows | A terminated session can live for 1 s and commit. Transfers with a scan ran at 687 to 782/s instead of 750 to 970/s |
+| Upserts | `DO NOTHING` with a second, global unique key takes about 0.5 ms more |
+| Extensions | A `GRANT` on a schema gives 40001 to open writers that have called a function of its extensions |
+| Change feed | A row that is written before and after its table leaves is logged twice. A subscriber of all tables needs the scratch tables that a transaction creates and drops |
+| Notifications | The first `LISTEN` or `NOTIFY` of an event loop waits up to 2 s for the other coordinators |
+| Resizes | Each member of a source keeps up to 128 MiB of spills |
 
 ## Tests that failed once
 
+[The changed tests](changed-fault-tests.md) have the details and the reviews.
+
 | Test | Cause |
 |---|---|
-| `test_every_library_in_the_program_has_its_license_notice` | One file included the system's RocksDB headers; fixed |
-| `test_a_statement_is_not_repeated_after_two_primaries_were_lost` | A regression that closed the connection during a group's outage; fixed |
-| `interrupted_restore_cannot_be_repeated` | It polled for a rename, and missed it under load. It now forces the kill ([review](changed-fault-tests.md)) |
-| `partition_fragments_overflow_link_cache` | Its 600 logins count toward the duration of pgbench. A shorter duration reproduces the output. It now counts transactions, so its load lasts about 2 s instead of 10 s |
-| `read_before_fee_transfer_stops_commits` | 1 of 6 runs at a load average above 120. A pause of 1.2 s gives similar counts, but **the cause is unconfirmed**, and the logs were not kept |
-| `test_databases.py::test_statements_have_the_results_of_postgresql` | 55P03 under a `lock_timeout` of 77 ms, at a load average near 100. **The cause is unconfirmed** |
-| clang-tidy, and then `test_every_mutation_changes_the_source` | Two equal branches; their merge changed the text of a mutation entry. Both are fixed |
-| A coordinator's SIGSEGV in a development build | Its sources had changed during the build. It did not recur after a recompilation |
+| `test_writes_resume_after_the_loss_of_a_zone`, in CI on d0d242a9 | The recorder's own SCRAM computations counted as an outage. Reproduced and fixed |
+| The same, twice at load averages near 100 | Open writers were aborted outside the faults. The first run's logs show a handover for slow round trips; **the second's were not kept**. Not fixed |
+| `SharedDeltasTest.ManagerSendsEachDeltaOncePerCoordinator`, `DeadlockOfAParallelStatementEndsAfterTwoProbes` | Each depended on its seed's random sequence, which other fixes shifted. Both are corrected |
+| `test_restores_before_during_and_after_resizes` | It assumed a base backup between two resizes, and now waits for it |
+| `resize/wide_keys_of_bulk_load_crash_target` | 40001 for a lost connection at its `COMMIT`, at a load average near 85. On one core, d0d242a9 gives that error at its `INSERT`. **The mechanism is unconfirmed** |
+| `RandomSqlTest` and `RandomFeedTest`, several seeds | The loss of the removed fix. They pass without it |
+| clang-tidy | A copied parameter in a test; fixed |
+| `read_before_fee_transfer_stops_commits`, earlier | The 1 s `kPredecessorTimeout` on starved cores. Not changed |
+| `test_databases.py::test_statements_have_the_results_of_postgresql`, earlier | Still unconfirmed. It has not recurred |
 
 ## Not checked
 
-- One uninterrupted `.ci/run` on the final commit. On its parent it stopped at that mutation entry, so the test stages were then run separately, on the same build. With a cold compiler cache, it probably exceeds 30 minutes.
-- ASan, TSan, the whole fault catalog and the whole mutation run. Several new rules have no mutation entry.
-- 20,000 new seeds of each simulation, and an hour's soak. The new random tests ran 1,400, 230 and 45 seeds, before the last fixes.
-- The queue of DDL that stalled the feed's seeds 7100074 and 9100050, and seed 133 of `RandomStandbyTest`.
-- `upgrade_of_large_catalog_aborts_manager`, which CI skips because f82de28 itself aborts in its setup.
-- Debezium, which neither Debian nor conda-forge packages.
-- Most assumptions about RocksDB, OpenSSL and the kernel were reviewed in this project's code, but not against their sources.
+- The whole suite under ASan. On a92c01e1, 44 of the 46 ctest entries passed under ASan and UBSan, and two reached a shortened timeout of 22 minutes without a report. No real process ran under it.
+- TSan, the whole fault catalog and the whole mutation run. Most new rules have no mutation entry.
+- 20,000 new seeds of each simulation, and an hour's soak. New seeds ran only by the hundred, on the fixers' branches. The random DDL and reports ran only with CI's seeds.
+- Data and backups of 45c4b11 and 67159d07 on real processes, beyond the stored samples in CI.
+- Debezium, S3 over TLS, and the assumptions about OpenSSL and the kernel against their sources.
+- `StandbyTest.AppliesACommitThatBeganBeforeItsBaseBackup` still passes if the follower discards the records that it reads again.
 
 ## Unapplied work
 

@@ -11,6 +11,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - At a commit, a deferred trigger fires before the deferred check of a foreign key. PostgreSQL checks the key first.
 - One round of a replay on PostgreSQL was flagged during a resize with faults. The checker then counted its own 40001 as a mismatch; that round was not replayed after its correction.
 - At cluster version 4, one random run of the feed with dropped, detached and republished tables gave a subscriber other rows. The manual says that this version omits such changes; the run was not reduced.
+- From reading: a corrected jump of the clock by at most 1 s looks like an ordinary step, so `--time` prefers it to a later stall across the same time, and omits the commits in between.
+- From reading: an expiry deletes the log of a removed group without a part that is still uploading it. A late `RegisterPrimary` of a released group may leave its `write_indexes_` to its successor.
+- A SQL function with a parameter of a domain can return a value that violates a `NOT VALID` check of its result's domain.
 - A clock that was once far ahead hides a later one that is behind during the oldest base backup ([details](bugs/archive/expiry_hides_regressed_clock.md)).
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
@@ -87,6 +90,9 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - The commits that a target accepts while a source is down after the switch have no restore point until that source returns.
 - From reading: a source transaction near 10 million entries may stop a standby with 54000, and a source's `VACUUM FULL` erases nothing on its standby.
 - If a listener's coordinator does not answer a publisher's first `NOTIFY` within 2 s, its listeners learn of a lost notification only when the publisher returns.
+- Whole transactions that take advisory locks in opposite orders committed 75 times in 20 s, with waits of up to 23 s. A retry that sends another request for its row can wait for a second `lock_timeout`.
+- With a retention of 1 s, a restarted standby once stopped at a gap in the managers' log. A rename, a new database with the old name and an immediate `cluster down` leave a `--latest` restore that refuses logins.
+- Rows of 32 MB can give 40001 for a lost connection to the primary on a starved machine.
 
 ## Tests
 
