@@ -220,8 +220,10 @@ void ManagerState::Apply(const ChangeLayout& command, Step& step) {
   // A group that has left can return with empty disks.
   erase_if(write_indexes_,
            [&](const auto& entry) { return entry.first >= layout_->GetActiveGroupCount(); });
-  reported_indexes_.erase(reported_indexes_.lower_bound(layout_->GetActiveGroupCount()),
-                          reported_indexes_.end());
+  // Its last report can follow its release in the log, and must not count for its successor.
+  const GroupId kept_group_count =
+      std::min(previous->GetActiveGroupCount(), layout_->GetActiveGroupCount());
+  reported_indexes_.erase(reported_indexes_.lower_bound(kept_group_count), reported_indexes_.end());
 }
 
 void ManagerState::Apply(const RecordStateLoss& command, Step& /*step*/) {

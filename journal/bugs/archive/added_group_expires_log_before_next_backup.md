@@ -10,5 +10,3 @@ Cause: `RemoveExpiredObjects()` assumes that the group's part of the first base 
 Fix: none yet.
 
 Test: `tests/regressions/archive/added_group_expires_log_before_next_backup.py`.
-
-That script is in a343d084, and is not in the suite now.

@@ -13,5 +13,3 @@ Fix: a `ChangeLayout` also erases the reported indexes of the groups that were n
 `write_indexes_` has the same erasure, and a late `RegisterPrimary` of a released group was not tested.
 
 Test: `tests/regressions/archive/removed_group_index_breaks_later_restores.py`. It repeats the resizes instead of forcing the race, which `ManagerStateTest.AnAddedGroupDoesNotInheritTheLateReportOfARemovedOne` does.
-
-That fix and both tests are in a343d084, and are not applied now ([status](../../status.md)).

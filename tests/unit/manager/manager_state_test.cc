@@ -364,5 +364,20 @@ TEST_F(ManagerStateTest, FailureDetectorHandsOverOnlyWhenMostCoordinatorsAreCutO
   }
 }
 
+TEST_F(ManagerStateTest, AnAddedGroupDoesNotInheritTheLateReportOfARemovedOne) {
+  Apply(ChangeLayout{.group_count = 1, .initial_group_count = 2});
+  Apply(RecordRestoreBounds{.applied_indexes = {{0, 40}, {1, 90}}});
+  while (state_.GetLayout()->resize) {
+    EXPECT_EQ(state_.GetRestoreIndex(1), 90);
+    Apply(ChangeLayout{.action = ChangeLayout::Action::kAdvance,
+                       .base_revision = state_.GetLayout()->revision});
+  }
+  Apply(RecordRestoreBounds{.applied_indexes = {{1, 95}}});
+  Apply(ChangeLayout{.base_revision = state_.GetLayout()->revision, .group_count = 2});
+  ASSERT_EQ(state_.GetLayout()->GetActiveGroupCount(), 2);
+  EXPECT_EQ(state_.GetRestoreIndex(0), 40);
+  EXPECT_EQ(state_.GetRestoreIndex(1), 0);
+}
+
 }  // namespace
 }  // namespace snapshard::manager
