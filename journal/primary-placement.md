@@ -101,6 +101,24 @@ Three clusters had handovers without an injected fault. Their logs and host samp
 Steal alone moves no data primary. A replay of 33 minutes found about seven bursts over 33% on each host, most of them under 20 s, which would have been 400 handovers.
 The last rule has not run on such machines again.
 
+## Equally contended hosts
+
+A CI run of the zone test had a handover 6 s after its last fault. With four such tests beside 32 linters on 32 cores, 4 of 8 runs had one, and failed.
+A log of every window showed the cause: the primary's loop used 5% of a core, and waited in run queues for 25 to 45% of the time. Its mean round trips were 10 to 17 ms, and the standbys' 1 to 3 ms.
+The waits follow the role, so a handover gains nothing. `busy_percent` was 40, because it omits threads with a lowered priority, but a nice value has no effect between scheduler groups.
+
+Waiting cannot count as busy time, because a starved primary would never move. It is excused only if both standbys' hosts are as fully used as its own, and only in proportion, so that a long network delay still counts.
+
+| Excused for each percent of waiting | Slow windows of 1,728, replayed |
+|---|---|
+| Nothing | 184 |
+| 0.25 ms | 35 |
+| 0.5 ms | 8 |
+| 0.75 ms, **1 ms** | 0 |
+
+With the rule, 8 of 8 runs at a load average of up to 194 had no handover, and 11 of 1,902 windows were slow.
+The cost: if all three hosts are saturated and the loop waits for a third of the time, a delay below about 30 ms no longer moves the primary.
+
 ## Draining before a handover
 
 The 3.6 s under the fee load was not the paused machine's failover, which took 1.5 s. Three returns followed it within 3 s, and each aborted a transaction that had passed its locks on, and so all behind it.

@@ -8,6 +8,9 @@
 #include <fstream>
 #include <numeric>
 #include <string>
+#include <utility>
+
+#include "common/cluster_version.h"
 
 namespace snapshard::cli {
 namespace {
@@ -21,6 +24,7 @@ struct TickCounts {
   int64_t stolen = 0;
   int64_t busy = 0;
   int64_t process = 0;
+  int64_t used = 0;
 };
 
 TickCounts ReadTickCounts() {
@@ -37,7 +41,21 @@ TickCounts ReadTickCounts() {
   return {.total = total,
           .stolen = fields[kSteal],
           .busy = total - fields[kNice] - fields[kIdle] - fields[kIoWait],
-          .process = process_times.tms_utime + process_times.tms_stime};
+          .process = process_times.tms_utime + process_times.tms_stime,
+          .used = total - fields[kIdle] - fields[kIoWait]};
+}
+
+// Returns the calling thread's cumulative time in run queues (the kernel's sched-stats.rst).
+std::chrono::nanoseconds ReadCpuWaitTime() {
+  int64_t run_time_ns = 0;
+  int64_t wait_time_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_time_ns >> wait_time_ns;
+  return std::chrono::nanoseconds(wait_time_ns);
+}
+
+uint8_t ComputePercent(int64_t part, int64_t total) {
+  return static_cast<uint8_t>(
+      std::clamp<int64_t>(100 * part / std::max<int64_t>(total, 1), 0, 100));
 }
 
 }  // namespace
@@ -45,17 +63,25 @@ TickCounts ReadTickCounts() {
 HostLoad SampleHostLoad() {
   thread_local TickCounts previous_counts = ReadTickCounts();
   thread_local Clock::time_point sample_time = Clock::now();
+  thread_local std::chrono::nanoseconds cpu_wait_time = ReadCpuWaitTime();
   thread_local HostLoad load;
-  if (Clock::now() - sample_time < kMinSampleInterval) return load;
-  sample_time = Clock::now();
+  const std::chrono::nanoseconds interval = Clock::now() - sample_time;
+  if (interval < kMinSampleInterval) return load;
+  sample_time += interval;
+  const std::chrono::nanoseconds previous_wait_time =
+      std::exchange(cpu_wait_time, ReadCpuWaitTime());
   const TickCounts counts = ReadTickCounts();
   const auto compute_percent = [&](int64_t TickCounts::* field) {
-    const int64_t total = std::max<int64_t>(counts.total - previous_counts.total, 1);
-    return static_cast<uint8_t>(
-        std::clamp<int64_t>(100 * (counts.*field - previous_counts.*field) / total, 0, 100));
+    return ComputePercent(counts.*field - previous_counts.*field,
+                          counts.total - previous_counts.total);
   };
   load = {compute_percent(&TickCounts::stolen), compute_percent(&TickCounts::busy),
           compute_percent(&TickCounts::process)};
+  if (GetActiveClusterVersion() >= 5) {
+    load.used_percent = compute_percent(&TickCounts::used);
+    load.cpu_wait_percent =
+        ComputePercent((cpu_wait_time - previous_wait_time).count(), interval.count());
+  }
   previous_counts = counts;
   return load;
 }

@@ -34,6 +34,9 @@ constexpr int kStarvedStolenPercent = 33;
 constexpr Duration kStarvedRoundTrip = 250ms;
 constexpr int kSaturatedPercent = 85;
 constexpr int kMinExcessBusyPercent = 15;
+// For each percent of the time that a primary's loop waits for a CPU, its mean round trip was up to
+// 0.7 ms above kMinSlowRoundTrip (journal/primary-placement.md).
+constexpr Duration kDelayPerCpuWaitPercent = 1ms;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
 
@@ -80,6 +83,10 @@ bool PrimaryPlacement::Samples::IsMuchSlowerThan(const Samples& other) const {
 
 bool PrimaryPlacement::Samples::HasSlowMean() const {
   return count > 0 && total >= count * kMinSlowRoundTrip;
+}
+
+PrimaryPlacement::Samples PrimaryPlacement::Samples::SubtractFromMean(Duration delay) const {
+  return {std::max(total - count * delay, Duration::zero()), count, max};
 }
 
 void PrimaryPlacement::RecordPrimary(Duration now, MemberIndex primary_index) {
@@ -161,16 +168,16 @@ PrimaryPlacement::Samples PrimaryPlacement::UpdateRoundTripBaseline() {
 
 // Under loss, a link has short stalls in every window, but in only about half of them the
 // retransmission timeout that raises its mean.
-bool PrimaryPlacement::UpdateSlowLinks() {
+bool PrimaryPlacement::UpdateSlowLinks(Duration scheduling_delay) {
   const Samples baseline = UpdateRoundTripBaseline();
   bool is_any_slow = false;
   bool are_all_affected = true;
   for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
     const StandbySamples& samples = window_.standbys[standby];
+    const Samples round_trips = samples.round_trips.SubtractFromMean(scheduling_delay);
     // A late packet delays those behind it, so the same jitter on all links raises the mean of the
     // primary's busy ones far above that of the standbys' idle one. Their maximums stay alike.
-    const bool is_slow = samples.round_trips.IsMuchSlowerThan(baseline) &&
-                         samples.round_trips.HasSlowMean() &&
+    const bool is_slow = round_trips.IsMuchSlowerThan(baseline) && round_trips.HasSlowMean() &&
                          IsMuchSlower(samples.max_round_trip, baseline.max);
     RecordWindow(slow_links_[standby], is_slow);
     is_any_slow |= is_slow;
@@ -225,6 +232,17 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   return must_stay ? std::nullopt : handover;
 }
 
+// Returns the part of this member's latencies that a successor would inherit. On contended CPUs, a
+// primary waits far longer than a standby, because it and its host's relay run more often.
+Duration PrimaryPlacement::EstimateSchedulingDelay(const HostLoad& load) const {
+  const bool is_contention_shared =
+      std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
+        return samples.host_load && samples.host_load->used_percent >= kBusyCpuPercent &&
+               load.used_percent < samples.host_load->used_percent + kMinExcessBusyPercent;
+      });
+  return is_contention_shared ? load.cpu_wait_percent * kDelayPerCpuWaitPercent : Duration::zero();
+}
+
 bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
   return load.busy_percent >= kSaturatedPercent &&
          std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
@@ -242,14 +260,17 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
   const auto is_degraded = [&](WindowHistory& history, bool is_slow) {
     return RecordWindow(history, is_slow && !is_busy) >= kDegradedWindowCount;
   };
+  const Duration scheduling_delay = EstimateSchedulingDelay(observation.host_load);
   const bool has_slow_disk = is_degraded(
       slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
-        return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
+        return window_.own_flushes.SubtractFromMean(scheduling_delay)
+            .IsMuchSlowerThan(samples.flushes);
       }));
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_degraded_standby = UpdateDegradedStandbys();
   const bool has_slow_links =
-      is_degraded(slow_network_, UpdateSlowLinks() && !is_network_busy && !has_degraded_standby) &&
+      is_degraded(slow_network_,
+                  UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby) &&
       slow_links_[0].any() && slow_links_[1].any();
   const bool is_starved =
       !is_busy && !is_network_busy && IsStalledByOtherWork(observation.host_load);

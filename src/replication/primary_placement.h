@@ -73,6 +73,7 @@ class PrimaryPlacement {
     // False unless both have samples.
     bool IsMuchSlowerThan(const Samples& other) const;
     bool HasSlowMean() const;  // For round trips.
+    Samples SubtractFromMean(Duration delay) const;
 
     Duration total{};
     int64_t count = 0;
@@ -99,9 +100,10 @@ class PrimaryPlacement {
   bool IsReturnPending() const;
   Samples UpdateRoundTripBaseline();
   // Returns whether both links were affected in this window.
-  bool UpdateSlowLinks();
+  bool UpdateSlowLinks(Duration scheduling_delay);
   // Returns whether there is one.
   bool UpdateDegradedStandbys();
+  Duration EstimateSchedulingDelay(const HostLoad& load) const;
   bool IsStalledByOtherWork(const HostLoad& load) const;
   std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
   std::optional<Handover> CheckCpuSteal(const Observation& observation);

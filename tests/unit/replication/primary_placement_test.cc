@@ -284,8 +284,12 @@ struct PlacementDriver {
         placement.RecordProbeReply(standby, round_trip,
                                    {.standby_round_trip_sum_us = 500,
                                     .standby_round_trip_count = 1,
-                                    .host_load = {stolen_percents[standby], standby_busy_percent}});
+                                    .host_load = {.stolen_percent = stolen_percents[standby],
+                                                  .busy_percent = standby_busy_percent,
+                                                  .used_percent = standby_used_percents[standby]}});
+        placement.RecordAppendReply(standby, 1ms, 1ms);
       }
+      placement.RecordOwnFlush(own_flush_time, 0);
       now += 1s;
       handover = placement.EndWindow(now, {.is_preferred_member_recovered = true,
                                            .is_preferred_member_current = true,
@@ -297,6 +301,8 @@ struct PlacementDriver {
   PrimaryPlacement placement;
   Duration now{};
   uint8_t standby_busy_percent = 50;
+  std::array<uint8_t, 2> standby_used_percents{};
+  Duration own_flush_time = 1ms;
 };
 
 TEST(HostLoadTest, PrimaryThatSaturatesItsHostStays) {
@@ -312,6 +318,36 @@ TEST(HostLoadTest, PrimaryThatSaturatesItsHostStays) {
     EXPECT_EQ(PlacementDriver(0, kPlacementOptions).RunWindows(10, load, {}, 30ms).has_value(),
               expects_handover)
         << name;
+  }
+}
+
+TEST(HostLoadTest, CpuWaitsThatASuccessorWouldInheritAreNotDegradation) {
+  const struct {
+    std::string_view name;
+    Duration latency;
+    uint8_t cpu_wait_percent;
+    uint8_t own_used_percent;
+    std::array<uint8_t, 2> standby_used_percents;
+    bool expects_handover;
+  } kTestCases[] = {{"all hosts are saturated", 17ms, 35, 100, {100, 95}, false},
+                    {"a delay beyond the waits", 60ms, 35, 100, {100, 100}, true},
+                    {"a delay without waits", 17ms, 2, 100, {100, 100}, true},
+                    {"only its host is saturated", 17ms, 35, 100, {80, 80}, true},
+                    {"one standby has free CPUs", 17ms, 35, 100, {100, 50}, true},
+                    {"a CPU quota on idle hosts", 17ms, 35, 20, {20, 20}, true},
+                    {"standbys at cluster version 4", 17ms, 35, 100, {}, true}};
+  for (const auto& test_case : kTestCases) {
+    for (const bool affects_flushes : {false, true}) {
+      PlacementDriver driver(0, kPlacementOptions);
+      driver.standby_used_percents = test_case.standby_used_percents;
+      if (affects_flushes) driver.own_flush_time = test_case.latency;
+      const HostLoad load{.used_percent = test_case.own_used_percent,
+                          .cpu_wait_percent = test_case.cpu_wait_percent};
+      EXPECT_EQ(
+          driver.RunWindows(10, load, {}, affects_flushes ? 1ms : test_case.latency).has_value(),
+          test_case.expects_handover)
+          << test_case.name << ", affects_flushes=" << affects_flushes;
+    }
   }
 }
 
