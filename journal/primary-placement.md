@@ -109,15 +109,18 @@ The waits follow the role, so a handover gains nothing. `busy_percent` was 40, b
 
 Waiting cannot count as busy time, because a starved primary would never move. It is excused only if both standbys' hosts are as fully used as its own, and only in proportion, so that a long network delay still counts.
 
-| Excused for each percent of waiting | Slow windows of 1,728, replayed |
-|---|---|
-| Nothing | 184 |
-| 0.25 ms | 35 |
-| 0.5 ms | 8 |
-| 0.75 ms, **1 ms** | 0 |
+| Excused for each percent of waiting | Slow windows of 1,728, replayed | Most slow windows among 7, in 16 runs; 4 cause a handover |
+|---|---|---|
+| Nothing | 184 | 7 |
+| 0.25 ms | 35 | 4 |
+| **0.5 ms** | 8 | 2 |
+| 1 ms | 0 | 1 |
 
-With the rule, 8 of 8 runs at a load average of up to 194 had no handover, and 11 of 1,902 windows were slow.
-The cost: if all three hosts are saturated and the loop waits for a third of the time, a delay below about 30 ms no longer moves the primary.
+The first version excused 1 ms, and an independent model-run test showed its cost: at load averages of 130 to 170 on 32 cores, `degrade_by_loss` failed 6 of 6 times, and 0 of 6 without the rule.
+Now it is 0.5 ms, and nothing on a link with a round trip of 200 ms, TCP's minimum retransmission timeout. The longest one in the 184 windows was 111 ms.
+
+At load averages of up to 237, 8 of 8 zone tests then had no handover, and a starved primary moved after 4.4 to 7.0 s in 6 of 6 trials.
+**The remaining cost:** at that load, 5% packet loss moved the primary within 10 s in only 3 of 6 trials. Writes continue meanwhile.
 
 ## Draining before a handover
 

@@ -34,9 +34,11 @@ constexpr int kStarvedStolenPercent = 33;
 constexpr Duration kStarvedRoundTrip = 250ms;
 constexpr int kSaturatedPercent = 85;
 constexpr int kMinExcessBusyPercent = 15;
-// For each percent of the time that a primary's loop waits for a CPU, its mean round trip was up to
-// 0.7 ms above kMinSlowRoundTrip (journal/primary-placement.md).
-constexpr Duration kDelayPerCpuWaitPercent = 1ms;
+// What each percent of the time that a primary's loop waits for a CPU adds to its mean round trip
+// (journal/primary-placement.md).
+constexpr Duration kDelayPerCpuWaitPercent = 500us;
+// Linux's TCP_RTO_MIN. A round trip this long suggests a lost packet, not a wait for a CPU.
+constexpr Duration kMinRetransmissionTimeout = 200ms;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
 
@@ -174,7 +176,9 @@ bool PrimaryPlacement::UpdateSlowLinks(Duration scheduling_delay) {
   bool are_all_affected = true;
   for (size_t standby = 0; standby < slow_links_.size(); ++standby) {
     const StandbySamples& samples = window_.standbys[standby];
-    const Samples round_trips = samples.round_trips.SubtractFromMean(scheduling_delay);
+    const Samples round_trips = samples.max_round_trip >= kMinRetransmissionTimeout
+                                    ? samples.round_trips
+                                    : samples.round_trips.SubtractFromMean(scheduling_delay);
     // A late packet delays those behind it, so the same jitter on all links raises the mean of the
     // primary's busy ones far above that of the standbys' idle one. Their maximums stay alike.
     const bool is_slow = round_trips.IsMuchSlowerThan(baseline) && round_trips.HasSlowMean() &&

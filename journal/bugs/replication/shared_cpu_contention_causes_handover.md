@@ -11,4 +11,4 @@ Found by `test_writes_resume_after_the_loss_of_a_zone` in CI: five transfers got
 Fix: standbys report how much of their host's CPU time is used. If both hosts are as busy as the primary's, its own waits for a CPU excuse a part of its round trips and flushes.
 That needs cluster version 5. [The design notes](../../primary-placement.md#equally-contended-hosts) have the measurements and the cost.
 
-Test: `HostLoadTest.CpuWaitsThatASuccessorWouldInheritAreNotDegradation`, with the latencies of those runs. The fault test is unchanged.
+Tests: `HostLoadTest.CpuWaitsThatASuccessorWouldInheritAreNotDegradation`, with the latencies of those runs, and `CpuWaitsDoNotExcuseRetransmissionTimeouts`. The fault test is unchanged.

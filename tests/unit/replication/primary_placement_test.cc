@@ -351,6 +351,20 @@ TEST(HostLoadTest, CpuWaitsThatASuccessorWouldInheritAreNotDegradation) {
   }
 }
 
+TEST(HostLoadTest, CpuWaitsDoNotExcuseRetransmissionTimeouts) {
+  for (const Duration stall : {100ms, 210ms}) {
+    PlacementDriver driver(0, kPlacementOptions);
+    driver.standby_used_percents = {100, 100};
+    bool has_handover = false;
+    for (int second = 1; second <= 10; ++second) {
+      for (const size_t standby : {0, 1}) driver.placement.RecordAppendReply(standby, stall, {});
+      has_handover |=
+          driver.RunWindows(1, {.used_percent = 100, .cpu_wait_percent = 35}, {}, 25ms).has_value();
+    }
+    EXPECT_EQ(has_handover, stall > 200ms) << stall / 1ms << " ms";
+  }
+}
+
 TEST(HostLoadTest, OneLongStallSufficesOnlyOnTheOneSaturatedHost) {
   const struct {
     Duration round_trip;
