@@ -223,10 +223,10 @@ Task<> GroupResizer::RestartInvalidImports(const Resize& resize) {
   const std::vector<GroupId> sources = resize.ListSources(group_);
   while (true) {
     for (const GroupId source : sources) {
-      const ImportReply cursor = state_.GetResizeState().FindCursor(resize.id, source);
-      if (!cursor || cursor->state != ImportCursor::State::kInvalid) continue;
-      co_await PurgeBuckets(resize.ListMovedBuckets(source, group_));
+      const ImportCursor* const cursor = state_.GetResizeState().FindCursor(resize.id, source);
+      if (cursor == nullptr || cursor->state != ImportCursor::State::kInvalid) continue;
       const ImportRecord record{resize.id, source, {.sequence = cursor->sequence + 1}};
+      co_await PurgeBuckets(resize.ListMovedBuckets(source, group_));
       context_.log_writer.Append(record);
       while (state_.GetResizeState().AcceptsImport(record)) co_await context_.changed.Wait();
       phase_work_.clear();

@@ -445,9 +445,7 @@ SnapshotVersion GroupState::GetKnownVersion() const {
 TransactionId GroupState::FindMaxLoggedId() const {
   TransactionId max_id = progress_.max_committed_id;
   for (const auto& [id, transaction] : prepared_) max_id = std::max(max_id, id);
-  for (const auto& [id, load] : bulk_loads_.ExportLoads()) {
-    if (load.outcome == TransactionOutcome::kInProgress) max_id = std::max(max_id, id);
-  }
+  for (const TransactionId id : bulk_loads_.ListUndecidedIds()) max_id = std::max(max_id, id);
   return max_id;
 }
 
@@ -467,9 +465,8 @@ std::vector<HistoryPosition> GroupState::ListWriteHistoryPositions() const {
     found->version = std::max(found->version, position.version);
   };
   for (const auto& [id, transaction] : prepared_) add_position(transaction->history_position);
-  for (const auto& [id, load] : bulk_loads_.ExportLoads()) {
-    if (load.outcome == TransactionOutcome::kInProgress) add_position(FindHistoryPosition(id));
-  }
+  for (const TransactionId id : bulk_loads_.ListUndecidedIds())
+    add_position(FindHistoryPosition(id));
   if (!positions.empty()) add_position(progress_.write_history_position);
   return positions;
 }
@@ -480,17 +477,13 @@ bool GroupState::IsRetained(SnapshotVersion version) const {
 
 bool GroupState::HasStoredCommitsOf(const Snapshot& snapshot) const {
   const auto has_finished = [&](TransactionId id) { return snapshot.IsVisible(id); };
-  const BulkLoads loads = bulk_loads_.ExportLoads();
   return !is_installing_ &&
          std::ranges::none_of(prepared_, has_finished, &PreparedTransactions::value_type::first) &&
          std::ranges::none_of(
              committed_, has_finished,
              [](const auto& logged) { return logged->write_set.transaction_id; }) &&
          std::ranges::none_of(pending_spills_, has_finished, &Spill::transaction_id) &&
-         std::ranges::none_of(loads, [&](const auto& entry) {
-           return entry.second.outcome == TransactionOutcome::kInProgress &&
-                  has_finished(entry.first);
-         });
+         std::ranges::none_of(bulk_loads_.ListUndecidedIds(), has_finished);
 }
 
 bool GroupState::WouldFreeVersions(const CleanupRecord& record) const {

@@ -5,20 +5,7 @@
 namespace snapshard::datanode {
 namespace {
 
-constexpr size_t kMaxBoundSize = 4096;
 constexpr Duration kRefusalDelay = std::chrono::milliseconds(200);
-
-// Returns a superset of `range` whose bounds have at most kMaxBoundSize bytes.
-KeyRange ShortenBounds(const KeyRange& range) {
-  if (IsEmpty(range)) return {};
-  KeyRange result{range.begin.substr(0, kMaxBoundSize), range.end.substr(0, kMaxBoundSize)};
-  if (range.end.size() > kMaxBoundSize) {
-    // A key starts with a StorageId below the highest one, so it has such a byte.
-    result.end.resize(result.end.find_last_not_of('\xff') + 1);
-    result.end.back() = static_cast<char>(static_cast<unsigned char>(result.end.back()) + 1);
-  }
-  return result;
-}
 
 // The rows and each key of the cursor can have half the size of a log entry. A key may be scanned
 // twice, so the rows are logged with wider ranges. The scan advances only if its exact position is
@@ -50,7 +37,7 @@ void ImportLink::HandleMessage(std::string_view message) {
       context_.state.GetResizeState().AcceptsImport(*record)) {
     LogImport(context_.log_writer, *record);
     index = context_.log_writer.GetLastIndex();
-    const ImportCursor previous =
+    const ImportCursor& previous =
         *context_.state.GetResizeState().FindCursor(record->resize_id, record->source);
     if (previous.state == ImportCursor::State::kEmpty || previous.HasUnscannedKeys())
       context_.required_replicated_index = index;
@@ -64,7 +51,8 @@ Task<> ImportLink::ReplyAfter(LogIndex index, SnapshotVersion resize_id, GroupId
   // The source repeats a batch that was not logged at once.
   if (context_.LacksFreeSpace()) co_await Sleep(context_.environment.loop, kRefusalDelay);
   while (context_.state.GetAppliedIndex() < index) co_await context_.changed.Wait();
-  if (link_ != nullptr) link_->Send(context_.state.GetResizeState().FindCursor(resize_id, source));
+  const ImportCursor* const cursor = context_.state.GetResizeState().FindCursor(resize_id, source);
+  if (link_ != nullptr) link_->Send(cursor != nullptr ? ImportReply(*cursor) : ImportReply());
 }
 
 }  // namespace snapshard::datanode

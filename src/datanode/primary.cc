@@ -24,9 +24,8 @@ TransactionId FindMinUndecidedId(const GroupState& state) {
   TransactionId min_id = std::numeric_limits<TransactionId>::max();
   for (const auto& [id, transaction] : state.GetPreparedTransactions())
     min_id = std::min(min_id, id);
-  for (const auto& [id, load] : state.GetBulkLoads().ExportLoads()) {
-    if (load.outcome == TransactionOutcome::kInProgress) min_id = std::min(min_id, id);
-  }
+  for (const TransactionId id : state.GetBulkLoads().ListUndecidedIds())
+    min_id = std::min(min_id, id);
   return min_id;
 }
 

@@ -24,15 +24,15 @@ void ResizeState::AdvanceHold(LogIndex index) {
                 [&](const CommittedLoad& load) { return load.decision_index <= index; });
 }
 
-ImportReply ResizeState::FindCursor(SnapshotVersion resize_id, GroupId source) const {
+const ImportCursor* ResizeState::FindCursor(SnapshotVersion resize_id, GroupId source) const {
   const auto entry = import_cursors.find(source);
-  if (entry == import_cursors.end() || layout->resize->id != resize_id) return std::nullopt;
-  return entry->second;
+  if (entry == import_cursors.end() || layout->resize->id != resize_id) return nullptr;
+  return &entry->second;
 }
 
 bool ResizeState::AcceptsImport(const ImportRecord& record) const {
-  const ImportReply cursor = FindCursor(record.resize_id, record.source);
-  return cursor && record.cursor.sequence == cursor->sequence + 1;
+  const ImportCursor* const cursor = FindCursor(record.resize_id, record.source);
+  return cursor != nullptr && record.cursor.sequence == cursor->sequence + 1;
 }
 
 bool ResizeState::AreImportsComplete() const {

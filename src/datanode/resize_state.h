@@ -22,7 +22,8 @@ struct ResizeState {
   bool ApplyLayout(BucketLayout new_layout, GroupId group, LogIndex index);
   void AdvanceHold(LogIndex index);
 
-  ImportReply FindCursor(SnapshotVersion resize_id, GroupId source) const;
+  // Returns null if the group is not importing from `source` for that resize.
+  const ImportCursor* FindCursor(SnapshotVersion resize_id, GroupId source) const;
   bool AcceptsImport(const ImportRecord& record) const;
   bool AreImportsComplete() const;
 

@@ -38,9 +38,7 @@ bool SwitchReadiness::HasLargeUndecidedWrites() const {
 }
 
 bool SwitchReadiness::HasUndecidedLoad() const {
-  return std::ranges::any_of(context_.state.GetBulkLoads().ExportLoads(), [](const auto& entry) {
-    return entry.second.outcome == TransactionOutcome::kInProgress;
-  });
+  return !context_.state.GetBulkLoads().ListUndecidedIds().empty();
 }
 
 bool SwitchReadiness::IsWaitingForWriteBack() const {

@@ -27,6 +27,15 @@ bool BulkLoadTable::IsUndecided(TransactionId transaction_id) const {
   return entry != loads_.end() && entry->second.outcome == TransactionOutcome::kInProgress;
 }
 
+std::vector<TransactionId> BulkLoadTable::ListUndecidedIds() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<TransactionId> ids;
+  for (const auto& [transaction_id, load] : loads_) {
+    if (load.outcome == TransactionOutcome::kInProgress) ids.push_back(transaction_id);
+  }
+  return ids;
+}
+
 BulkLoad* BulkLoadTable::FindUndecided(TransactionId transaction_id) {
   const auto entry = loads_.find(transaction_id);
   if (entry == loads_.end()) return nullptr;
@@ -41,6 +50,9 @@ void BulkLoadTable::AddRows(TransactionId transaction_id, TransactionId age,
   KeyRange& range = load.key_range;
   if (IsEmpty(range) || first_key < range.begin) range.begin = first_key;
   if (last_key >= range.end) range.end.assign(last_key).push_back('\0');
+  // Each write-back copies and stores the range.
+  if (std::max(range.begin.size(), range.end.size()) > kMaxShortBoundSize)
+    range = ShortenBounds(range);
 }
 
 void BulkLoadTable::RollBack(TransactionId transaction_id, CommandId first_command,

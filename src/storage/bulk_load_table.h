@@ -34,8 +34,10 @@ class BulkLoadTable {
   // Returns kAborted also for the row of a command that was rolled back.
   TransactionOutcome GetRowOutcome(TransactionId transaction_id, CommandId command_id) const;
   bool IsUndecided(TransactionId transaction_id) const;
+  // In ascending order. Unlike ExportLoads(), it copies no key.
+  std::vector<TransactionId> ListUndecidedIds() const;
 
-  // `first_key` and `last_key` bound the new rows.
+  // `first_key` and `last_key` bound the new rows. The load keeps ShortenBounds() of its range.
   void AddRows(TransactionId transaction_id, TransactionId age, std::string_view first_key,
                std::string_view last_key);
   // These have no effect for a transaction that is not an undecided load.

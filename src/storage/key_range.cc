@@ -29,6 +29,18 @@ void RemovePrefix(KeyRange& range, const KeyRange& prefix) {
   }
 }
 
+KeyRange ShortenBounds(const KeyRange& range) {
+  if (IsEmpty(range)) return {};
+  KeyRange result{range.begin.substr(0, kMaxShortBoundSize),
+                  range.end.substr(0, kMaxShortBoundSize)};
+  if (range.end.size() > kMaxShortBoundSize) {
+    // A key starts with a StorageId below the highest one, so it has such a byte.
+    result.end.resize(result.end.find_last_not_of('\xff') + 1);
+    result.end.back() = static_cast<char>(static_cast<unsigned char>(result.end.back()) + 1);
+  }
+  return result;
+}
+
 KeyRange GetStorageRange(StorageId storage_id) {
   return {EncodeStoragePrefix(storage_id), EncodeStoragePrefix(storage_id + 1)};
 }

@@ -54,6 +54,11 @@ void TruncateAfter(KeyRange& range, std::string_view key);
 // Removes `prefix`, which starts where `range` starts in scan order.
 void RemovePrefix(KeyRange& range, const KeyRange& prefix);
 
+inline constexpr size_t kMaxShortBoundSize = 4096;
+
+// Returns a superset of `range` whose bounds have at most kMaxShortBoundSize bytes.
+KeyRange ShortenBounds(const KeyRange& range);
+
 // Returns the keys of `storage_id`. Requires: it is not the highest StorageId.
 KeyRange GetStorageRange(StorageId storage_id);
 
