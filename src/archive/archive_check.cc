@@ -28,8 +28,7 @@ class ArchiveChecker {
         RETURN_IF_ERROR(
             Record(CheckPart(archive_.GetDataArchive(group, backup.group_incarnations[group]))));
       }
-      if (defects_.size() == previous_count)
-        RETURN_IF_ERROR(Record(CheckStepsAreRestorable(archive_, number_, next_index)));
+      if (defects_.size() == previous_count) RETURN_IF_ERROR(Record(CheckSteps(next_index)));
       next_index = backup.index;
     }
     // The managers' manifest is the first object of a base backup to expire.
@@ -59,6 +58,25 @@ class ArchiveChecker {
     ASSIGN_OR_RETURN(const auto part,
                      ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(number_)));
     RETURN_IF_ERROR(CheckChunks(archive, part));
+    return CheckLogAfter(archive, part);
+  }
+
+  Status CheckSteps(LogIndex last_index) {
+    ASSIGN_OR_RETURN(const auto groups, CheckStepsAreRestorable(archive_, number_, last_index));
+    for (const auto& [archive, first_part] : groups) {
+      RETURN_IF_ERROR(CheckLogAfter(archive, first_part));
+      if (first_part.number == 0) continue;
+      // A later cut can follow a later part.
+      ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
+      for (const Manifest& part : parts) {
+        if (part.number >= first_part.number && part.number <= number_)
+          RETURN_IF_ERROR(CheckChunks(archive, part));
+      }
+    }
+    return {};
+  }
+
+  Status CheckLogAfter(const GroupArchive& archive, const Manifest& part) {
     LogIndex& checked_index =
         checked_indexes_.try_emplace(archive.GetName(), UINT64_MAX).first->second;
     const IndexRange range{part.index + 1, checked_index};

@@ -10,13 +10,25 @@ namespace {
 
 using std::chrono::microseconds;
 
-// Whether a restore from `backup` can replay the log of `archive` from its first entry to a later
+// Returns the one of `parts` from which a restore of `backup` can start a group that joins later.
+// If it returns null, that restore can need the group's whole log.
+const Manifest* FindPartBeforeSwitch(const std::vector<Manifest>& parts, const Manifest& backup) {
+  for (const Manifest& part : parts | std::views::reverse) {
+    if (part.number <= backup.number && part.map_version <= backup.map_version) return &part;
+  }
+  return nullptr;
+}
+
+// Whether a restore from `backup` can replay the log of `archive`, which has `parts`, to a later
 // bucket map that includes its group.
-Result<bool> IsRestorableFromLog(const GroupArchive& archive, const Manifest& backup) {
-  const auto layout = FindLoggedLayout(archive, 0, [&](const BucketLayout& candidate) {
-    return candidate.map.version > backup.map_version &&
-           candidate.map.group_count > archive.GetGroup();
-  });
+Result<bool> IsRestorableFromLog(const GroupArchive& archive, const std::vector<Manifest>& parts,
+                                 const Manifest& backup) {
+  const Manifest* part = FindPartBeforeSwitch(parts, backup);
+  const auto layout = FindLoggedLayout(archive, part != nullptr ? part->index : 0,
+                                       [&](const BucketLayout& candidate) {
+                                         return candidate.map.version > backup.map_version &&
+                                                candidate.map.group_count > archive.GetGroup();
+                                       });
   if (IsDamageOrLoss(layout.GetStatus())) return false;
   RETURN_IF_ERROR(layout.GetStatus());
   return layout->has_value();
@@ -30,16 +42,18 @@ Status BackupExpiry::RemoveExpiredObjects(std::vector<Manifest> backups, const O
   if (number == first_retained_number_) return {};
   const auto has_expired = [&](const Manifest& manifest) { return manifest.number < number; };
   ASSIGN_OR_RETURN(auto manifests, archive_.ListManifests());
-  std::erase_if(manifests, has_expired);
-  if (manifests.empty()) return {};
-  // A restore from the first base backup replays the whole log of a group that has joined since
-  // then, unless that group has written its part before the switch.
-  const bool needs_whole_log = !archive_.IsManagerArchive() &&
-                               !archive_.IsAmong(backups.front().group_incarnations) &&
-                               (manifests.front().number != number ||
-                                manifests.front().map_version > backups.front().map_version);
+  if (manifests.empty() || has_expired(manifests.back())) return {};
+  BackupNumber first_part_number = number;
+  bool needs_whole_log = false;
+  if (!archive_.IsManagerArchive() && !archive_.IsAmong(backups.front().group_incarnations)) {
+    const Manifest* part = FindPartBeforeSwitch(manifests, backups.front());
+    needs_whole_log = part == nullptr;
+    if (part != nullptr) first_part_number = part->number;
+  }
+  std::erase_if(manifests, [&](const Manifest& part) { return part.number < first_part_number; });
   RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
-      number, needs_whole_log ? 0 : std::ranges::min(manifests, {}, &Manifest::index).index));
+      first_part_number,
+      needs_whole_log ? 0 : std::ranges::min(manifests, {}, &Manifest::index).index));
   if (archive_.IsManagerArchive()) {
     std::erase_if(backups, has_expired);
     RETURN_IF_ERROR(RemoveRetiredGroups(backups, now.active_group_count));
@@ -87,7 +101,8 @@ Status BackupExpiry::RemoveRetiredGroups(const std::vector<Manifest>& backups,
     // A group that runs without buckets still writes its parts, and removes its own objects.
     ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
     if (!parts.empty() && parts.back().number >= number) continue;
-    ASSIGN_OR_RETURN(const bool is_restorable, IsRestorableFromLog(archive, backups.front()));
+    ASSIGN_OR_RETURN(const bool is_restorable,
+                     IsRestorableFromLog(archive, parts, backups.front()));
     if (!is_restorable) RETURN_IF_ERROR(archive.RemoveObjectsBefore(number, UINT64_MAX));
   }
   return {};

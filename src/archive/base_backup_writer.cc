@@ -229,6 +229,12 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   };
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                       co_await AwaitCallback<Result<Checkpoint>>(loop, create_checkpoint));
+  // An expiry takes a part with an earlier map for one that precedes the switch.
+  if (manager_state_ == nullptr && options_.get_map_version() != manifest.map_version) {
+    co_return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                        "the bucket map of version {} has changed during the checkpoint",
+                        manifest.map_version);
+  }
   manifest.index = checkpoint.index;
   manifest.required_index = checkpoint.required_index;
   CO_RETURN_IF_ERROR(

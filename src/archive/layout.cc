@@ -101,6 +101,16 @@ Result<std::vector<Manifest>> GroupArchive::ListManifests(std::vector<Status>* d
   return manifests;
 }
 
+Result<std::optional<Manifest>> GroupArchive::FindLastPart(BackupNumber max_number,
+                                                           LogIndex cut_index) const {
+  ASSIGN_OR_RETURN(const std::vector<Manifest> parts, ListManifests());
+  std::optional<Manifest> last_part;
+  for (const Manifest& part : parts) {
+    if (part.number <= max_number && part.required_index <= cut_index) last_part = part;
+  }
+  return last_part;
+}
+
 Result<std::vector<std::string>> GroupArchive::ListChunkKeys(BackupNumber number) const {
   const std::string prefix = GetChunkDirectory();
   const std::string number_text = fmt::format("{:020}", number);

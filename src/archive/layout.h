@@ -123,6 +123,9 @@ class GroupArchive {
   // Ordered by number. Those of the managers stand for the complete base backups.
   // Damaged ones are omitted, and are added to `defects` unless that is null.
   Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
+  // Returns a data group's last part up to base backup `max_number` that precedes or ends at log
+  // index `cut_index`, if any.
+  Result<std::optional<Manifest>> FindLastPart(BackupNumber max_number, LogIndex cut_index) const;
   // Returns the keys of the chunks and leases of all attempts at base backup `number`.
   Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;
   // Removes the base backups below `number`, and the log objects that end below `index`.

@@ -98,6 +98,17 @@ Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& ope
   return store->InstallCheckpoint(directory);
 }
 
+// An added group may have no part in the plan's base backup, or only one that follows its cut.
+Result<Manifest> ReadRestoredPart(const GroupArchive& archive, const RestorePlan& plan) {
+  if (!archive.IsManagerArchive()) {
+    ASSIGN_OR_RETURN(
+        const auto part,
+        archive.FindLastPart(plan.backup_number, plan.group_cuts[archive.GetGroup()].last_index));
+    if (part) return *part;
+  }
+  return ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan.backup_number));
+}
+
 // The member applies these entries again when it starts.
 Status WriteLog(NodeEnvironment& environment, const ReplicationOptions& options, LogReader reader,
                 LogCut cut, std::vector<std::string> final_entries) {
@@ -163,8 +174,7 @@ Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOption
       store, plan.source_cluster_id, member,
       member.role == NodeRole::kData ? plan.group_incarnations[member.group] : 0);
   if (member.role == NodeRole::kManager || !plan.group_cuts[member.group].starts_empty) {
-    CO_ASSIGN_OR_RETURN(const auto manifest,
-                        ReadObject<Manifest>(store, archive.GetManifestKey(plan.backup_number)));
+    CO_ASSIGN_OR_RETURN(const Manifest manifest, ReadRestoredPart(archive, plan));
     CO_RETURN_IF_ERROR(InstallBaseBackup(environment, open_store, archive, manifest));
   }
   if (member.role == NodeRole::kManager) {

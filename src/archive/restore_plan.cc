@@ -192,14 +192,13 @@ class Planner {
                      FormatTimestamp(plan_.time), FormatTarget(plan_.target));
   }
 
-  Status CheckSteps(LogIndex last_index) {
-    follows_switch_ = false;
+  Result<std::vector<AddedGroup>> CheckSteps(LogIndex last_index) {
     ASSIGN_OR_RETURN(LogReader reader, OpenBackup());
     RETURN_IF_ERROR(CheckCheckpointsPrecedeCut());
-    const Status status = ReplaySteps(reader, last_index).GetStatus();
-    if (HasSwitchedBuckets()) return {};
-    RETURN_IF_ERROR(status);
-    return last_index == UINT64_MAX ? CheckReachesOverdueVersion() : Status();
+    RETURN_IF_ERROR(ReplaySteps(reader, last_index).GetStatus());
+    if (last_index == UINT64_MAX && !is_cut_before_switch_)
+      RETURN_IF_ERROR(CheckReachesOverdueVersion());
+    return added_groups_;
   }
 
  private:
@@ -263,7 +262,22 @@ class Planner {
     const bool may_be_late = is_cut_before_switch_ || manifest.time > plan_.time;
     groups_.push_back({std::move(reader), may_be_late ? manifest.required_index : 0});
     plan_.group_cuts.push_back({.last_index = manifest.required_index});
+    if (is_cut_before_switch_) added_groups_.push_back({GetGroupArchive(group), manifest});
     return {};
+  }
+
+  // It starts from its last part that precedes the current step, or else from an empty store.
+  Status OpenAddedGroup(GroupId group, Timestamp step_time) {
+    ASSIGN_OR_RETURN(const auto part, GetGroupArchive(group).FindLastPart(
+                                          plan_.backup_number, state_.GetRestoreIndex(group)));
+    if (part) return OpenGroup(group, *part);
+    Status status = OpenEmptyGroup(group);
+    if (!IsDamageOrLoss(status) && !status.HasCode(sql_state::kObjectNotInPrerequisiteState))
+      return status;
+    // The managers may learn of this checkpoint's index only at the next heartbeat.
+    const Result<Manifest> late_part = ReadPart(group);
+    if (!IsDamageOrLoss(late_part.GetStatus())) RETURN_IF_ERROR(late_part.GetStatus());
+    return late_part.IsOk() && late_part->time <= step_time ? OpenGroup(group, *late_part) : status;
   }
 
   Status OpenEmptyGroup(GroupId group) {
@@ -354,8 +368,7 @@ class Planner {
     return true;
   }
 
-  // Continues with the groups of the new map. An added one starts from its part of the same base
-  // backup, which it writes when it starts, or else from an empty store.
+  // Continues with the groups of the new map.
   Status FollowSwitch(Timestamp step_time) {
     if (!follows_switch_) return MakeSwitchError();
     const BucketMap& map = state_.GetLayout()->map;
@@ -370,10 +383,7 @@ class Planner {
                            ? Result<uint32_t>(next_backup->group_incarnations[group])
                            : FindAddedIncarnation(group));
       plan_.group_incarnations.push_back(incarnation);
-      const Result<Manifest> part = ReadPart(group);
-      if (!IsDamageOrLoss(part.GetStatus())) RETURN_IF_ERROR(part.GetStatus());
-      const bool precedes_step = part.IsOk() && part->time <= step_time;
-      RETURN_IF_ERROR(precedes_step ? OpenGroup(group, *part) : OpenEmptyGroup(group));
+      RETURN_IF_ERROR(OpenAddedGroup(group, step_time));
     }
     map_version_ = map.version;
     return {};
@@ -397,13 +407,15 @@ class Planner {
     if (!layout.resize) return false;
     Result<bool> has_record = HasResizeRecord(archive, 0, layout.resize->id);
     if (has_record.IsOk() && *has_record) return true;
-    // The log before its part may be damaged, expired, or never archived.
-    const auto part =
-        ReadObject<Manifest>(archive.GetStore(), archive.GetManifestKey(plan_.backup_number));
-    if (IsDamageOrLoss(part.GetStatus())) return has_record;
-    RETURN_IF_ERROR(part.GetStatus());
-    if (part->map_version == layout.map.version) return true;
-    return HasResizeRecord(archive, part->index, layout.resize->id);
+    // The log before a part may be damaged, expired, or never archived.
+    ASSIGN_OR_RETURN(const std::vector<Manifest> parts, archive.ListManifests());
+    for (const Manifest& part : parts) {
+      if (part.number > plan_.backup_number) break;
+      if (part.map_version == layout.map.version) return true;
+      has_record = HasResizeRecord(archive, part.index, layout.resize->id);
+      if (has_record.IsOk() ? *has_record : !IsDamageOrLoss(has_record.GetStatus())) break;
+    }
+    return has_record;
   }
 
   Error MakeSwitchError() const {
@@ -466,6 +478,7 @@ class Planner {
   bool is_cut_before_switch_ = false;
   bool is_source_standby_ = false;  // At the cut.
   std::vector<Group> groups_;
+  std::vector<AddedGroup> added_groups_;  // At each switch so far.
 };
 
 // The source may have skipped IDs after the target. Damage there must not prevent the restore, so
@@ -557,8 +570,8 @@ Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId g
   return true;
 }
 
-Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,
-                               LogIndex last_index) {
+Result<std::vector<AddedGroup>> CheckStepsAreRestorable(const GroupArchive& manager_archive,
+                                                        BackupNumber number, LogIndex last_index) {
   return Planner(manager_archive, {.backup_number = number}).CheckSteps(last_index);
 }
 

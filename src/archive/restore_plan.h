@@ -58,10 +58,17 @@ Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const Resto
 // does not replay the log. Blocks.
 Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count);
 
-// Fails unless base backup `number` restores each step of its bucket map up to `last_index`, or up
-// to the end of the archive. Blocks.
-Status CheckStepsAreRestorable(const GroupArchive& manager_archive, BackupNumber number,
-                               LogIndex last_index);
+// A group that a restore past a switch needs.
+struct AddedGroup {
+  GroupArchive archive;
+  Manifest first_part;  // Its `number` is 0 if the group starts from an empty store.
+};
+
+// Fails unless base backup `number` restores each step up to `last_index`, or up to the end of the
+// archive, except those at which targets need their sources. Returns the groups that those steps
+// add. Blocks.
+Result<std::vector<AddedGroup>> CheckStepsAreRestorable(const GroupArchive& manager_archive,
+                                                        BackupNumber number, LogIndex last_index);
 
 // A copy of a source issues no lower ID, so the source can continue for half a range.
 TransactionId ComputeMinFirstId(TransactionId source_xmax);

@@ -9,7 +9,6 @@ Got: the restore fails with "a resize to 2 groups has switched the buckets", and
 Cause: BackupExpiry::RemoveExpiredObjects() deletes the log before the group's part of the first base backup. The managers complete a
     further base backup during the copy without that group's part. FollowSwitch() accepts only the part with that number, or the whole log.
 Control: no switchover of the added group. Its new primary runs an expiry at once, and otherwise one runs every hour.
-Open: see the known issues in README.md.
 """
 
 import contextlib

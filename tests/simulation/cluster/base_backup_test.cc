@@ -25,6 +25,23 @@ void RestartMembers(SimulatedCluster& cluster) {
   }
 }
 
+void HangBaseBackupWriters(SimulatedCluster& cluster, NodeId member, Duration duration) {
+  for (member.index = 0; member.index < kMemberCount; ++member.index)
+    cluster.GetNode(member).GetLoop().HangWorker("archive-base", duration);
+}
+
+void ResizeCluster(SimulatedCluster& cluster, GroupId group_count) {
+  UpdateRows(cluster);
+  const auto get_layout = [&] { return cluster.SendResizeRequest({})->layout; };
+  CHECK_OK(cluster
+               .SendResizeRequest({.action = ResizeRequest::Action::kStart,
+                                   .base_revision = get_layout().revision,
+                                   .group_count = group_count})
+               .GetStatus());
+  cluster.simulation.RunFor(10s);
+  CHECK(!get_layout().resize && get_layout().map.group_count == group_count);
+}
+
 TEST(BaseBackupTest, FollowsTheLossOfALogObject) {
   ArchivedRun run({});
   run.options.archive.backup_interval = 240s;
@@ -281,6 +298,82 @@ TEST(BaseBackupTest, RestoresAGroupThatWasAddedDuringAnOutageFromItsLog) {
   const auto ids = run.RestoreCluster({.backup_number = 1});
   ASSERT_TRUE(ids.IsOk()) << ids.GetStatus().ToString();
   EXPECT_EQ(*ids, *run.RestoreCluster({}));
+}
+
+TEST(BaseBackupTest, RestoresAnAddedGroupFromItsPartOfAnExpiredOne) {
+  for (const bool is_removed : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_removed is {}", is_removed));
+    ArchivedRun run({});
+    run.options.archive.backup_interval = 120s;  // An expiry follows every 5 s.
+    run.options.archive.retention = 60s;
+    const archive::GroupArchive group = run.archive.GetDataArchive(2, 0);
+    {
+      SimulatedCluster cluster(run.options);
+      cluster.history.initial_group_count = cluster.GetGroupCount();
+      WaitUntilRestorable(cluster, run);
+      cluster.simulation.RunFor(6s);
+      cluster.deployment.AddGroup(NodeRole::kData, 2);
+      HangBaseBackupWriters(cluster, GetDataNodeId(2, 0), 1h);
+      cluster.simulation.RunFor(2s);
+      // The group's part thus follows several log objects.
+      for (uint16_t index = 0; index < kMemberCount; ++index) {
+        cluster.GetNode(GetDataNodeId(2, index)).Kill();
+        CHECK_OK(cluster.GetNode(GetDataNodeId(2, index)).Start());
+      }
+      HangBaseBackupWriters(cluster, GetDataNodeId(2, 0), 5s);
+      cluster.simulation.RunFor(13s);
+      ASSERT_GT(group.ListLogRanges()->at(0).first_index, 1);
+
+      // Its next round has read the old bucket map, and continues after the switch.
+      HangBaseBackupWriters(cluster, GetDataNodeId(2, 0), is_removed ? 1h : 18s);
+      ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+      cluster.simulation.RunFor(3s);
+      HangBaseBackupWriters(cluster, GetManagerId(0), 30s);
+      ResizeCluster(cluster, 3);
+      if (is_removed) ResizeCluster(cluster, 2);
+      FinishSource(cluster, run);
+      ASSERT_TRUE(cluster.simulation.RunUntil(
+          [&] { return !run.store.objects.contains(run.archive.GetManifestKey(1)); }, 70s));
+      cluster.simulation.RunFor(10s);
+    }
+    EXPECT_EQ(run.ListDefects(), "");
+    const auto ids = run.RestoreCluster({.backup_number = 2});
+    ASSERT_TRUE(ids.IsOk()) << ids.GetStatus().ToString();
+    EXPECT_EQ(*ids, *run.RestoreCluster({}));
+    run.store.objects.erase(group.GetChunkKey(group.ListManifests()->front(), 1));
+    EXPECT_THAT(run.ListDefects(), testing::ContainsRegex("base backup 2: .*data-2/chunks"));
+  }
+}
+
+// Adds a group that writes no part. If `restarts_managers`, an expiry precedes the resize.
+void AddGroupWithoutPart(ArchivedRun& run, bool restarts_managers) {
+  SimulatedCluster cluster(run.options);
+  cluster.history.initial_group_count = cluster.GetGroupCount();
+  WaitUntilRestorable(cluster, run);
+  cluster.deployment.AddGroup(NodeRole::kData, 2);
+  HangBaseBackupWriters(cluster, GetDataNodeId(2, 0), 1h);
+  cluster.simulation.RunFor(3s);
+  ASSERT_FALSE(run.archive.GetDataArchive(2, 0).ListLogRanges()->empty());
+  for (uint16_t index = 0; restarts_managers && index < kMemberCount; ++index) {
+    cluster.GetNode(GetManagerId(index)).Kill();
+    CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
+  }
+  cluster.simulation.RunFor(5s);
+  ResizeCluster(cluster, 3);
+  FinishSource(cluster, run);
+}
+
+TEST(BaseBackupTest, TheCheckReadsTheLogOfAnAddedGroup) {
+  ArchivedRun run({});
+  AddGroupWithoutPart(run, /*restarts_managers=*/false);
+  EXPECT_EQ(run.ListDefects(), "");
+  const archive::GroupArchive group = run.archive.GetDataArchive(2, 0);
+  const std::vector<archive::IndexRange> ranges = *group.ListLogRanges();
+  const std::string key = group.GetLogKey(ranges[ranges.size() - 2]);
+  run.store.objects[key] = "damaged";
+  EXPECT_THAT(run.ListDefects(), HasSubstr(key));
+  run.store.objects.erase(group.GetLogKey(ranges.front()));
+  EXPECT_THAT(run.ListDefects(), HasSubstr("has switched the buckets"));
 }
 
 TEST(BaseBackupTest, TheFirstRetainedOneHasNoRegressedTime) {
