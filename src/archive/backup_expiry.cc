@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "archive/layout_records.h"
+#include "manager/manager_state.h"
 
 namespace snapshard::archive {
 namespace {
@@ -32,6 +33,25 @@ Result<bool> IsRestorableFromLog(const GroupArchive& archive, const std::vector<
   if (IsDamageOrLoss(layout.GetStatus())) return false;
   RETURN_IF_ERROR(layout.GetStatus());
   return layout->has_value();
+}
+
+// Whether the group of `archive`, which has no part, may have started after `backup`. It may then
+// still join, and need its whole log.
+Result<bool> MayBeNewGroup(const GroupArchive& archive, const Manifest& backup) {
+  ASSIGN_OR_RETURN(const auto ranges, archive.ListLogRanges());
+  if (!ranges.empty() && std::ranges::min(ranges, {}, &IndexRange::first_index).first_index > 1)
+    return false;
+  const auto layout = FindLoggedLayout(archive, 0, [&](const BucketLayout& candidate) {
+    return candidate.GetActiveGroupCount() > archive.GetGroup();
+  });
+  if (IsDamageOrLoss(layout.GetStatus())) return false;
+  RETURN_IF_ERROR(layout.GetStatus());
+  if (!*layout) return true;
+  const auto state = ReadObject<manager::ManagerState>(
+      archive.GetStore(), archive.GetManagerArchive().GetChunkKey(backup, 0));
+  if (IsDamageOrLoss(state.GetStatus())) return true;
+  RETURN_IF_ERROR(state.GetStatus());
+  return (*layout)->revision > state->GetVersion();
 }
 
 }  // namespace
@@ -101,6 +121,10 @@ Status BackupExpiry::RemoveRetiredGroups(const std::vector<Manifest>& backups,
     // A group that runs without buckets still writes its parts, and removes its own objects.
     ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
     if (!parts.empty() && parts.back().number >= number) continue;
+    if (parts.empty()) {
+      ASSIGN_OR_RETURN(const bool may_be_new, MayBeNewGroup(archive, backups.front()));
+      if (may_be_new) continue;
+    }
     ASSIGN_OR_RETURN(const bool is_restorable,
                      IsRestorableFromLog(archive, parts, backups.front()));
     if (!is_restorable) RETURN_IF_ERROR(archive.RemoveObjectsBefore(number, UINT64_MAX));

@@ -10,6 +10,6 @@ Fix: it keeps a group whose log leads from the first entry to a bucket map that 
 
 Cost: each expiry reads the log of such a group up to its switch, and that of a canceled group once to its end.
 
-Remaining, by reading: an expiry that runs after `remove-group` has released the group, while that group has not yet uploaded its log up to the switch that added it, still deletes the uploaded objects. A restore of those times then fails.
+No expiry finds a released group that is still uploading: a group leaves only once its stored head covers its last write, or its members have no `archive_location`. The same loss did occur [before a group joins](expiry_deletes_log_of_new_group.md).
 
 Test: `tests/regressions/archive/expiry_deletes_log_of_removed_group.py`.

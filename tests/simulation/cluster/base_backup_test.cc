@@ -363,6 +363,39 @@ void AddGroupWithoutPart(ArchivedRun& run, bool restarts_managers) {
   FinishSource(cluster, run);
 }
 
+TEST(BaseBackupTest, AnExpiryKeepsTheLogOfAGroupThatHasNotJoinedYet) {
+  ArchivedRun run({});
+  AddGroupWithoutPart(run, /*restarts_managers=*/true);
+  run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(BaseBackupTest, TheLogOfACanceledGroupWithoutAPartExpires) {
+  ArchivedRun run({});
+  run.options.archive.backup_interval = 10s;
+  run.options.archive.retention = 10s;
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  cluster.deployment.AddGroup(NodeRole::kData, 2);
+  HangBaseBackupWriters(cluster, GetDataNodeId(2, 0), 1h);
+  CHECK_OK(cluster
+               .SendResizeRequest({.action = ResizeRequest::Action::kStart,
+                                   .group_count = 3,
+                                   .options = {.max_rows_per_second = 1, .drain_ms = 60'000}})
+               .GetStatus());
+  cluster.simulation.RunFor(3s);
+  CHECK_OK(cluster
+               .SendResizeRequest({.action = ResizeRequest::Action::kCancel,
+                                   .base_revision = cluster.SendResizeRequest({})->layout.revision})
+               .GetStatus());
+  cluster.simulation.RunFor(3s);
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetDataNodeId(2, index)).Kill();
+  const archive::GroupArchive group = run.archive.GetDataArchive(2, 0);
+  ASSERT_FALSE(group.ListLogRanges()->empty());
+  cluster.simulation.RunFor(30s);
+  EXPECT_TRUE(group.ListLogRanges()->empty());
+}
+
 TEST(BaseBackupTest, TheCheckReadsTheLogOfAnAddedGroup) {
   ArchivedRun run({});
   AddGroupWithoutPart(run, /*restarts_managers=*/false);
