@@ -84,7 +84,7 @@ Result<LogIndex> SelectCrossing(const std::vector<TimeCrossing>& crossings,
 }
 
 // `crossing` is the first one, and may be a jump of the clock that was corrected later. Returns the
-// index of the crossing with the shortest interval, at which the clock has shown `target_time`.
+// index of the crossing at which the corrected clock has shown `target_time`.
 Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing crossing,
                                    Timestamp target_time) {
   ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, crossing.index));
@@ -112,8 +112,10 @@ Result<LogIndex> FindStepAfterTime(const GroupArchive& archive, TimeCrossing cro
       last_earlier_time = time;
     } else if (previous_time <= target_time) {
       usual_time_us = 0;
+      // The clock has returned by at most that interval, so it was a jump, however short.
+      if (crossing.GetInterval() <= kMaxUsualStepIntervalUs) crossings.pop_back();
       crossings.push_back({reader.GetIndex(), previous_time, *time});
-      if (interval < crossing.GetInterval()) crossing = crossings.back();
+      crossing = std::ranges::min(crossings, {}, &TimeCrossing::GetInterval);
     }
     previous_time = *time;
   }

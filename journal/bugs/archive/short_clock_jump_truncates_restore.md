@@ -12,6 +12,6 @@ time, so the restore ends at the jump.
 Fix: every restore by time reads past the first step after the target, by the length of that step's interval, which bounds a jump there. If the clock returns, the crossing with the shortest interval counts.
 A correction that exceeds the interval is not that of a jump there, so the first crossing stays, [unless it exceeds 1 s](repeated_clock_jump_truncates_restore.md).
 
-Limit: a jump that is shorter than the time between two steps of an idle cluster cannot be told from such a time.
+A jump that is shorter than the later crossing needed [another fix](subsecond_clock_jump_truncates_restore.md).
 
 Test: `tests/regressions/archive/short_clock_jump_truncates_restore.py`.

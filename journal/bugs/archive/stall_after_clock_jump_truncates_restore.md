@@ -10,6 +10,6 @@ Fix: of several crossings, `SelectCrossing()` accepts the shortest only if its i
 
 Cost: a restore of such a time fails also if the shortest crossing is the right one.
 
-Remaining: a jump of at most 1 s looks like an ordinary interval, so it is still preferred to a later stall across the same time.
+A jump of at most 1 s needed [another fix](subsecond_clock_jump_truncates_restore.md).
 
 Test: `tests/regressions/archive/stall_after_clock_jump_truncates_restore.py`.

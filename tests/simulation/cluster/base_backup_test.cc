@@ -409,6 +409,39 @@ TEST(BaseBackupTest, TheCheckReadsTheLogOfAnAddedGroup) {
   EXPECT_THAT(run.ListDefects(), HasSubstr("has switched the buckets"));
 }
 
+TEST(BaseBackupTest, ACorrectedJumpOfTheClockDoesNotDenoteATime) {
+  const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
+  constexpr archive::Timestamp kTargetTimeMs = 1000;
+  const struct {
+    std::string_view name;
+    std::vector<archive::Timestamp> step_times_ms;
+    LogIndex expected_last_index;
+  } kTestCases[] = {
+      {"no jump", {500, 900, 1100, 1300, 1500}, 2},
+      {"a jump and a stall", {500, 1300, 520, 540, 4000, 4200}, 4},
+      {"a jump and a longer usual interval", {900, 1050, 920, 940, 1140, 1340}, 4},
+      {"two jumps and a stall", {500, 1300, 520, 1400, 540, 9000}, 5},
+      {"a regression that exceeds the interval", {900, 1100, 100, 300, 4000}, 1},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    MemoryObjectStore store;
+    const archive::GroupArchive archive(store, 1, GetManagerId(0));
+    const archive::Manifest backup{.number = 1};
+    CHECK_OK(WriteObject(store, archive.GetManifestKey(1), backup));
+    CHECK_OK(WriteObject(store, archive.GetChunkKey(backup, 0), manager::ManagerState()));
+    archive::LogObject object;
+    for (const archive::Timestamp time_ms : test_case.step_times_ms) {
+      const manager::Command command = manager::RecordRestoreBounds{1000 * time_ms};
+      object.entries.push_back({.payload = Encode(command)});
+    }
+    CHECK_OK(WriteObject(store, archive.GetLogKey({1, object.entries.size()}), object));
+    const auto plan = PlanRestore(archive, {.time = 1000 * kTargetTimeMs});
+    ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+    EXPECT_EQ(plan->manager_cut.last_index, test_case.expected_last_index);
+  }
+}
+
 TEST(BaseBackupTest, TheFirstRetainedOneHasNoRegressedTime) {
   constexpr archive::Timestamp kDayUs = std::chrono::microseconds(24h).count();
   MemoryObjectStore store;
