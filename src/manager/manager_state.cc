@@ -179,6 +179,10 @@ void ManagerState::Apply(const RegisterPrimary& command, Step& step) {
   routes_[command.route.group] = {.route = command.route, .version = step.version};
   routes_version_ = step.version;
   if (!command.applied_index) return;
+  // An inactive group with writes has been released. Its indexes must not count for its successor.
+  if (layout_ != nullptr && command.route.group >= layout_->GetActiveGroupCount() &&
+      command.last_write_index > 0)
+    return;
   write_indexes_.try_emplace(command.route.group,
                              WriteIndexes{.untracked_index = *command.applied_index});
   auto& initial_indexes = write_indexes_[command.route.group].initial_indexes;

@@ -10,6 +10,6 @@ Cause: by reading, a heartbeat of a leaving group arrives between the proposal a
 and the `ChangeLayout` of the next `add-group` keeps it. In the random run, the plans of all times within 3 s of the switch cut the new group at index 95, which its predecessor had reached at its release.
 
 Fix: a `ChangeLayout` also erases the reported indexes of the groups that were not active before it. So an entry that an earlier release has left is gone at the next `add-group`, but not if that has already run. It costs nothing.
-`write_indexes_` has the same erasure, and a late `RegisterPrimary` of a released group was not tested.
+`write_indexes_` had [a similar mistake](added_group_inherits_untracked_index.md).
 
 Test: `tests/regressions/archive/removed_group_index_breaks_later_restores.py`. It repeats the resizes instead of forcing the race, which `ManagerStateTest.AnAddedGroupDoesNotInheritTheLateReportOfARemovedOne` does.

@@ -379,5 +379,19 @@ TEST_F(ManagerStateTest, AnAddedGroupDoesNotInheritTheLateReportOfARemovedOne) {
   EXPECT_EQ(state_.GetRestoreIndex(1), 0);
 }
 
+TEST_F(ManagerStateTest, AnAddedGroupDoesNotInheritTheLateRegistrationOfARemovedOne) {
+  Apply(ChangeLayout{.group_count = 1, .initial_group_count = 2});
+  while (state_.GetLayout()->resize) {
+    Apply(ChangeLayout{.action = ChangeLayout::Action::kAdvance,
+                       .base_revision = state_.GetLayout()->revision});
+  }
+  Apply(RegisterPrimary{.route = {1, 7}, .applied_index = 95, .last_write_index = 90});
+  Apply(RegisterPrimary{.route = {1, 8}, .applied_index = 2});
+  Apply(ChangeLayout{.base_revision = state_.GetLayout()->revision, .group_count = 2});
+  EXPECT_EQ(state_.GetRegisteredTerm(1), 8);
+  EXPECT_EQ(state_.GetWriteIndexes(1).untracked_index, 2);
+  EXPECT_THAT(state_.GetWriteIndexes(1).initial_indexes, ElementsAre(testing::Pair(8, 0)));
+}
+
 }  // namespace
 }  // namespace snapshard::manager
