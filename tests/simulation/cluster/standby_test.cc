@@ -336,36 +336,53 @@ TEST(StandbyTest, AppliesACommitThatBeganBeforeItsBaseBackup) {
   EXPECT_EQ(standby.rows, expected_rows);
 }
 
+// Commits a writer whose first spill only the checkpoint and the earlier log have. `upload_count`
+// becomes the number of uploads before its last row.
+void CommitLongWriter(ArchivedRun& source, size_t& upload_count, Rows& expected_rows) {
+  SimulatedCluster cluster(source.options);
+  WaitForBaseBackup(cluster, source);
+  RecordedTransaction& transfer = StartTransfer(cluster);
+  uint8_t row_index = kAccountCountPerGroup;
+  // The spill of a row is logged at the next command.
+  const auto insert_row = [&] {
+    CHECK_OK(cluster.Run(0, transfer.Execute({{OperationType::kInsert, {0, row_index++}}})));
+  };
+  for (int count = 0; count < 2; ++count) {
+    insert_row();
+    CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
+    cluster.simulation.RunFor(10s);
+  }
+  // The flush of the previous checkpoint lets this one start after the first spill.
+  CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
+  cluster.simulation.RunFor(10s);
+  insert_row();
+  cluster.simulation.RunFor(2s);
+  upload_count = source.store.uploads.size();
+  insert_row();
+  CHECK_OK(cluster.Run(0, transfer.Commit()));
+  cluster.simulation.RunFor(5s);  // FinishSource() would overwrite the rows.
+  source.history = cluster.history;
+  expected_rows = ReadRows(cluster);
+}
+
+TEST(StandbyTest, AppliesTheRowsThatOnlyTheLogBeforeItsBaseBackupHas) {
+  ArchivedRun source({.data_node = {.spill_threshold = 0}});
+  size_t upload_count = 0;
+  Rows expected_rows;
+  CommitLongWriter(source, upload_count, expected_rows);
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  standby.run.store.objects.erase(archive::GetOpenWritesKey(standby.run.last_cluster_id, 0));
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  EXPECT_EQ(standby.rows, expected_rows);
+}
+
 TEST(StandbyTest, AppliesACommitThatBeganBeforeTheArchivedLog) {
   ArchivedRun source({.data_node = {.spill_threshold = 0}});
   size_t upload_count = 0;
   Rows expected_rows;
-  {
-    SimulatedCluster cluster(source.options);
-    WaitForBaseBackup(cluster, source);
-    RecordedTransaction& transfer = StartTransfer(cluster);
-    uint8_t row_index = kAccountCountPerGroup;
-    // The spill of a row is logged at the next command.
-    const auto insert_row = [&] {
-      CHECK_OK(cluster.Run(0, transfer.Execute({{OperationType::kInsert, {0, row_index++}}})));
-    };
-    for (int count = 0; count < 2; ++count) {
-      insert_row();
-      CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
-      cluster.simulation.RunFor(10s);
-    }
-    // The flush of the previous checkpoint lets this one start after the first spill.
-    CHECK_OK(RequestBaseBackup(source.archive).GetStatus());
-    cluster.simulation.RunFor(10s);
-    insert_row();
-    cluster.simulation.RunFor(2s);
-    upload_count = source.store.uploads.size();
-    insert_row();
-    CHECK_OK(cluster.Run(0, transfer.Commit()));
-    cluster.simulation.RunFor(5s);  // FinishSource() would overwrite the rows.
-    source.history = cluster.history;
-    expected_rows = ReadRows(cluster);
-  }
+  CommitLongWriter(source, upload_count, expected_rows);
   StandbyRun standby(source, upload_count, 1 << 20);
   standby.RepeatUploads(SIZE_MAX);
   for (GroupId number = 0; number < standby.cluster->GetGroupCount(); ++number) {
