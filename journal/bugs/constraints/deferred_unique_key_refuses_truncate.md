@@ -1,0 +1,14 @@
+# After a write without duplicates to a table with a deferred unique key, TRUNCATE or a rewrite fails with 55006
+
+Found by a model-run comparison of random bulk transactions with PostgreSQL 15.
+
+- Severity: needless failure
+- Trigger: plain use
+- Promise: D12
+- Expected: both succeed, as in PostgreSQL 15, which queues a check of such a key only for a possible duplicate.
+- Got: 55006, "pending trigger events". docs/sql.md lists that only for foreign keys.
+- Cause: every written key stays pending until the commit, and src/sql/ddl/deferred_constraints.cc refuses this DDL for any pending check.
+
+Fix: none yet.
+
+Test: `tests/regressions/constraints/deferred_unique_key_refuses_truncate.py`.
