@@ -28,11 +28,11 @@ REDUNDANT_STATEMENT_ERRORS = re.compile(
     "cannot alter (inherited column .*|column .* partition key .*)|cannot rename trigger .*"
     "|function .* already exists in schema .*")
 # Snapshard drops a referenced partition if no row references it, attaches a table that lacks a
-# NOT VALID check of the parent, alters a table with pending checks, and gives a partition key a
-# domain. The databases then differ. The lines are the statement, the message and the detail.
+# NOT VALID check of the parent, and alters a table with pending checks. The databases then differ.
+# The lines are the statement, the message and the detail.
 RELAXED_RULE_ERRORS = re.compile(
     r".*\ncannot drop table .*(\nconstraint .*)+|.*\nchild table is missing constraint .*\n"
-    r"|.*\n.* because it has pending trigger events\n|.* TYPE d\d.*\n.* partition key .*\n")
+    r"|.*\n.* because it has pending trigger events\n")
 # A seed ends as an expected failure if its symptom is that of one of these scripts.
 OPEN_BUGS = {}
 # pg_dump adds DEFAULT NULL to a partition, which hides a domain's default, also from PostgreSQL.

@@ -101,8 +101,10 @@ void DdlEditor::StorePartitionedTable(TableDefinition parent) {
   outdated_parent_ids_.erase(parent.id);
   const auto old_parent = catalog_->GetTable(parent.id);
   const ColumnDefinition& key = parent.columns[*parent.partition_column];
-  if (old_parent != nullptr &&
-      (key.is_dropped || key.type != old_parent->columns[*parent.partition_column].type)) {
+  const ColumnDefinition& old_key =
+      old_parent == nullptr ? key : old_parent->columns[*parent.partition_column];
+  // Another domain could reject a bound.
+  if (key.is_dropped || key.type != old_key.type || key.domain_id != old_key.domain_id) {
     inheritance_status_ =
         MakeError(sql_state::kInvalidTableDefinition,
                   R"(cannot drop or alter the partition key of table "{}")", parent.name);
