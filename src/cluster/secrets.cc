@@ -23,6 +23,17 @@ Status GenerateSecretFile(const Path& path, size_t entropy_size) {
   return ReplaceFile(path, absl::BytesToHexString(GenerateSecureBytes(entropy_size)) + "\n");
 }
 
+Status GenerateCertificateFiles(const Config& config, const Path& certificate_file,
+                                const Path& key_file) {
+  std::set<std::string> hosts;
+  for (const auto& [node_id, node] : config.nodes) hosts.insert(node.host);
+  if (hosts.contains("127.0.0.1")) hosts.insert("localhost");
+  ASSIGN_OR_RETURN(const Certificate certificate,
+                   GenerateCertificate(fmt::format("snapshard-{:016x}", config.cluster_id), hosts));
+  RETURN_IF_ERROR(ReplaceFile(key_file, certificate.private_key_pem));
+  return ReplaceFile(certificate_file, certificate.certificate_pem);
+}
+
 Result<std::string> ReadSecretFile(const Config& config, const std::string& name, size_t min_size) {
   const Path path = config.ResolvePath(name);
   ASSIGN_OR_RETURN(std::string text, ReadFile(path));
@@ -68,19 +79,19 @@ Status GenerateSecrets(const Config& config) {
   RETURN_IF_ERROR(GenerateSecretFile(config.ResolvePath(config.cluster_key_file), 32));
   RETURN_IF_ERROR(GenerateSecretFile(config.ResolvePath(config.password_file), 16));
   const Path certificate_file = config.ResolvePath(config.certificate_file);
-  if (DoesFileExist(certificate_file)) return {};
   const Path key_file = config.ResolvePath(config.private_key_file);
   if (DoesFileExist(key_file)) {
+    if (DoesFileExist(certificate_file)) return {};
     return MakeError(sql_state::kConfigFileError, R"(the key "{}" has no certificate "{}")",
                      key_file.string(), certificate_file.string());
   }
-  std::set<std::string> hosts;
-  for (const auto& [node_id, node] : config.nodes) hosts.insert(node.host);
-  if (hosts.contains("127.0.0.1")) hosts.insert("localhost");
-  ASSIGN_OR_RETURN(const Certificate certificate,
-                   GenerateCertificate(fmt::format("snapshard-{:016x}", config.cluster_id), hosts));
-  RETURN_IF_ERROR(ReplaceFile(key_file, certificate.private_key_pem));
-  return ReplaceFile(certificate_file, certificate.certificate_pem);
+  // The key gets its name last, so an interrupted call leaves none that looks like the operator's.
+  const Path pending_key_file = key_file.string() + ".pending";
+  if (!DoesFileExist(certificate_file))
+    RETURN_IF_ERROR(GenerateCertificateFiles(config, certificate_file, pending_key_file));
+  if (!DoesFileExist(pending_key_file)) return {};
+  RETURN_IF_ERROR(GetSystemFileSystem().Rename(pending_key_file, key_file));
+  return GetSystemFileSystem().SyncDirectory(key_file.parent_path());
 }
 
 Result<std::string> ReadClusterKey(const Config& config) {

@@ -8,7 +8,6 @@ Got: it exits with 1, 'the key "server.key" has no certificate "server.crt"', un
 Cause: GenerateSecrets() writes the key before the certificate, and takes a key without a certificate for the operator's own.
     `cluster up` and `cluster init` create a cluster through the same function.
 Control: the first attempt fails at the key instead.
-Open: see the known issues in README.md.
 """
 
 import resource
