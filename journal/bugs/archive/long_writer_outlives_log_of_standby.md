@@ -8,6 +8,11 @@ Without a restart, the same happens at the commit of 1,500,000 rows, because the
 Cause: `WriteReader::ComputeRestartIndex()` keeps a group's restart index before the first spill of each open transaction. The source's expiry knows nothing of it, and deletes that log.
 `OpenWrites` cover only the spills up to the standby's cut.
 
-Fix: none yet.
+Fix: none yet. Three designs were considered, and none was built:
+
+- The source keeps the base backup before its oldest open writer. One forgotten transaction would then make the archive grow without bound, against `archive_retention_s`.
+- The follower copies an old writer's records to objects of its own, and advances its restart index. That needs a stored format, an order with the `Progress` among competing followers,
+  and the removal of those objects. It does not help a standby that cannot write to the archive.
+- The follower reads the spills from a later checkpoint of the source. A coordinator would have to download and open a group's whole store.
 
 Test: `tests/regressions/archive/long_writer_outlives_log_of_standby.py`.
