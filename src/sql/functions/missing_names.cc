@@ -125,7 +125,7 @@ constexpr std::string_view kVariableNames =
     "join_collapse_limit krb_caseins_users krb_server_keyfile listen_addresses "
     "lo_compat_privileges local_preload_libraries logging_collector logical_decoding_work_mem "
     "maintenance_io_concurrency old_snapshot_threshold output_plugin_libraries "
-    "password_encryption port post_auth_delay pre_auth_delay primary_conninfo primary_slot_name "
+    "port post_auth_delay pre_auth_delay primary_conninfo primary_slot_name "
     "promote_trigger_file recursive_worktable_factor remove_temp_files_after_crash "
     "restart_after_crash restore_command restrict_nonsystem_relation_kind seed segment_size "
     "seq_page_cost session_preload_libraries shared_buffers shared_memory_size "

@@ -6,7 +6,6 @@ Promise: C1
 Expected: the new password works. The command sends only a SCRAM verifier, which ALTER USER accepts.
 Got: 0A000, configuration parameter "password_encryption" is not supported. libpq's PQencryptPasswordConn() fails in the same way.
 Cause: libpq first sends SHOW password_encryption, and src/sql/functions/missing_names.cc lists that parameter as unsupported.
-Open: the parameter does not exist.
 """
 
 import subprocess

@@ -273,6 +273,7 @@ constexpr Definition kDefinitions[] = {
     {"default_tablespace", "", AcceptOnlyDefault},
     {"default_with_oids", "off", ParseFixedBoolean},
     {"extra_float_digits", "1", ParseExtraFloatDigits},
+    {"password_encryption", "scram-sha-256", AcceptOnlyDefault},
     {"lc_monetary", "C", AcceptOnlyDefault},
     {"lc_numeric", "C", AcceptOnlyDefault},
     {"lc_time", "C", AcceptOnlyDefault},
