@@ -9,6 +9,6 @@ Eight clients that all ran that `INSERT` at the default level committed 56 times
 Cause: a routine whose caller uses a table, and a commit with deferred work, call `MakeInteractive()`. The session still retries the transaction, but
 `TransactionLocks::WaitForTables()` reserves the lock only for a whole attempt. So each attempt takes its snapshot, and then queues behind another holder.
 
-Fix: none yet. The reservation should depend on whether the session will retry. READ COMMITTED is not affected.
+Fix: an attempt that began as a whole one reserves the lock. If the session does not retry it, the reservation ends as that of any interactive attempt: at its end, at a rollback to a savepoint, or at a wait for the client.
 
 Test: `tests/regressions/retries/trigger_loses_turn_at_advisory_lock.py`.

@@ -87,9 +87,12 @@ class SnapshotValidity {
   }
 
   // As in Transaction.
-  void MarkWhole() { is_whole_ = true; }
+  void MarkWhole() { is_whole_ = was_whole_ = true; }
   Status EndWhole();
   bool IsWhole() const { return is_whole_; }
+  // Also true after EndWhole(), which a trigger or a deferred check calls without preventing a
+  // retry.
+  bool WasWhole() const { return was_whole_; }
   void ImportSnapshot(Snapshot snapshot, std::shared_ptr<const BucketMap> bucket_map);
   void RecordCatalogRead() { reads_.has_read_catalog = true; }
 
@@ -237,6 +240,7 @@ class SnapshotValidity {
   std::shared_ptr<const SharedSnapshot> latest_snapshot_;
   bool is_provisional_ = false;
   bool is_whole_ = false;
+  bool was_whole_ = false;
   bool allows_stable_reads_ = true;
   Reads reads_;
   std::optional<Run> run_;

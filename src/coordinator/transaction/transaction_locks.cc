@@ -164,7 +164,7 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   } else if (!status.IsOk() && HasExplicitLocks() &&
              explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
     // A reservation would end at the same ROLLBACK TO.
-    const bool reserves_locks = attempt_.snapshot.IsWhole() && !explicit_->has_rolled_back_lock;
+    const bool reserves_locks = attempt_.snapshot.WasWhole() && !explicit_->has_rolled_back_lock;
     if (reserves_locks && missed_holder_count_ > 0 && !has_any_rolled_back_lock_)
       ExtendReservations();
     CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));

@@ -1,6 +1,5 @@
 """An autocommit INSERT never commits beside traffic, if its BEFORE trigger takes a busy advisory lock and then reads a table.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use
 Promise: G16, G28; docs/locks.md: "the automatic retry of a transaction keeps its advisory locks unless its commit has failed"
