@@ -61,25 +61,15 @@ std::optional<Overload> MatchParameters(const Catalog& catalog, const RoutineDef
 }
 
 // Returns the number of `overloads` whose schemas are searched before the built-in functions of
-// that name, or nothing if those are not searched. An extension's functions count as in its schema.
+// that name, or nothing if those are not searched.
 std::optional<size_t> FindBuiltInIndex(const Catalog& catalog, const AccessContext& access,
                                        const ast::FunctionCall& node,
                                        const std::vector<Overload>& overloads) {
   if (node.routine_id != 0 || !node.argument_names.empty()) return std::nullopt;
-  const Extension* extension = FindFunctionExtension(node.name.name);
-  if (extension == nullptr && !node.name.schema.empty()) return std::nullopt;
-  const auto schemas = node.name.schema.empty() ? GetSearchSchemas(catalog, access)
-                                                : std::vector{catalog.FindSchema(node.name.schema)};
-  const auto location = std::ranges::find(
-      schemas, extension == nullptr ? catalog.Find<SchemaDefinition>(kSystemSchemaId)
-                                    : FindExtensionSchema(catalog, extension->name));
-  // pg_catalog is searched first unless the search path names it.
-  if (location == schemas.end())
-    return extension == nullptr ? std::optional<size_t>(0) : std::nullopt;
-  // In the extension's own schema, PostgreSQL would refuse a routine with the same signature.
+  const auto schemas = ListSchemasBeforeBuiltIn(catalog, access, node.name);
+  if (!schemas) return std::nullopt;
   return std::ranges::count_if(overloads, [&](const Overload& overload) {
-    return std::ranges::count(schemas.begin(), std::next(location), overload.routine->schema_id,
-                              &SchemaDefinition::id) > 0;
+    return std::ranges::count(*schemas, overload.routine->schema_id, &SchemaDefinition::id) > 0;
   });
 }
 
@@ -88,7 +78,7 @@ std::vector<const FunctionDefinition*> ListCandidates(const ast::FunctionCall& n
                                                       const std::vector<Overload>& overloads,
                                                       std::optional<size_t> built_in_index) {
   std::vector<const FunctionDefinition*> candidates;
-  if (built_in_index) candidates = FindOverloads(node.name.name);
+  if (built_in_index) candidates = FindOverloads(GetBuiltInName(node.name.name));
   for (const Overload& overload : std::span(overloads).first(built_in_index.value_or(0))) {
     std::erase_if(candidates, [&](const FunctionDefinition* built_in) {
       return built_in->argument_types == overload.function.argument_types;

@@ -54,6 +54,19 @@ Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessConte
                    names.back(), relation.GetName());
 }
 
+// Whether `name` denotes a built-in function with the input types of `routine` instead of it.
+bool IsHiddenByBuiltIn(const Catalog& catalog, const AccessContext& access,
+                       const ast::QualifiedName& name, const RoutineDefinition& routine) {
+  const auto schemas = ListSchemasBeforeBuiltIn(catalog, access, name);
+  if (!schemas || std::ranges::count(*schemas, routine.schema_id, &SchemaDefinition::id) > 0)
+    return false;
+  const std::vector<ObjectId> type_ids = routine.ListInputTypeIds();
+  return std::ranges::any_of(
+      FindOverloads(GetBuiltInName(name.name)), [&](const FunctionDefinition* built_in) {
+        return std::ranges::equal(built_in->argument_types, type_ids, {}, &Type::GetOid);
+      });
+}
+
 }  // namespace
 
 Value DataType::MakeNullRow() const {
@@ -166,6 +179,22 @@ Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& cata
   return routines;
 }
 
+std::optional<std::vector<const SchemaDefinition*>> ListSchemasBeforeBuiltIn(
+    const Catalog& catalog, const AccessContext& access, const ast::QualifiedName& name) {
+  const Extension* extension = FindFunctionExtension(name.name);
+  if (extension == nullptr && !name.schema.empty()) return std::nullopt;
+  auto schemas = name.schema.empty() ? GetSearchSchemas(catalog, access)
+                                     : std::vector{catalog.FindSchema(name.schema)};
+  const auto location = std::ranges::find(
+      schemas, extension == nullptr ? catalog.Find<SchemaDefinition>(kSystemSchemaId)
+                                    : FindExtensionSchema(catalog, extension->name));
+  if (location == schemas.end() && extension != nullptr) return std::nullopt;
+  // pg_catalog is searched first unless the search path names it. In the extension's own schema,
+  // PostgreSQL would refuse a routine with the same signature.
+  schemas.erase(location == schemas.end() ? schemas.begin() : std::next(location), schemas.end());
+  return schemas;
+}
+
 Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const AccessContext& access,
                                                 const ast::RoutineName& name) {
   if (!name.name.schema.empty() && catalog.FindSchema(name.name.schema) == nullptr)
@@ -193,16 +222,16 @@ Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const Ac
            !(!lists_only_inputs && routine->is_procedure && has_kind(routine) &&
              std::ranges::equal(routine->parameters, type_ids, {}, &RoutineParameter::type_id));
   });
-  if (routines.empty()) {
-    return MakeError(sql_state::kUndefinedFunction, "{} {}({}) does not exist", name.kind,
-                     name.name.ToString(), FormatInputTypes(catalog, access, written));
-  }
   const auto is_hidden = [&](const auto* other) {
     return other->ListInputTypeIds() == routines[0]->ListInputTypeIds();
   };
   if (!std::ranges::all_of(routines, is_hidden))
     return MakeError(sql_state::kAmbiguousFunction, R"({} name "{}" is not unique)", name.kind,
                      name.name.ToString());
+  if (routines.empty() || IsHiddenByBuiltIn(catalog, access, name.name, *routines[0])) {
+    return MakeError(sql_state::kUndefinedFunction, "{} {}({}) does not exist", name.kind,
+                     name.name.ToString(), FormatInputTypes(catalog, access, written));
+  }
   if (has_kind(routines[0])) return routines[0];
   return MakeError(sql_state::kWrongObjectType, "{} is not a {}",
                    FormatRoutineSignature(catalog, access, *routines[0]), name.kind);
@@ -213,16 +242,16 @@ bool IsRoutineVisible(const Catalog& catalog, const AccessContext& access,
   const std::vector<ObjectId> type_ids = routine.ListInputTypeIds();
   const auto routines = *LookUpRoutines(catalog, access, {.name = routine.name});
   const auto first = std::ranges::find(routines, type_ids, &RoutineDefinition::ListInputTypeIds);
+  const bool denotes_user_routine =
+      first != routines.end() &&
+      !IsHiddenByBuiltIn(catalog, access, {.name = routine.name}, **first);
   // It is an extension's function, and pg_catalog has none of its name.
   if (routine.id < kFirstUserObjectId && FindFunctionExtension(routine.name) != nullptr) {
-    return first == routines.end() &&
+    return !denotes_user_routine &&
            std::ranges::count(GetSearchSchemas(catalog, access), routine.schema_id,
                               &SchemaDefinition::id) > 0;
   }
-  for (const FunctionDefinition* built_in : FindOverloads(routine.name)) {
-    if (std::ranges::equal(built_in->argument_types, type_ids, {}, &Type::GetOid)) return false;
-  }
-  return first != routines.end() && (*first)->id == routine.id;
+  return denotes_user_routine && (*first)->id == routine.id;
 }
 
 std::vector<ObjectId> ListRoutineDependencies(const Catalog& catalog,

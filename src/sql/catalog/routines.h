@@ -38,7 +38,12 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
 Result<std::vector<const RoutineDefinition*>> LookUpRoutines(const Catalog& catalog,
                                                              const AccessContext& access,
                                                              const ast::QualifiedName& name);
-// Fails with 42883 if there is none, and with 42725 if there are several.
+// Returns the schemas whose routines hide a built-in function of that name and the same input
+// types, or nothing if `name` denotes no built-in function. An extension's count as in its schema.
+std::optional<std::vector<const SchemaDefinition*>> ListSchemasBeforeBuiltIn(
+    const Catalog& catalog, const AccessContext& access, const ast::QualifiedName& name);
+// Fails with 42883 if there is none or a built-in function hides it, and with 42725 if there are
+// several.
 Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const AccessContext& access,
                                                 const ast::RoutineName& name);
 // Whether its unqualified name and its input types denote it.

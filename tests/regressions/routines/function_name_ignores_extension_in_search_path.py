@@ -7,7 +7,6 @@ Expected: true, as in PostgreSQL 15: the name denotes the extension's function, 
 Got: false, the privilege on the user's function, while the call by the same name succeeds.
 Cause: ParseRoutineReference() looks at the functions of extensions only if ResolveRoutine() finds no user's function in any schema of search_path.
 Control: the user's function has another name.
-Open: `regprocedure` and `has_function_privilege()` take a user's function even if an extension's function with that signature precedes it in `search_path`.
 """
 
 import support
