@@ -206,7 +206,7 @@ Result<ResolvedCall> StatementBinder::ResolveCall(const ast::FunctionCall& node,
     RETURN_IF_ERROR(CheckPrivilege(catalog_, statement_access_,
                                    DescribeExtensionFunction(*location, node.name.name),
                                    kExecutePrivilege, "function"));
-    extension_schema_ids_.push_back(location->id);
+    function_grant_ids_.push_back(location->id);
   }
   if (name.empty()) name = is_built_in ? node.name.name : node.name.ToString();
   ASSIGN_OR_RETURN(ResolvedCall call,

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/cluster_version.h"
-#include "sql/binder/extension_calls.h"
+#include "sql/binder/call_privileges.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
@@ -74,7 +74,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
                     .uses_time_zone = resolver_.UsesTimeZone(),
                     .view_ids = view_ids_,
                     .domain_ids = cast_domain_ids_,
-                    .extension_schema_ids = extension_schema_ids_,
+                    .function_grant_ids = function_grant_ids_,
                     .relation_uses = relation_uses_};
   for (NamedExpression& column : query.columns) {
     const ColumnId id = column.expression->index;
@@ -87,7 +87,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
   for (Subquery& subquery : statement_.subqueries) RemoveUnusedRowMarkers(subquery.plan);
   for (CommonTable& table : statement_.common_tables) RemoveUnusedRowMarkers(table.plan);
   RETURN_IF_ERROR(
-      CheckExtensionCalls(catalog_, statement_access_, statement_, result.extension_schema_ids));
+      CheckCallPrivileges(catalog_, statement_access_, statement_, result.function_grant_ids));
   result.statement = std::move(statement_);
   return result;
 }

@@ -37,7 +37,8 @@ struct BindResult {
   bool uses_time_zone = false;       // It depends on BindContext::time_zone.
   std::vector<ObjectId> view_ids;    // Of the views that it reads, other than system views.
   std::vector<ObjectId> domain_ids;  // Of the domains to which it casts.
-  std::vector<ObjectId> extension_schema_ids;  // They have the grants of functions that it calls.
+  // The schemas of the extensions' functions that it calls, and the routines that it has inlined.
+  std::vector<ObjectId> function_grant_ids;
   std::vector<RelationUse> relation_uses;  // Of its tables and of those views, in order of binding.
   // For each of the `columns` of CALL: the index of its written argument, or SIZE_MAX.
   std::vector<size_t> output_argument_indexes;

@@ -457,7 +457,7 @@ class StatementBinder {
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
   std::vector<ObjectId> view_ids_;
   std::vector<ObjectId> cast_domain_ids_;
-  std::vector<ObjectId> extension_schema_ids_;
+  std::vector<ObjectId> function_grant_ids_;
   std::vector<RelationUse> relation_uses_;
   BoundStatement statement_;
   ExpressionResolver resolver_;

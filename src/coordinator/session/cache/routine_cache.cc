@@ -1,6 +1,6 @@
 #include "coordinator/session/cache/routine_cache.h"
 
-#include "sql/binder/extension_calls.h"
+#include "sql/binder/call_privileges.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routine/validation.h"
 
@@ -67,17 +67,17 @@ const CompiledRoutine::BoundExpression& CompiledRoutine::FindExpression(
       *node,
       {.catalog = *catalog, .access = access, .parameter_types = inputs.types, .variables = &names},
       &domain_ids);
-  std::vector<ObjectId> schema_ids;
+  std::vector<ObjectId> grant_ids;
   sql::ExpressionPtr expression =
       result.IsOk() && *result != nullptr && sql::UsesSessionOnlyForRoutines(**result) &&
-              sql::CheckExtensionCalls(*catalog, access, *result, schema_ids).IsOk()
+              sql::CheckCallPrivileges(*catalog, access, *result, grant_ids).IsOk()
           ? sql::FoldConstants(*result)
           : nullptr;
   std::vector<BoundExpression>& expressions = GetCachedQuery(index, inputs).expressions;
   if (expressions.size() == kMaxExpressionCount) expressions.pop_back();
   return *expressions.insert(expressions.begin(),
                              {catalog, access, inputs.types, std::move(expression),
-                              std::move(domain_ids), std::move(schema_ids)});
+                              std::move(domain_ids), std::move(grant_ids)});
 }
 
 Result<std::shared_ptr<CompiledRoutine>> RoutineCache::Compile(

@@ -15,7 +15,7 @@ class CompiledRoutine {
     sql::ExpressionPtr expression;  // May be null.
     // These are as in sql::BindResult.
     std::vector<ObjectId> domain_ids;
-    std::vector<ObjectId> extension_schema_ids;
+    std::vector<ObjectId> function_grant_ids;
   };
 
   // May suspend a computation, as AddWork() does.

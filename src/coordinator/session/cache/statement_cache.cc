@@ -174,7 +174,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .benefits_from_literals = BenefitsFromLiterals(bound.statement),
       .view_ids = std::move(bound.view_ids),
       .domain_ids = std::move(bound.domain_ids),
-      .extension_schema_ids = std::move(bound.extension_schema_ids),
+      .function_grant_ids = std::move(bound.function_grant_ids),
       .relation_uses = std::move(bound.relation_uses),
       .row_counts = sql::SelectRowCounts(bound.statement, row_counts),
       .min_parallel_row_count = options.min_parallel_row_count});

@@ -215,7 +215,7 @@ Task<Status> CheckLatestPrivileges(SessionState& session, const PreparedStatemen
       std::ranges::any_of(accesses.GetAccesses(), [](const TableAccess& access) {
         return (access.kinds & (TableAccess::kRead | TableAccess::kConflictSearch)) != 0;
       });
-  for (const ObjectId id : prepared.plan->extension_schema_ids) {
+  for (const ObjectId id : prepared.plan->function_grant_ids) {
     accesses.Add({id, TableAccess::kRead});
     session.block.RecordDefinitionUse(id);
   }

@@ -76,7 +76,7 @@ class RepeatableExecution final : public sql::Execution {
 
   Task<Status> ReadFirstBatch(sql::RowBatch& batch) {
     for (const auto* ids :
-         {&first_plan_->view_ids, &first_plan_->domain_ids, &first_plan_->extension_schema_ids}) {
+         {&first_plan_->view_ids, &first_plan_->domain_ids, &first_plan_->function_grant_ids}) {
       for (const ObjectId id : *ids) session_.block.RecordDefinitionUse(id);
     }
     Status outcome = co_await ReadRun(batch);

@@ -5,7 +5,7 @@
 #include "common/query_memory.h"
 #include "coordinator/session/statement/early_statements.h"
 #include "coordinator/session/statement/statement_runner.h"
-#include "sql/binder/extension_calls.h"
+#include "sql/binder/call_privileges.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/unfinished_builds.h"
 #include "sql/executor/executable_plan.h"
@@ -174,16 +174,16 @@ Status RoutineFrame::RecordDomainUse(ObjectId domain_id) {
   const auto* domain = GetCatalog()->Find<sql::UserTypeDefinition>(domain_id);
   if (domain == nullptr || access.is_administrator) return {};
   const sql::Catalog& privileges = latest_.catalog != nullptr ? *latest_.catalog : *GetCatalog();
-  std::vector<ObjectId> schema_ids;
+  std::vector<ObjectId> grant_ids;
   for (const sql::CheckDefinition& check : domain->checks)
-    RETURN_IF_ERROR(sql::CheckExtensionCalls(privileges, access, check.condition, schema_ids));
-  for (const ObjectId id : schema_ids) block_.RecordDefinitionUse(id);
+    RETURN_IF_ERROR(sql::CheckCallPrivileges(privileges, access, check.condition, grant_ids));
+  for (const ObjectId id : grant_ids) block_.RecordDefinitionUse(id);
   return {};
 }
 
-bool RoutineFrame::HasLatestGrants(std::span<const ObjectId> schema_ids) {
+bool RoutineFrame::HasLatestGrants(std::span<const ObjectId> grant_ids) {
   TableAccessSet accesses;
-  for (const ObjectId id : schema_ids) accesses.Add({id, TableAccess::kRead});
+  for (const ObjectId id : grant_ids) accesses.Add({id, TableAccess::kRead});
   return !block_.NeedsLatestPrivileges(accesses) &&
          session_.host.GetTransactionService().GetCachedCatalog()->version ==
              GetCatalog()->GetVersion();
@@ -199,9 +199,9 @@ sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
     block_.RecordDefinitionUse(id);
     if (!CheckDomainIsCurrent(id).IsOk()) return nullptr;
   }
-  if (!bound.extension_schema_ids.empty() && !session_.GetAccessContext().is_administrator) {
-    if (!HasLatestGrants(bound.extension_schema_ids)) return nullptr;
-    for (const ObjectId id : bound.extension_schema_ids) block_.RecordDefinitionUse(id);
+  if (!bound.function_grant_ids.empty() && !session_.GetAccessContext().is_administrator) {
+    if (!HasLatestGrants(bound.function_grant_ids)) return nullptr;
+    for (const ObjectId id : bound.function_grant_ids) block_.RecordDefinitionUse(id);
   }
   sql::ExpressionPtr expression = bound.expression;
   // As a query, it takes a new snapshot, whose catalog has the current definitions.

@@ -51,8 +51,8 @@ class RoutineFrame final : private sql::program::ProgramHost {
 
   // Fails with 40001 if the routine controls access, and the domain has a later constraint.
   Status CheckDomainIsCurrent(ObjectId domain_id);
-  // Whether the grants of these schemas' extensions are known to be those of the latest catalog.
-  bool HasLatestGrants(std::span<const ObjectId> schema_ids);
+  // Whether the grants of these schemas and routines are known to be those of the latest catalog.
+  bool HasLatestGrants(std::span<const ObjectId> grant_ids);
   // Gives each later query its own snapshot, if `may_suspend_run_`.
   void SuspendRun();
   Task<Status> SuspendEnclosingStatements();

@@ -1,6 +1,7 @@
-#include "sql/binder/extension_calls.h"
+#include "sql/binder/call_privileges.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "sql/catalog/extensions.h"
@@ -21,7 +22,9 @@ class CallCollector {
     const FunctionDefinition* function = expression->function.definition;
     if (function != nullptr && FindFunctionExtension(function->name) != nullptr)
       names_.insert(function->name);
-    const bool has_definer_body = IsInlinedCall(*expression) && IsDefinerCall(*expression);
+    const RoutineDefinition* routine = FindInlinedRoutine(*expression);
+    if (routine != nullptr) routines_.emplace(routine->id, routine);
+    const bool has_definer_body = routine != nullptr && routine->is_security_definer;
     for (size_t index = 0; index < expression->arguments.size(); ++index) {
       if (index != 1 || !has_definer_body) AddExpression(expression->arguments[index]);
     }
@@ -43,22 +46,28 @@ class CallCollector {
     }
   }
 
-  Status CheckPrivileges(const AccessContext& access, std::vector<ObjectId>& schema_ids) const {
+  Status CheckPrivileges(const AccessContext& access, std::vector<ObjectId>& grant_ids) const {
     for (const std::string& name : names_) {
       const SchemaDefinition* schema = FindFunctionSchema(catalog_, {.name = name});
       if (schema == nullptr) continue;
       RETURN_IF_ERROR(CheckPrivilege(catalog_, access, DescribeExtensionFunction(*schema, name),
                                      kExecutePrivilege, "function"));
-      if (std::ranges::count(schema_ids, schema->id) == 0) schema_ids.push_back(schema->id);
+      if (std::ranges::count(grant_ids, schema->id) == 0) grant_ids.push_back(schema->id);
+    }
+    // A body cannot change while it is inlined, so only the grants of a routine matter.
+    if (access.is_administrator) return {};
+    for (const auto& [id, routine] : routines_) {
+      RETURN_IF_ERROR(CheckPrivilege(catalog_, access, *routine, kExecutePrivilege, "function"));
+      if (std::ranges::count(grant_ids, id) == 0) grant_ids.push_back(id);
     }
     return {};
   }
 
  private:
-  bool IsDefinerCall(const Expression& call) const {
-    const auto* routine = catalog_.Find<RoutineDefinition>(
-        static_cast<ObjectId>(call.arguments[0]->value.AsInteger()));
-    return routine != nullptr && routine->is_security_definer;
+  const RoutineDefinition* FindInlinedRoutine(const Expression& node) const {
+    if (!IsInlinedCall(node)) return nullptr;
+    return catalog_.Find<RoutineDefinition>(
+        static_cast<ObjectId>(node.arguments[0]->value.AsInteger()));
   }
 
   void AddUpdate(const TableDefinition& table, std::span<const Assignment> assignments) {
@@ -105,19 +114,20 @@ class CallCollector {
 
   const Catalog& catalog_;
   std::set<std::string> names_;
+  std::map<ObjectId, const RoutineDefinition*> routines_;
 };
 
 }  // namespace
 
-Status CheckExtensionCalls(const Catalog& catalog, const AccessContext& access,
-                           const ExpressionPtr& expression, std::vector<ObjectId>& schema_ids) {
+Status CheckCallPrivileges(const Catalog& catalog, const AccessContext& access,
+                           const ExpressionPtr& expression, std::vector<ObjectId>& grant_ids) {
   CallCollector collector(catalog);
   collector.AddExpression(expression);
-  return collector.CheckPrivileges(access, schema_ids);
+  return collector.CheckPrivileges(access, grant_ids);
 }
 
-Status CheckExtensionCalls(const Catalog& catalog, const AccessContext& access,
-                           const BoundStatement& statement, std::vector<ObjectId>& schema_ids) {
+Status CheckCallPrivileges(const Catalog& catalog, const AccessContext& access,
+                           const BoundStatement& statement, std::vector<ObjectId>& grant_ids) {
   CallCollector collector(catalog);
   collector.AddTree(statement.root);
   for (const CommonTable& table : statement.common_tables) collector.AddTree(table.plan);
@@ -125,7 +135,7 @@ Status CheckExtensionCalls(const Catalog& catalog, const AccessContext& access,
     collector.AddTree(subquery.plan);
     collector.AddExpression(subquery.value);
   }
-  return collector.CheckPrivileges(access, schema_ids);
+  return collector.CheckPrivileges(access, grant_ids);
 }
 
 }  // namespace snapshard::sql
