@@ -165,6 +165,7 @@ Result<StatementBinder::RoutineCall> StatementBinder::ResolveRoutineCall(
   }
   if (record_ != nullptr) record_->routine_ids[&node] = routine.id;
   RoutineCall call{.routine = &routine, .result = GetResultType(catalog_, routine)};
+  has_unknown_domains_ |= call.result.type.id == TypeId::kRecord || call.result.domain_id != 0;
   for (size_t index = 0; index < routine.parameters.size(); ++index) {
     const RoutineParameter& parameter = routine.parameters[index];
     Expressions values;

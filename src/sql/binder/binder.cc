@@ -47,6 +47,7 @@ StatementBinder::StatementBinder(const BindContext& context)
       access_(&context.access),
       allows_parameters_(context.allows_parameters),
       variables_(context.variables),
+      defines_table_(context.defines_table),
       resolver_(&statement_.parameter_types, context.settings, context.time_zone,
                 context.access.date_order) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
@@ -72,6 +73,7 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
   BindResult result{.command = command,
                     .returns_rows = returns_rows,
                     .uses_time_zone = resolver_.UsesTimeZone(),
+                    .has_unknown_domains = has_unknown_domains_,
                     .view_ids = view_ids_,
                     .domain_ids = cast_domain_ids_,
                     .function_grant_ids = function_grant_ids_,

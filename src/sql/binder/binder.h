@@ -34,7 +34,9 @@ struct BindResult {
   bool returns_rows = false;  // A SELECT, even of no columns, or a statement with RETURNING.
   // One per statement.output_columns. For COPY FROM, the columns that the RowSource supplies.
   std::vector<ResultColumn> columns;
-  bool uses_time_zone = false;       // It depends on BindContext::time_zone.
+  bool uses_time_zone = false;  // It depends on BindContext::time_zone.
+  // A column may lack its `domain_id`, because the value has passed a row, an array or a routine.
+  bool has_unknown_domains = false;
   std::vector<ObjectId> view_ids;    // Of the views that it reads, other than system views.
   std::vector<ObjectId> domain_ids;  // Of the domains to which it casts.
   // The schemas of the extensions' functions that it calls, and the routines that it has inlined.
@@ -55,6 +57,7 @@ struct BindContext {
   const SessionSettings* settings = nullptr;
   std::optional<TimeZone> time_zone;         // Without `settings`, fixes only timestamptz literals.
   const VariableNames* variables = nullptr;  // Set for a statement of a routine.
+  bool defines_table = false;                // Set for the query of CREATE TABLE AS.
 };
 
 // The results refer to neither the AST nor the context. They are valid while the catalog and

@@ -1,5 +1,6 @@
 // The domains and collations that PostgreSQL gives the columns of a query. They change no value,
-// but a dump declares them for a view, and PostgreSQL compares them with its own.
+// but a dump declares them for a view, and PostgreSQL compares them with its own. A routine checks
+// a column against a domain only if it does not have that domain.
 
 #include <algorithm>
 
@@ -84,8 +85,10 @@ Status StatementBinder::DeriveDomain(const ast::Expression& node, const Expressi
   if (domain != nullptr && value.type.is_array != domain->type.is_array) {
     // There are no arrays of domains here.
     if (recorded_expression_ != nullptr) recorded_expression_->needs_cast = true;
+    has_unknown_domains_ = true;
     id = 0;
   }
+  has_unknown_domains_ |= value.type.id == TypeId::kRecord;
   if (id != 0 && (node.GetIf<ast::Subquery>() || node.GetIf<ast::FunctionCall>()))
     ClearDomainIfNotNull(id);
   domain_ids_.erase(&node);  // The query of an earlier view may have had that address.
@@ -95,7 +98,7 @@ Status StatementBinder::DeriveDomain(const ast::Expression& node, const Expressi
 
 void StatementBinder::ClearDomainIfNotNull(ObjectId& domain_id) const {
   const auto* domain = catalog_.Find<UserTypeDefinition>(domain_id);
-  if (domain == nullptr || is_view_definition_) return;
+  if (domain == nullptr || !defines_table_) return;
   const ExpressionPtr check = AddDomainChecks(*domain, MakeConstant(Value(), domain->type));
   if (!EvaluateWithBoundedCost(*check, {}, {}).IsOk()) domain_id = 0;
 }

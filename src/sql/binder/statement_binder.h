@@ -448,13 +448,15 @@ class StatementBinder {
   const AccessContext* access_;  // Within a view, that of its owner.
   bool allows_parameters_;
   const VariableNames* variables_;  // Null within a view.
-  bool sees_routines_ = true;       // False within a view, whose calls are resolved or built in.
+  bool defines_table_;
+  bool sees_routines_ = true;  // False within a view, whose calls are resolved or built in.
   std::map<ExpressionPtr, ExpressionPtr> routine_rows_;  // By call, as ColumnInfo::row.
   BindingScope binding_scope_;
   bool keeps_domain_casts_ = false;
   bool inlines_routines_ = false;    // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
+  bool has_unknown_domains_ = false;
   std::vector<ObjectId> view_ids_;
   std::vector<ObjectId> cast_domain_ids_;
   std::vector<ObjectId> function_grant_ids_;

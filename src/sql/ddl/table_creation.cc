@@ -258,6 +258,7 @@ Status DdlEditor::Apply(const ast::CreateTableAs& statement) {
   context.parameter_types = parameter_types;
   context.allows_parameters = !parameter_types.empty();
   context.variables = options_.variables;
+  context.defines_table = true;
   ASSIGN_OR_RETURN(BindResult query, BindQuery(*statement.query, context));
   ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists));
   if (!header) return {};

@@ -1,6 +1,7 @@
 #include "sql/routine/interpreter.h"
 
 #include "common/query_memory.h"
+#include "sql/catalog/routine_calls.h"
 #include "sql/catalog/triggers.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routine/lookahead.h"
@@ -55,13 +56,26 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
     std::ranges::copy(row, record.fields.begin());
   }
   ASSIGN_OR_RETURN(Value value, MakeRecord(std::move(record)));
-  return TypedValue{std::move(value), TypeId::kRecord,
-                    result.lacks_domains && index < result.rows.GetRowCount()};
+  TypedValue row{std::move(value), TypeId::kRecord};
+  if (index >= result.rows.GetRowCount()) return row;
+  if (result.lacks_domains || !result.has_unknown_domains) row.field_domain_ids = result.domain_ids;
+  row.may_copy_variable = result.reads_domain_variable;
+  return row;
 }
 
 TypedValue GetField(const TypedValue& row, size_t index) {
   if (row.value.IsNull() || index >= row.value.AsRecord().fields.size()) return {};
   return {row.value.AsRecord().fields[index], row.value.AsRecord().types[index]};
+}
+
+// Returns the first column of the row at `index`.
+Result<TypedValue> GetColumn(QueryResult& result, size_t index) {
+  ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, index));
+  TypedValue column = GetField(row, 0);
+  if (result.lacks_domains) column.field_domain_ids = std::span<const ObjectId>();
+  column.may_copy_variable = row.may_copy_variable;
+  column.domain_id = result.domain_ids[0];
+  return column;
 }
 
 // Returns null unless `expression`, which belongs to `query`, is `target` with one more element.
@@ -179,20 +193,28 @@ class Interpreter {
   Task<Result<QueryResult>> RunQuery(std::span<QueryRequest> requests) {
     Result<QueryResult> result =
         co_await host_.RunQuery(requests, [&] { return UpdateInputs(requests); });
-    if (result.IsOk() && result->lacks_domains)
-      result->lacks_domains = !MayReadDomains(requests[0]);
+    if (!result.IsOk() || result->types.empty()) co_return result;
+    if (MayReadFields(requests[0])) {
+      result->lacks_domains = false;
+      result->has_unknown_domains = true;
+    }
+    result->reads_domain_variable = ReadsDomainVariable(requests[0]);
     co_return result;
   }
 
-  // The fields of a row variable can be NULL despite their domains. So can any value of a domain,
-  // after an outer join or lag().
-  bool MayReadDomains(const QueryRequest& request) const {
+  // The fields of a row variable can be NULL despite their domains, or violate a NOT VALID check.
+  bool MayReadFields(const QueryRequest& request) const {
     if (request.dynamic_text) return !request.inputs.values.empty();
     return request.inputs.HasRows() ||
            std::ranges::any_of(program_.queries[request.index].references,
+                               [](const Reference& entry) { return !entry.target.field.empty(); });
+  }
+
+  bool ReadsDomainVariable(const QueryRequest& request) const {
+    return !request.dynamic_text &&
+           std::ranges::any_of(program_.queries[request.index].references,
                                [&](const Reference& entry) {
-                                 return !entry.target.field.empty() ||
-                                        variables_.GetType(entry.target.variable).domain_id != 0;
+                                 return variables_.GetType(entry.target.variable).domain_id != 0;
                                });
   }
 
@@ -459,8 +481,9 @@ class Interpreter {
       co_return MakeError(sql_state::kDatatypeMismatch,
                           "structure of query does not match function result type");
     for (size_t index = 0; index < result.rows.GetRowCount(); ++index) {
-      CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, index));
-      CO_RETURN_IF_ERROR(AddResult(is_row ? row : GetField(row, 0)));
+      CO_ASSIGN_OR_RETURN(const TypedValue value,
+                          is_row ? GetRow(result, index) : GetColumn(result, index));
+      CO_RETURN_IF_ERROR(AddResult(value));
     }
     row_count_ = result.row_count;
     SetFound(row_count_ > 0);
@@ -639,16 +662,22 @@ class Interpreter {
 
   Task<Result<TypedValue>> Evaluate(QueryIndex index) {
     QueryRequest request{.index = index, .inputs = GetInputs(index), .max_row_count = 2};
-    if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs))
-      co_return co_await Evaluate(*expression, request.inputs);
+    if (const ExpressionPtr expression = host_.FindExpression(index, request.inputs)) {
+      CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*expression, request.inputs));
+      if (expression->kind == ExpressionKind::kRow && !MayReadFields(request)) {
+        value.field_domain_ids = std::span<const ObjectId>();
+        value.may_copy_variable =
+            ReadsDomainVariable(request) || !ListCalledRoutines(expression).empty();
+      }
+      co_return value;
+    }
     CO_ASSIGN_OR_RETURN(QueryResult result, co_await RunQuery({&request, 1}));
     if (result.types.size() != 1)
       co_return MakeError(sql_state::kSyntaxError, "query returned {} columns",
                           result.types.size());
     if (result.row_count > 1)
       co_return MakeError(sql_state::kCardinalityViolation, "query returned more than one row");
-    CO_ASSIGN_OR_RETURN(const TypedValue row, GetRow(result, 0));
-    co_return GetField(row, 0);
+    co_return GetColumn(result, 0);
   }
 
   // A missing condition holds.
@@ -721,13 +750,16 @@ class Interpreter {
 
   Status AddResult(const TypedValue& value) {
     RETURN_IF_ERROR(CheckFieldCount(value.value, GetResultType()));
-    ASSIGN_OR_RETURN(Value result, Convert(value, GetResultType()));
+    // A NULL that has the domain already, as that of an outer join, is not checked.
+    const bool is_domain_null =
+        value.value.IsNull() && value.domain_id == GetResultType().domain_id;
+    ASSIGN_OR_RETURN(Value result, is_domain_null ? Value() : Convert(value, GetResultType()));
     if (result_type_ && !result.IsNull()) [[unlikely]] {
       ASSIGN_OR_RETURN(result, ConvertForCaller(result));
     }
     if (result.GetKind() == ValueKind::kRecord) {
-      RETURN_IF_ERROR(CheckFieldDomains(result.AsRecord(), declared_row_type_, value.lacks_domains,
-                                        *catalog_, host_.GetEvaluationContext()));
+      RETURN_IF_ERROR(CheckFieldDomains(result.AsRecord(), declared_row_type_, value, *catalog_,
+                                        host_.GetEvaluationContext()));
     }
     results_.push_back(std::move(result));
     result_charge_.SetSize(static_cast<int64_t>(results_.capacity() * sizeof(Value)));

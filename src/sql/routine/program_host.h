@@ -29,11 +29,14 @@ struct QueryResult {
   bool returns_rows = false;
   std::vector<std::string> names;
   std::vector<Type> types;
+  std::vector<ObjectId> domain_ids;  // As in ResultColumn.
   RowBuffer rows;
   uint64_t row_count = 0;                       // Returned or modified.
   std::vector<size_t> output_argument_indexes;  // As in BindResult.
   // Its relations have no column of a domain, and it calls no routine and casts to no domain.
   bool lacks_domains = false;
+  bool has_unknown_domains = true;     // As in BindResult, or it reads a row variable.
+  bool reads_domain_variable = false;  // The interpreter sets it.
 };
 
 class ProgramHost {

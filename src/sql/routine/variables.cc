@@ -15,10 +15,19 @@ bool IsMissingRow(const Record& row, const DataType& type) {
          std::ranges::equal(row.names, type.fields, {}, {}, &DataType::name);
 }
 
-Result<Value> ConvertRow(const Value& row, const DataType& target, const Catalog& catalog,
-                         const EvaluationContext& context, bool lacks_domains = false) {
-  const Record& source = row.AsRecord();
-  const bool is_missing = !lacks_domains && IsMissingRow(source, target);
+bool MayHaveDomain(const TypedValue& row, size_t field_index, ObjectId domain_id) {
+  const auto& ids = row.field_domain_ids;
+  return !ids || (field_index < ids->size() && (*ids)[field_index] == domain_id);
+}
+
+bool IsNullUnchecked(const TypedValue& row, size_t field_index, ObjectId domain_id) {
+  return row.may_copy_variable || MayHaveDomain(row, field_index, domain_id);
+}
+
+Result<Value> ConvertRow(const TypedValue& row, const DataType& target, const Catalog& catalog,
+                         const EvaluationContext& context) {
+  const Record& source = row.value.AsRecord();
+  const bool is_missing = IsMissingRow(source, target);
   Record record;
   for (const DataType& field : target.fields) {
     const size_t index = record.fields.size();
@@ -26,7 +35,7 @@ Result<Value> ConvertRow(const Value& row, const DataType& target, const Catalog
                                  ? TypedValue{source.fields[index], source.types[index]}
                                  : TypedValue();
     Value& converted = record.fields.emplace_back();
-    if (!is_missing) {
+    if (!is_missing || !IsNullUnchecked(row, index, field.domain_id)) {
       ASSIGN_OR_RETURN(converted, ConvertValue(value, field, catalog, context));
     }
     record.types.push_back(field.type.Is(TypeId::kUnknown) ? TypeId::kText : field.type);
@@ -49,11 +58,10 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
     if (value.GetKind() != ValueKind::kRecord)
       return MakeError(sql_state::kFeatureNotSupported,
                        "converting type {} to a row type is not supported", source.type.ToString());
-    if (!target.fields.empty())
-      return ConvertRow(value, target, catalog, context, source.lacks_domains);
+    if (!target.fields.empty()) return ConvertRow(source, target, catalog, context);
     // Every row in a variable has field names.
     return value.AsRecord().names.empty()
-               ? ConvertRow(value, DataType::FromRow(target.type, value), catalog, context)
+               ? ConvertRow(source, DataType::FromRow(target.type, value), catalog, context)
                : value;
   }
   if (target.type.is_array && !target.fields.empty() && value.GetKind() == ValueKind::kArray) {
@@ -86,17 +94,18 @@ Result<Value> ConvertValue(const TypedValue& source, const DataType& target, con
                   context);
 }
 
-Status CheckFieldDomains(const Record& row, const DataType& type, bool lacks_domains,
+Status CheckFieldDomains(const Record& row, const DataType& type, const TypedValue& source,
                          const Catalog& catalog, const EvaluationContext& context) {
   for (size_t index = 0; index < std::min(row.fields.size(), type.fields.size()); ++index) {
     const ObjectId domain_id = type.fields[index].domain_id;
-    if (domain_id == 0 || (row.fields[index].IsNull() && !lacks_domains)) continue;
+    if (domain_id == 0 || (row.fields[index].IsNull() && IsNullUnchecked(source, index, domain_id)))
+      continue;
     const auto* current = catalog.Find<UserTypeDefinition>(domain_id);
     // A stored call can be older than a change of the field's type.
     if (current == nullptr || current->type.GetOid() != row.types[index].GetOid()) continue;
     UserTypeDefinition domain = *current;
     std::erase_if(domain.checks, [&](const CheckDefinition& check) {
-      return check.state == BuildState::kNotValid && !lacks_domains;
+      return check.state == BuildState::kNotValid && MayHaveDomain(source, index, domain_id);
     });
     RETURN_IF_ERROR(
         Evaluate(*AddDomainChecks(domain, MakeColumn(index, domain.type)), row.fields, context)

@@ -8,8 +8,13 @@ namespace snapshard::sql::program {
 struct TypedValue {
   Value value;
   Type type;
-  // It is a row of a query that cannot copy a NULL from a value of a domain.
-  bool lacks_domains = false;
+  ObjectId domain_id = 0;  // Of a query's column.
+  // Those of a row's fields, unless they are unknown. Later fields have none. It can refer to the
+  // query's result.
+  std::optional<std::span<const ObjectId>> field_domain_ids;
+  // Any field can also be a variable of a domain. Such a value satisfies all checks, but can be
+  // NULL after an outer join or lag().
+  bool may_copy_variable = false;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
@@ -17,10 +22,10 @@ struct TypedValue {
 Result<Value> ConvertValue(const TypedValue& source, const DataType& target, const Catalog& catalog,
                            const EvaluationContext& context);
 
-// Checks `row` against the domains of the fields of `type`. Unless `lacks_domains`, which is as in
-// TypedValue, it accepts what a value of a domain can hold anyway: NULL, and the violation of a
-// NOT VALID check.
-Status CheckFieldDomains(const Record& row, const DataType& type, bool lacks_domains,
+// Checks `row`, which was converted from `source`, against the domains of the fields of `type`. If
+// a field may have its domain already, it accepts what such a value can hold anyway: NULL, and the
+// violation of a NOT VALID check.
+Status CheckFieldDomains(const Record& row, const DataType& type, const TypedValue& source,
                          const Catalog& catalog, const EvaluationContext& context);
 
 // The parameters of one run of a Query: one for each reference, and then the expanded fields.

@@ -7,7 +7,6 @@ Expected: the rows 7 and NULL, as in PostgreSQL 15. The value has the domain alr
 Got: 23502.
 Cause: Interpreter::AddResult() converts a scalar result with all checks of its domain. Only CheckFieldDomains() accepts a copied NULL.
 Control: the result has a second column.
-Open: a function with one result column of a `NOT NULL` domain gives `23502` for a NULL from an outer join or `lag()` over that domain.
 """
 
 import psycopg

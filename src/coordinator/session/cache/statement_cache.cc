@@ -73,6 +73,7 @@ std::shared_ptr<const ResultDescription> ResultDescription::Create(
   auto description = std::make_shared<ResultDescription>();
   for (const sql::ResultColumn& column : columns) {
     description->types.push_back(column.type);
+    description->domain_ids.push_back(column.domain_id);
     description->fields.push_back({.name = column.name,
                                    .table_oid = column.table_id,
                                    .column_number = column.column_number,
@@ -172,6 +173,7 @@ Result<std::shared_ptr<const PlannedStatement>> ParsedStatement::CreatePlan(
       .result = bound.returns_rows || copy ? ResultDescription::Create(bound.columns) : nullptr,
       .command = bound.command,
       .benefits_from_literals = BenefitsFromLiterals(bound.statement),
+      .has_unknown_domains = bound.has_unknown_domains,
       .view_ids = std::move(bound.view_ids),
       .domain_ids = std::move(bound.domain_ids),
       .function_grant_ids = std::move(bound.function_grant_ids),

@@ -28,6 +28,7 @@ struct ResultDescription {
   bool HasSameNamesAndTypes(const ResultDescription& other) const;
 
   std::vector<sql::Type> types;
+  std::vector<ObjectId> domain_ids;  // As in sql::ResultColumn.
   std::vector<pgwire::FieldDescription> fields;
 };
 
@@ -86,6 +87,7 @@ struct PlannedStatement {
   sql::RequestPattern request_pattern;
   // It reads a table with a partial or an expression index, which only literals can match.
   bool benefits_from_literals = false;
+  bool has_unknown_domains = false;  // As in sql::BindResult.
   sql::RoutineUse routine_use = sql::RoutineUse::kNone;
   std::vector<size_t> output_argument_indexes;  // As in sql::BindResult.
   std::vector<ObjectId> view_ids;

@@ -516,6 +516,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   const bool keeps_rows = result.returns_rows && request.keeps_rows;
   if (keeps_rows) {
     result.types = portal.result->types;
+    result.domain_ids = portal.result->domain_ids;
     for (const pgwire::FieldDescription& field : portal.result->fields)
       result.names.push_back(field.name);
     result.rows =
@@ -547,6 +548,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
     result.command = portal.prepared->plan->command;
     result.output_argument_indexes = portal.prepared->plan->output_argument_indexes;
     result.lacks_domains = keeps_rows && LacksDomains(*GetCatalog(), *portal.prepared->plan);
+    result.has_unknown_domains = portal.prepared->plan->has_unknown_domains;
   }
   co_return result;
 }
