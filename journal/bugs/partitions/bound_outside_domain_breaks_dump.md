@@ -2,7 +2,7 @@
 
 Found by a model-run test of the variants of [another bug](domain_of_partition_key_breaks_dump.md). The script's docstring has the promise, the symptom and the cause.
 
-Not fixed. `BindPartitionBound()` could evaluate the domain's checks, but `snapshard restore` creates partitions with the same statements, and must accept the bounds
-of existing backups. A later `ALTER DOMAIN ... ADD CHECK` can also reject a bound, as in PostgreSQL. So a fix needs an exception for restores.
+Fix: `BindPartitionBound()` evaluates the domain's constraints, unless `check_function_bodies` is off, as it is in a restore.
+Cost: none. An existing bound stays, and so does one that a later `ALTER DOMAIN ... ADD CHECK` rejects, as in PostgreSQL. PostgreSQL cannot attach such a partition from a dump.
 
-Test: `tests/regressions/partitions/bound_outside_domain_breaks_dump.py`.
+Tests: `tests/regressions/partitions/bound_outside_domain_breaks_dump.py`, and `tests/sql/cases/partition_domains.sql`.

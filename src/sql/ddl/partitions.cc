@@ -116,6 +116,8 @@ Result<PartitionBound> DdlEditor::BindPartitionBound(const TableDefinition& pare
   const Error range_error =
       MakeError(sql_state::kInvalidObjectDefinition,
                 "the range of a partition cannot be empty or have a NULL bound");
+  const ColumnDefinition& column = parent.columns[*parent.partition_column];
+  const auto* domain = catalog_->Find<UserTypeDefinition>(column.domain_id);
   Row values;
   for (const ast::ExpressionPointer& expression : node.values) {
     const bool is_lower = values.empty();
@@ -131,6 +133,11 @@ Result<PartitionBound> DdlEditor::BindPartitionBound(const TableDefinition& pare
           "a sequence or a user-defined function is not supported in a partition bound");
     if (bound != nullptr) {
       ASSIGN_OR_RETURN(value, EvaluateWithBoundedCost(*bound, {}, options_.evaluation));
+    }
+    // A backup can have a bound that precedes a check, or that an earlier release has accepted.
+    if (domain != nullptr && !options_.access.is_restoring) {
+      const ExpressionPtr check = AddDomainChecks(*domain, MakeConstant(value, column.type));
+      RETURN_IF_ERROR(EvaluateWithBoundedCost(*check, {}, options_.evaluation).GetStatus());
     }
     if (!node.is_list && value.IsNull()) return range_error;
   }

@@ -1,6 +1,5 @@
 """A partition's bound can violate the domain of its key, and PostgreSQL then loads the dump without that partition.
 
-Open: see the known issues in README.md.
 Severity: needless failure (psql prints an error, and the partition's rows are in a separate table)
 Trigger: a bound that PostgreSQL would refuse as written
 Promise: C3
