@@ -1,0 +1,15 @@
+# A whole-table UPDATE never commits beside traffic, if a function that reads a table runs before it has locked its rows
+
+Found by a model-run tester, who counted the attempts of such updates with triggers and functions. 3f5e11b6 has it too.
+
+Without a forced interleaving, `UPDATE ... SET balance = balance - get_fee()` on 20,000 rows got `40001` after 20 s and 594 attempts, beside three clients that
+updated random rows 175 times a second. With a subquery in place of the stable function, it took 2 attempts and 0.3 s.
+On 1,000 rows, each of these took over 10 attempts: a stable function in `WHERE`, a function with an `EXCEPTION` block, a `BEFORE` statement trigger with a query,
+an earlier `INSERT` that calls a function with a query, and an earlier `pg_advisory_lock()`. Row triggers took 2.
+
+Cause: `RoutineFrame::SuspendEnclosingStatements()` and `AcquireSessionLock()` call `MakeInteractive()`. The attempt then no longer locks first. It fails at the
+first changed row, and the retry reserves one more row each time. [A trigger's advisory lock](trigger_loses_turn_at_advisory_lock.md) starves after the same call.
+
+Fix: none yet. After such an attempt, a conflict could be recorded while the statement locks its remaining rows, as in a whole attempt with an outdated read.
+
+Test: `tests/regressions/retries/function_starves_whole_table_update.py`.
