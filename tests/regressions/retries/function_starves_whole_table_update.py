@@ -5,10 +5,10 @@ Severity: promise (starvation)
 Trigger: plain use
 Promise: G21; docs/architecture.md: "An UPDATE of a whole table therefore finishes beside traffic, in two passes"
 Expected: two attempts, as with a subquery in place of the function (the control).
-Got: one attempt for each row that another client changes meanwhile. Beside steady traffic, the client gets 40001 after 20 s, and the reserved rows block
-their writers until then. The function can be in SET or WHERE, in a BEFORE statement trigger, or in an earlier INSERT. An EXCEPTION block counts as a read.
+Got: one attempt for each row that another client changes meanwhile. Beside steady traffic, the client gets 40001 after 20 s.
+The function can be in SET, WHERE or a row policy, in a BEFORE statement trigger, or in an earlier INSERT. An EXCEPTION block counts as a read.
 Cause: RoutineFrame::SuspendEnclosingStatements() (src/coordinator/session/routine/routine_frame.cc) calls MakeInteractive(). The attempt then fails at its
-first changed row instead of locking all rows, and its retry reserves only that row.
+first changed row instead of locking all rows, so each retry reserves only one more row.
 """
 
 import commit_support
