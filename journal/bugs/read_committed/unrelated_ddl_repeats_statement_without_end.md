@@ -8,6 +8,8 @@ an `INSERT` of 30,000 entries with a balance trigger ran 6 times until it was ca
 Cause: a routine, a view or a domain sets `has_read_catalog`. If the run has also met a newer row version, `ReadCommittedStatement::FinishRun()` repeats it
 after a change of any definition in any database. That repetition releases the locks and has no limit, so the next run meets a newer version again.
 
-Fix: none yet. Compare only the definitions that the run has used, or keep the locks from the second such repetition on.
+Fix: that repetition keeps its row locks, like one after an outdated read, so the next run finds no newer version of those rows. Only a run under a cached
+snapshot still releases them, and only the first run has one. The condition for the repetition is unchanged. Cost: unrelated DDL still causes one further run,
+and a row that only the replaced definition has locked stays locked.
 
 Test: `tests/regressions/read_committed/unrelated_ddl_repeats_statement_without_end.py`.

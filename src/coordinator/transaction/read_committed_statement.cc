@@ -80,7 +80,11 @@ Task<Result<bool>> ReadCommittedStatement::FinishRun(Status outcome) {
     CO_RETURN_IF_ERROR(co_await WaitForConfirmation());
     if ((needs_current_definitions && HasUsedDefinitionChanged()) ||
         ((uses_cached_snapshot_ || needs_current_catalog) && HasCatalogChanged())) {
-      action = RepetitionPolicy::Action::kRepeatWithoutLocks;  // Its names may denote other tables.
+      // Under a cached snapshot, which only the first run has, its names may denote other tables.
+      // Otherwise it keeps its locks, or each further run could meet a newer version and more DDL.
+      action = uses_cached_snapshot_ || !is_repeatable_
+                   ? RepetitionPolicy::Action::kRepeatWithoutLocks
+                   : RepetitionPolicy::Action::kRepeatWithLocks;
     } else {
       if (!may_miss_holder || attempt_.snapshot.AreTablesUnused(run.shared_read_table_ids)) {
         if (outcome.IsOk())

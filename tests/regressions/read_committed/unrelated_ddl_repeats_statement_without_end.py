@@ -1,6 +1,5 @@
 """At READ COMMITTED, a write whose trigger updates a busy row runs again without end, if any unrelated DDL commits during each run.
 
-Open: see the known issues in README.md.
 Severity: hang
 Trigger: plain use
 Promise: I3; docs/read-committed.md: a statement that runs again "keeps its row locks, so no row makes it run again twice"
