@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -27,7 +28,8 @@ struct NodeStatistics {
 struct PendingWrite {
   std::unique_ptr<ResultStream> stream;
   bool is_counted = false;
-  uint64_t first_row_index = 0;  // Of its batch, in the input of the operator that sent it.
+  const PhysicalNode* sender = nullptr;
+  uint64_t first_row_index = 0;  // Of its batch, in the input of `sender`.
   size_t size_bytes = 0;         // Of its arguments.
 };
 
@@ -60,11 +62,15 @@ struct CoordinatorState {
   uint64_t row_id_count = 0;
   std::list<PendingWrite> pending_writes;  // Oldest first.
   size_t pending_write_size_bytes = 0;
-  std::optional<uint64_t> failed_row_index;
-  // For each filter of `row_source`, the last one first: the input indexes of its output rows.
-  std::list<RowNumberMap> filtered_row_indexes;
+  std::optional<uint64_t> failed_row_index;  // In `row_source`.
+  // For each filter of `row_source`: the input indexes of its output rows.
+  std::map<const PhysicalNode*, RowNumberMap> filtered_row_indexes;
   std::unique_ptr<HashMap<const PhysicalNode*, NodeStatistics>> statistics;
 };
+
+// Sets `failed_row_index` for the row `row_index` of the input of `node`, unless that is already
+// set, or the row is not one of `row_source`, such as a distinct value of a foreign key.
+void RecordFailedRow(const PhysicalNode& node, uint64_t row_index, ExecutionState& state);
 
 // Reads the outcomes of the oldest pending writes, until at most `max_pending_count` remain.
 Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count);

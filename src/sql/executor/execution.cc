@@ -104,11 +104,7 @@ class StatementExecution final : public Execution, private CallingStatement {
   }
   uint64_t GetAffectedRowCount() const override { return state_.affected_row_count; }
   std::optional<uint64_t> GetFailedRowIndex() const override {
-    std::optional<uint64_t> row_index = coordinator_.failed_row_index;
-    for (const RowNumberMap& input_indexes : coordinator_.filtered_row_indexes) {
-      if (row_index) row_index = input_indexes.FindNumber(*row_index);
-    }
-    return row_index;
+    return coordinator_.failed_row_index;
   }
   std::vector<std::string> Explain() override { return ExplainPlan(state_); }
 

@@ -223,7 +223,7 @@ Task<Status> AwaitPendingWrites(ExecutionState& state, size_t max_pending_count)
     const Result<ResultChunk> chunk = co_await write.stream->ReadChunk();
     if (!chunk.IsOk()) {
       const uint32_t position = chunk.GetStatus().GetError().position;
-      if (position > 0) coordinator.failed_row_index = write.first_row_index + position - 1;
+      if (position > 0) RecordFailedRow(*write.sender, write.first_row_index + position - 1, state);
       co_return RemoveRowLocation(chunk.GetStatus(), *state.coordinator);
     }
     AddAffectedRows(*chunk, write.is_counted, state);

@@ -188,6 +188,7 @@ class RemoteApplyOperator final : public ReadingOperator<physical::RemoteApply> 
       coordinator.pending_writes.push_back(
           {.stream = Send(request),
            .is_counted = IsResultUsed(operation_.call.route, request.group),
+           .sender = &node_,
            .first_row_index = sent_row_count_,
            .size_bytes = size_bytes});
     }

@@ -81,7 +81,7 @@ class SourceRowTracker {
            std::holds_alternative<physical::Limit>(node->operation))
       node = &node->children[0];
     if (std::holds_alternative<physical::SourceScan>(node->operation))
-      input_indexes_ = &state.coordinator->filtered_row_indexes.emplace_front();
+      input_indexes_ = &state.coordinator->filtered_row_indexes[&filter];
   }
 
   void RecordRow(bool is_kept) {
@@ -166,11 +166,14 @@ class ProjectOperator final : public ReadingOperator<physical::Project> {
     while (input_.HasRow() && !batch.IsFull(row_count_hint)) {
       const RowView row = input_.TakeRow();
       if (is_async) {
-        CO_RETURN_IF_ERROR(
-            co_await EvaluateRowAsync(expressions, row, state_.context, batch.AddRow()));
-      } else {
-        CO_RETURN_IF_ERROR(EvaluateRow(expressions, row, state_.context, batch.AddRow()));
+        const uint64_t row_index = row_count_ + batch.GetRowCount();
+        const Status status =
+            co_await EvaluateRowAsync(expressions, row, state_.context, batch.AddRow());
+        if (status.IsOk()) continue;
+        RecordFailedRow(node_, row_index, state_);
+        co_return status;
       }
+      CO_RETURN_IF_ERROR(EvaluateRow(expressions, row, state_.context, batch.AddRow()));
     }
     row_count_ += batch.GetRowCount();
     is_finished_ = input_.IsAtEnd();
@@ -399,6 +402,22 @@ class VirtualTableScanOperator final : public NodeOperator<physical::VirtualTabl
 };
 
 }  // namespace
+
+void RecordFailedRow(const PhysicalNode& node, uint64_t row_index, ExecutionState& state) {
+  CoordinatorState* const coordinator = state.coordinator;
+  if (coordinator == nullptr || coordinator->row_source == nullptr || coordinator->failed_row_index)
+    return;
+  std::optional<uint64_t> source_index = row_index;
+  const PhysicalNode* input = &node;
+  while (source_index && !input->children.empty()) {
+    input = &input->children[0];
+    const auto filter = coordinator->filtered_row_indexes.find(input);
+    if (filter != coordinator->filtered_row_indexes.end())
+      source_index = filter->second.FindNumber(*source_index);
+  }
+  if (std::holds_alternative<physical::SourceScan>(input->operation))
+    coordinator->failed_row_index = source_index;
+}
 
 OperatorPtr MakeOperator(const physical::Values& operation, OperatorSetup& setup) {
   return std::make_unique<ValuesOperator>(operation, setup);

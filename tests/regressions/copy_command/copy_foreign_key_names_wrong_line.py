@@ -7,7 +7,6 @@ Expected: line 30, which has the missing key.
 Got: line 4 after 3 repeated keys, and line 21 after 9 NULL keys.
 Cause: AwaitPendingWrites() in src/sql/executor/remote_call.cc takes the index of the failed row in any operator's input for an index in the file.
 The input of ForeignKeyPlanner::BuildKeyLock() is the distinct keys without NULLs.
-Open: failed_row_index is also set by the steps of foreign keys.
 """
 
 import psycopg

@@ -84,7 +84,8 @@ class CopyInput final : public sql::RowSource {
     if (!line_number) return status;
     std::string context = DescribeLine(*line_number);
     Error error = status.GetError();
-    if (error.table_name.empty()) {
+    // An error with a context comes from a routine, which can name a column itself.
+    if (error.table_name.empty() && error.context.empty()) {
       const std::string domain_column = std::exchange(error.column_name, "");
       if (std::ranges::count(format_.columns, domain_column, &CopyFormat::Column::name) > 0)
         context += ", column " + domain_column;
