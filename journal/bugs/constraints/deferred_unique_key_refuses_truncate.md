@@ -9,6 +9,8 @@ Found by a model-run comparison of random bulk transactions with PostgreSQL 15.
 - Got: 55006, "pending trigger events". docs/sql.md lists that only for foreign keys.
 - Cause: every written key stays pending until the commit, and src/sql/ddl/deferred_constraints.cc refuses this DDL for any pending check.
 
-Fix: none yet.
+Fix: a unique key no longer refuses this DDL. A rewrite checks all rows for duplicates, so it removes the pending values, which may have another type.
+After `TRUNCATE` they stay pending, because its triggers can have inserted rows. With a pending duplicate, a rewrite gives `23505` and `TRUNCATE` succeeds,
+where PostgreSQL gives `55006`. Cost: none.
 
 Test: `tests/regressions/constraints/deferred_unique_key_refuses_truncate.py`.

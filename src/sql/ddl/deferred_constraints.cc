@@ -160,8 +160,8 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
   co_return Status();
 }
 
-Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
-                                const Catalog& after) {
+Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after,
+                                bool is_truncation) {
   std::set<ObjectId> event_table_ids;
   for (const TriggerEvent& event : checks.GetEvents()) {
     if (event.firing_number == 0) event_table_ids.insert(event.trigger.check->table_id);
@@ -184,8 +184,10 @@ Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
     if (!key) continue;
     for (const ObjectId id : {key->table_id, key->referenced_table_id}) {
       const auto table = before.GetTable(id);
-      if (table != nullptr && table->storage_id != after.GetTable(id)->storage_id)
-        return MakePendingEventsError("truncate or rewrite", table->name);
+      if (table == nullptr || table->storage_id == after.GetTable(id)->storage_id) continue;
+      if (!IsUniqueKey(*key)) return MakePendingEventsError("truncate or rewrite", table->name);
+      // The triggers of a TRUNCATE can have inserted duplicates.
+      if (!is_truncation) checks.MarkAsChecked(check.key_id);
     }
   }
   return {};

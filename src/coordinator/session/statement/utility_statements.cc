@@ -366,7 +366,8 @@ class UtilityRunner {
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
-          sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog()));
+          sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog(),
+                                        std::holds_alternative<ast::Truncate>(statement.node)));
     }
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
