@@ -9,6 +9,6 @@ Found by a model-run comparison of COPY with PostgreSQL 15.
 - Got: 42804, "binary data has array element type N instead of expected M". An array of citext from PostgreSQL fails too.
 - Cause: ReadArray() in src/sql/types/binary_format.cc requires equal OIDs for every element type.
 
-Fix: none yet.
+Fix: PostgreSQL's rule, also for binary parameters: the OIDs must be equal only if both are below 10000. The elements are parsed as the expected type. Cost: none.
 
 Test: `tests/regressions/copy_command/binary_copy_refuses_enum_array.py`.

@@ -113,7 +113,10 @@ Result<Value> ReadArray(Type type, Decoder& decoder) {
   const auto element_oid = ReadInteger<uint32_t>(decoder);
   if (dimension_count < 0 || flags > 1 || decoder.HasFailed()) return MakeFormatError(type);
   if (dimension_count > 1) return MakeMultidimensionalArrayError();
-  if (element_oid != element_type.GetOid()) {
+  // As in PostgreSQL, only built-in types are compared. Other OIDs differ between databases.
+  constexpr uint32_t kFirstUnstableOid = 10000;
+  if (element_oid != element_type.GetOid() &&
+      std::max(element_oid, element_type.GetOid()) < kFirstUnstableOid) {
     return MakeError(sql_state::kDatatypeMismatch,
                      "binary data has array element type {} instead of expected {}", element_oid,
                      element_type.GetOid());

@@ -6,7 +6,6 @@ Promise: C12
 Expected: the row loads. PostgreSQL 15 ignores the element type's OID unless both OIDs are built in, because other OIDs differ between databases.
 Got: 42804, "binary data has array element type N instead of expected M". An array of citext from PostgreSQL fails too.
 Cause: ReadArray() in src/sql/types/binary_format.cc requires equal OIDs for every element type.
-Open: ReadArray() compares the OIDs of user-defined types.
 """
 
 import psycopg
