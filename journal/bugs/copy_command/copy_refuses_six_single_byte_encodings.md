@@ -10,6 +10,7 @@ Found by a model-run comparison of COPY with PostgreSQL 15.
 - Cause: EncodingConverter::Create() in src/coordinator/session/copy/encoding_converter.cc accepts only names that start with latin, iso8859 or cp125.
 It excludes CP1255 and CP1258, whose iconv converters hold characters back.
 
-Fix: none yet.
+Fix: the converter builds a table of the 256 bytes with iconv, one byte at a time, so it composes nothing and holds nothing back. The six names are accepted.
+Cost: 256 conversions for each `COPY` with such an encoding.
 
 Test: `tests/regressions/copy_command/copy_refuses_six_single_byte_encodings.py`.

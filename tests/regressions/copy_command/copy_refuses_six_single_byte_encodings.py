@@ -7,7 +7,6 @@ Expected: each file loads, as in PostgreSQL 15.
 Got: 0A000 for WIN874, WIN1255 and WIN1258, which Excel saves in Thai, Hebrew and Vietnamese locales, and for WIN866, KOI8R and KOI8U.
 Cause: EncodingConverter::Create() in src/coordinator/session/copy/encoding_converter.cc accepts only names that start with latin, iso8859 or cp125.
 It excludes CP1255 and CP1258, whose iconv converters hold characters back.
-Open: these encodings have no converter.
 """
 
 import psycopg
