@@ -4,16 +4,14 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Lost data and wrong answers
 
-- From reading: `EXECUTE` on a user's function that is inlined in a check, an index or a generated column is not checked at a write. A stored `uuid_generate_v4()` needs no grant, and an extension's grants cover all overloads.
-- A row of only NULLs skips `NOT NULL` domains if it comes from a row variable, or from a query that uses one, a function or a domain. The manual says so.
+- A stored `uuid_generate_v4()` needs no grant, and an extension's grants cover all overloads. The manual says so.
+- If `search_path` lists pgcrypto's schema, then a user's `gen_random_uuid()`, then `pg_catalog`, that name denotes the user's function. PostgreSQL takes pgcrypto's.
+- A result's field can skip its domain's `NOT NULL` or a `NOT VALID` check if it comes from a row variable, or from a query that uses a row value, an array of a domain, or a function that returns a row or a domain. A NULL also can if the query reads a variable of a domain. The manual says so ([details](bugs/routines/result_row_skips_unvalidated_check.md)).
 - PostgreSQL's manual leaves these differences open: `EXISTS (SELECT f())` runs a volatile `f`, `set_config('timezone')` in a select list does not reach a subquery of the same row, a prepared statement keeps its `DateStyle` after DDL,
   a dump can change the firing order of two foreign keys, a locking query whose function updates the next row can return more rows, and an unused `(SELECT f())` in a locking subquery is not run.
 - At a commit, a deferred trigger fires before the deferred check of a foreign key. PostgreSQL checks the key first.
 - One round of a replay on PostgreSQL was flagged during a resize with faults. The checker then counted its own 40001 as a mismatch; that round was not replayed after its correction.
 - At cluster version 4, one random run of the feed with dropped, detached and republished tables gave a subscriber other rows. The manual says that this version omits such changes; the run was not reduced.
-- From reading: a corrected jump of the clock by at most 1 s looks like an ordinary step, so `--time` prefers it to a later stall across the same time, and omits the commits in between.
-- From reading: an expiry deletes the log of a removed group without a part that is still uploading it. A late `RegisterPrimary` of a released group may leave its `write_indexes_` to its successor.
-- A SQL function with a parameter of a domain can return a value that violates a `NOT VALID` check of its result's domain.
 - A clock that was once far ahead hides a later one that is behind during the oldest base backup ([details](bugs/archive/expiry_hides_regressed_clock.md)).
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
@@ -92,7 +90,10 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - If a listener's coordinator does not answer a publisher's first `NOTIFY` within 2 s, its listeners learn of a lost notification only when the publisher returns.
 - Whole transactions that take advisory locks in opposite orders committed 75 times in 20 s, with waits of up to 23 s. A retry that sends another request for its row can wait for a second `lock_timeout`.
 - With a retention of 1 s, a restarted standby once stopped at a gap in the managers' log. A rename, a new database with the old name and an immediate `cluster down` leave a `--latest` restore that refuses logins.
-- Rows of 32 MB can give 40001 for a lost connection to the primary on a starved machine.
+- A primary with less than about a fifth of a core can lose its role in the turn that logs a row of 32 MiB.
+- Assigning a NULL of a `NOT NULL` domain from an outer join to a variable of that domain gives 23502.
+- If a first `cluster up` fails after it has created the data directories, its repetition refuses them for their `cluster_id` until `data` is deleted.
+- If all hosts of a group are several times oversubscribed, 5% packet loss can take over 10 s to move its primary ([details](primary-placement.md#equally-contended-hosts)).
 
 ## Tests
 
