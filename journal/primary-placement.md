@@ -118,6 +118,7 @@ Waiting cannot count as busy time, because a starved primary would never move. I
 
 The first version excused 1 ms, and an independent model-run test showed its cost: at load averages of 130 to 170 on 32 cores, `degrade_by_loss` failed 6 of 6 times, and 0 of 6 without the rule.
 Now it is 0.5 ms, and nothing on a link with a round trip of 200 ms, TCP's minimum retransmission timeout. The longest one in the 184 windows was 111 ms.
+Flushes were excused too at first, which hid a slow disk from `degrade_by_flush_delay`. They need no excuse: in those logs, at most one of seven windows had slow flushes.
 
 At load averages of up to 237, 8 of 8 zone tests then had no handover, and a starved primary moved after 4.4 to 7.0 s in 6 of 6 trials.
 **The remaining cost:** at that load, 5% packet loss moved the primary within 10 s in only 3 of 6 trials. Writes continue meanwhile.

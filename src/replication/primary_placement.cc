@@ -236,8 +236,8 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
   return must_stay ? std::nullopt : handover;
 }
 
-// Returns the part of this member's latencies that a successor would inherit. On contended CPUs, a
-// primary waits far longer than a standby, because it and its host's relay run more often.
+// Returns the part of this member's round trips that a successor would inherit. On contended CPUs,
+// a primary waits far longer than a standby, because it and its host's relay run more often.
 Duration PrimaryPlacement::EstimateSchedulingDelay(const HostLoad& load) const {
   const bool is_contention_shared =
       std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
@@ -264,14 +264,13 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
   const auto is_degraded = [&](WindowHistory& history, bool is_slow) {
     return RecordWindow(history, is_slow && !is_busy) >= kDegradedWindowCount;
   };
-  const Duration scheduling_delay = EstimateSchedulingDelay(observation.host_load);
   const bool has_slow_disk = is_degraded(
       slow_flushes_, std::ranges::all_of(window_.standbys, [&](const StandbySamples& samples) {
-        return window_.own_flushes.SubtractFromMean(scheduling_delay)
-            .IsMuchSlowerThan(samples.flushes);
+        return window_.own_flushes.IsMuchSlowerThan(samples.flushes);
       }));
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_degraded_standby = UpdateDegradedStandbys();
+  const Duration scheduling_delay = EstimateSchedulingDelay(observation.host_load);
   const bool has_slow_links =
       is_degraded(slow_network_,
                   UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby) &&

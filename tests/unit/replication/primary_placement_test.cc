@@ -345,7 +345,7 @@ TEST(HostLoadTest, CpuWaitsThatASuccessorWouldInheritAreNotDegradation) {
                           .cpu_wait_percent = test_case.cpu_wait_percent};
       EXPECT_EQ(
           driver.RunWindows(10, load, {}, affects_flushes ? 1ms : test_case.latency).has_value(),
-          test_case.expects_handover)
+          affects_flushes || test_case.expects_handover)
           << test_case.name << ", affects_flushes=" << affects_flushes;
     }
   }
