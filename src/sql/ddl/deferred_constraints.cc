@@ -160,8 +160,8 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
   co_return Status();
 }
 
-Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after,
-                                bool is_truncation) {
+Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before,
+                                const Catalog& after) {
   std::set<ObjectId> event_table_ids;
   for (const TriggerEvent& event : checks.GetEvents()) {
     if (event.firing_number == 0) event_table_ids.insert(event.trigger.check->table_id);
@@ -185,9 +185,12 @@ Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, co
     for (const ObjectId id : {key->table_id, key->referenced_table_id}) {
       const auto table = before.GetTable(id);
       if (table == nullptr || table->storage_id == after.GetTable(id)->storage_id) continue;
-      if (!IsUniqueKey(*key)) return MakePendingEventsError("truncate or rewrite", table->name);
-      // The triggers of a TRUNCATE can have inserted duplicates.
-      if (!is_truncation) checks.MarkAsChecked(check.key_id);
+      const auto keeps_type = [&](ColumnPosition position) {
+        return position < table->columns.size() &&
+               table->columns[position].type == after.GetTable(id)->columns[position].type;
+      };
+      if (!IsUniqueKey(*key) || !std::ranges::all_of(key->columns, keeps_type))
+        return MakePendingEventsError("truncate or rewrite", table->name);
     }
   }
   return {};

@@ -21,8 +21,8 @@ Task<Status> RunPendingChecks(PendingChecks& checks, bool is_commit, Transaction
 // Fails with 55006 if DDL has truncated or rewritten a table of a key with pending checks, whose
 // values would then be outdated, or has changed what a pending trigger event depends on.
 // A table that `before` lacks was created by the DDL or by one of its triggers, and is skipped.
-// A unique key is no obstacle: a rewrite has validated all its rows, so its checks are removed.
-Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after,
-                                bool is_truncation);
+// A unique key is no obstacle if its columns keep their types. Its checks stay pending, because a
+// trigger can have inserted duplicates since.
+Status CheckDdlKeepsPendingKeys(PendingChecks& checks, const Catalog& before, const Catalog& after);
 
 }  // namespace snapshard::sql

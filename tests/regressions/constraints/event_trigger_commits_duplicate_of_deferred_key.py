@@ -6,7 +6,6 @@ Promise: D10, D12
 Expected: the transaction fails, with 23505 at its commit as in PostgreSQL 15, or with 55006.
 Got: it commits, and two rows have the same value of the unique key.
 Cause: CheckDdlKeepsPendingKeys() in src/sql/ddl/deferred_constraints.cc compares the catalogs before and after the whole statement, including its event triggers. It takes a new storage ID for a rewrite by CREATE TABLE, and removes the checks of the rows that the trigger wrote after its own TRUNCATE or rewrite.
-Open: the enclosing statement removes checks that were added after the rewrite.
 """
 
 import psycopg

@@ -366,8 +366,7 @@ class UtilityRunner {
       block_.RecordQuery(/*accesses_tables=*/true);
     if (const auto& checks = block_.GetPendingChecks()) {
       CO_RETURN_IF_ERROR(
-          sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog(),
-                                        std::holds_alternative<ast::Truncate>(statement.node)));
+          sql::CheckDdlKeepsPendingKeys(*checks, *old_catalog, session_.GetCatalog()));
     }
     for (const Error& notice : result.notices)
       session_.SendNotice(pgwire::Severity::kNotice, notice);
