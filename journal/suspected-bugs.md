@@ -94,6 +94,11 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - Assigning a NULL of a `NOT NULL` domain from an outer join to a variable of that domain gives 23502.
 - If a first `cluster up` fails after it has created the data directories, its repetition refuses them for their `cluster_id` until `data` is deleted.
 - If all hosts of a group are several times oversubscribed, 5% packet loss can take over 10 s to move its primary ([details](primary-placement.md#equally-contended-hosts)).
+- A rewrite that changes the type of a deferred unique key's column gives 55006 after any write to it in that transaction. PostgreSQL does so only with a pending duplicate.
+- A transaction after `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` is not retried. Three large whole transactions with busy rows and exception handlers got 40001 after 25 s or more, beside resizes.
+- `pg_restore --use-set-session-authorization` fails, `pg_restore` 18 sends the refused `SET transaction_timeout`, and psql's `\dO` and `\dX` fail. `attstorage`, which Debezium reads, marks no column as toastable.
+- With a hung S3 server, `cluster down` takes about 41 s. From reading, a manager that runs 3f5e11b6 during `add-group` keeps a removed group's log index after its upgrade.
+- A soak at load averages of 100 to 190 had 15 delays of groups without a fault, waits of up to 27 s, and one unexplained abort of an open transaction.
 
 ## Tests
 
