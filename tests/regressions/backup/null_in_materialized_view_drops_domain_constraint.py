@@ -1,0 +1,35 @@
+"""If a materialized view has a NULL in a column of a NOT NULL domain, as after an outer join, the restore omits that constraint.
+
+Severity: needless failure
+Trigger: plain use
+Promise: O17
+Expected: the restored domain refuses NULL, as the source does.
+Got: the backup succeeds. The restore prints "omitted ALTER DOMAIN public.amount SET NOT NULL" and exits with 1, and every table of the domain then accepts NULL.
+Cause: the column of the materialized view keeps its domain (src/sql/ddl/materialized_views.cc), and REFRESH does not check it. The restore loads those rows with the checks of the domain, and src/backup/rejected_definitions.cc then drops its NOT NULL.
+Open: a restore checks the rows of a materialized view against their domains.
+"""
+
+import operator_support
+import support
+
+
+def reproduce(is_control):
+    with (support.start_cluster(group_count=1, coordinator_count=1) as source,
+          support.start_cluster(group_count=1, coordinator_count=1, port_offset=50) as target):
+        operator_support.run_statements(source.urls[0], [
+            "CREATE DOMAIN amount AS bigint NOT NULL",
+            "CREATE TABLE users (id int PRIMARY KEY)",
+            "CREATE TABLE wallets (id int PRIMARY KEY, balance amount)",
+            "INSERT INTO users VALUES (1), (2)",
+            "INSERT INTO wallets VALUES (1, 10)",
+            f"CREATE MATERIALIZED VIEW balances AS SELECT * FROM users {'INNER' if is_control else 'LEFT'} JOIN wallets USING (id)"])
+        violations = []
+        for subcommand, cluster in (("backup", source), ("restore", target)):
+            result = operator_support.run_backup_tool(subcommand, cluster, source.directory.parent / "backup")
+            if result.returncode != 0:
+                violations.append(f"{subcommand} exited with {result.returncode}: {[line for line in result.stderr.splitlines() if 'DOMAIN' in line]}")
+        actual = operator_support.fetch_outcome(target.urls[0], "INSERT INTO wallets VALUES (2, NULL) RETURNING *")
+        return violations + (["the restored table accepts a NULL balance"] if actual == [(2, None)] else [])
+
+
+support.run_reproduction(reproduce)
