@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <string>
 #include <string_view>
@@ -57,7 +58,15 @@ class ByteStream : public PausableStream {
  public:
   static constexpr size_t kDrainThreshold = size_t{16} << 10;
 
+  struct OutputProgress {
+    size_t unacknowledged_size = 0;  // Includes GetQueuedSize().
+    // A retransmission also counts as a send.
+    std::chrono::milliseconds time_since_send = std::chrono::milliseconds::max();
+  };
+
   virtual bool IsPeerLoopback() const = 0;
+  // Shows a slow reader's progress, which HandleDrain() reports only after megabytes.
+  virtual OutputProgress GetOutputProgress() const { return {GetQueuedSize()}; }
   // The payload of a full-sized packet of an established TCP connection, and otherwise 0.
   virtual size_t GetMaxSegmentSize() const { return 0; }
   // Encrypts all later output and decrypts all later input; earlier output is sent as it is. Writes

@@ -102,7 +102,16 @@ class TcpStream final : public ByteStream,
   }
 
   bool HasUndeliveredOutput() const override {
-    return GetQueuedSize() > 0 || HasUnacknowledgedOutput();
+    return GetQueuedSize() > 0 || GetSocketQueueSize() > 0;
+  }
+
+  OutputProgress GetOutputProgress() const override {
+    OutputProgress progress{GetQueuedSize() + GetSocketQueueSize()};
+    tcp_info info = {};
+    socklen_t size = sizeof(info);
+    if (state_ == State::kOpen && getsockopt(GetSocket(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0)
+      progress.time_since_send = std::chrono::milliseconds(info.tcpi_last_data_sent);
+    return progress;
   }
 
   void SetInputPaused(bool is_paused) override {
@@ -311,14 +320,15 @@ class TcpStream final : public ByteStream,
     }
   }
 
-  bool HasUnacknowledgedOutput() const {
+  // The bytes that the kernel has accepted and the peer has not acknowledged.
+  size_t GetSocketQueueSize() const {
     int size = 0;
     if (state_ == State::kOpen) ioctl(GetSocket(), SIOCOUTQ, &size);
-    return size > 0;
+    return static_cast<size_t>(size);
   }
 
   void CheckDelivery() {
-    is_delivery_check_pending_ = HasUnacknowledgedOutput();
+    is_delivery_check_pending_ = GetSocketQueueSize() > 0;
     if (!is_delivery_check_pending_) return;
     IsPeerUnresponsive(GetSocket()) ? Close(ETIMEDOUT)
                                     : delivery_timer_->Start(kDeliveryCheckInterval);

@@ -12,6 +12,8 @@ only once a third of the send buffer is free, and that buffer grows to 4 MiB. Th
 
 On loopback, COPY TO with psycopg at 1,000 rows of 100 bytes a second was ended by a timeout of 10 s too. A real network, where the send buffer can stay smaller, was not measured.
 
-Fix: none yet.
+Fix: if the timeout expires while the socket refuses output, it counts from the kernel's last transmission of data (`TCP_INFO`). A further extension
+requires that the unacknowledged bytes have changed, so retransmissions to a client that does not read extend it only once.
+Cost: two system calls at such an expiry. A reader must still open its receive window once within the timeout.
 
 Test: `tests/regressions/sessions/idle_timeout_ends_steady_reader.py`.

@@ -7,7 +7,6 @@ Expected: all rows, as in PostgreSQL 15. docs/clients.md applies the timeout onl
 Got: the connection ends after the timeout, without an error message, while the client reads 100 KB/s.
 Cause: SessionState::WaitForClient() runs the timeout until the stream has drained, and TcpStream writes again only at EPOLLOUT. Linux reports that
 only once a third of the send buffer is free, and that buffer grows to 4 MiB. The bytes that the client takes meanwhile do not restart the timeout.
-Open: the timeout does not ask whether the socket's queue has shrunk.
 """
 
 import socket

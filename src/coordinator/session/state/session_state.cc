@@ -320,11 +320,15 @@ Task<Result<pgwire::Message>> SessionState::ReadMessage(size_t max_body_size) {
   }
 }
 
-void SessionState::StartClientTimeout() {
+std::chrono::milliseconds SessionState::GetClientTimeout() const {
   const VariableValues& values = variables.GetValues();
-  client_deadline_.Set(block.GetState() == TransactionBlock::State::kIdle
-                           ? values.idle_session_timeout
-                           : values.idle_in_transaction_timeout);
+  return block.GetState() == TransactionBlock::State::kIdle ? values.idle_session_timeout
+                                                            : values.idle_in_transaction_timeout;
+}
+
+void SessionState::StartClientTimeout() {
+  unacknowledged_size_.reset();
+  client_deadline_.Set(GetClientTimeout());
   if (Transaction* transaction = block.FindTransaction()) transaction->SetIdle(true);
 }
 
@@ -333,8 +337,19 @@ void SessionState::StopClientTimeout() {
   if (Transaction* transaction = block.FindTransaction()) transaction->SetIdle(false);
 }
 
+bool SessionState::ExtendClientTimeout() {
+  if (!connection.IsOpen() || connection.GetStream().GetQueuedSize() == 0) return false;
+  const auto [size, time_since_send] = connection.GetStream().GetOutputProgress();
+  // The kernel sends only as the client reads. Retransmissions alone extend the deadline only once.
+  if (time_since_send >= GetClientTimeout() || unacknowledged_size_ == size) return false;
+  unacknowledged_size_ = size;
+  client_deadline_.Set(GetClientTimeout() - time_since_send);
+  return true;
+}
+
 void SessionState::HandleClientTimeout() {
   if (!identity.is_authenticated) return Close();
+  if (ExtendClientTimeout()) return;
   Terminate(block.GetState() == TransactionBlock::State::kIdle
                 ? MakeError(sql_state::kIdleSessionTimeout,
                             "terminating connection due to idle-session timeout")

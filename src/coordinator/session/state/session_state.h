@@ -167,6 +167,9 @@ class SessionState final : public sql::FunctionHost,
   Task<Result<std::vector<sql::Row>>> ReadView(std::shared_ptr<const sql::Catalog> catalog,
                                                std::string_view name);
   Task<Status> WaitForClient(Task<> wait);
+  std::chrono::milliseconds GetClientTimeout() const;
+  // Sets the deadline again, and returns true, if the client has read blocked output meanwhile.
+  bool ExtendClientTimeout();
   void HandleClientTimeout();
   void HandleDisconnect();
   void InterruptStatement(const Status& reason);
@@ -189,6 +192,7 @@ class SessionState final : public sql::FunctionHost,
   PostponedAbort postponed_interrupt_{host.GetLoop(), block};
   Deadline statement_deadline_;
   Deadline client_deadline_;
+  std::optional<size_t> unacknowledged_size_;  // At the last extension of `client_deadline_`.
 };
 
 }  // namespace snapshard
