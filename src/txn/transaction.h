@@ -189,6 +189,11 @@ class Transaction {
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
   // that meets a newer version then fails it too.
   virtual Status EndWhole() = 0;
+  // Whether earlier attempts have failed on several rows. Further attempts that do not lock first
+  // would find the remaining rows only one at a time.
+  virtual bool HasConflictedOnSeveralRows() const { return false; }
+  // Counts as an unlocked read: a whole attempt that needs a newer snapshot then fails with 40001.
+  virtual void FixSnapshot() {}
   // Waits until no request that acquires locks is outstanding. Fails if the attempt has failed, or
   // one of those requests has had a conflict.
   virtual Task<Status> WaitForLockingRequests() = 0;

@@ -12,6 +12,13 @@ each was canceled after 4 s and over 40 attempts. All of these ended within 2 s 
 Cause: `RoutineFrame::SuspendEnclosingStatements()` and `AcquireSessionLock()` call `MakeInteractive()`. The attempt then no longer locks first. It fails at the
 first changed row, and the retry reserves one more row each time. [A trigger's advisory lock](trigger_loses_turn_at_advisory_lock.md) starves after the same call.
 
-Fix: none yet. After such an attempt, a conflict could be recorded while the statement locks its remaining rows, as in a whole attempt with an outdated read.
+Fix: once a transaction has conflicted on two different rows, `TransactionBlock::FixSnapshot()` leaves its attempt whole, and records an unlocked read so that the
+snapshot cannot move. A newer version then makes the attempt fail after its statement has locked its rows, and the retry inherits them. The routine's next query or
+handler fails first, and output and commit pass the checks of any whole attempt. Earlier attempts and READ COMMITTED are unchanged.
 
-Test: `tests/regressions/retries/function_starves_whole_table_update.py`.
+Cost: four attempts instead of the two of a subquery.
+
+Not fixed: an attempt still ends at the first query of a function after a changed row. So a statement that alternates between locks and such queries, like
+`SELECT f(id) FROM accounts` with an updating function, keeps its rows but can need many attempts. An earlier `pg_advisory_lock()` and a deferred trigger still call `MakeInteractive()`.
+
+Tests: `tests/regressions/retries/function_starves_whole_table_update.py` and `function_starves_whole_table_update_with_outdated_read.py`.

@@ -51,6 +51,8 @@ class DistributedTransaction final : public Transaction {
     context_.handle_contention = std::move(handler);
   }
   Status EndWhole() override { return attempt_.FailOnError(attempt_.snapshot.EndWhole()); }
+  bool HasConflictedOnSeveralRows() const override { return reservations_.GetRows().size() > 1; }
+  void FixSnapshot() override { attempt_.snapshot.FixSnapshot(); }
   Task<Status> WaitForLockingRequests() override;
   void RecordCatalogRead() override { attempt_.snapshot.RecordCatalogRead(); }
   bool IsSnapshotConfirmed() const override { return attempt_.snapshot.IsConfirmed(); }

@@ -89,6 +89,7 @@ class SnapshotValidity {
   // As in Transaction.
   void MarkWhole() { is_whole_ = was_whole_ = true; }
   Status EndWhole();
+  void FixSnapshot() { RecordUnlockedRead(GetVersion()); }
   bool IsWhole() const { return is_whole_; }
   // Also true after EndWhole(), which a trigger or a deferred check calls without preventing a
   // retry.

@@ -1,10 +1,9 @@
 """A whole-table UPDATE never commits beside traffic, if a function that reads a table runs before it has locked its rows.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use
 Promise: G21; docs/architecture.md: "An UPDATE of a whole table therefore finishes beside traffic, in two passes"
-Expected: two attempts, as with a subquery in place of the function (the control).
+Expected: four attempts, or two with a subquery in place of the function (the control).
 Got: one attempt for each row that another client changes meanwhile. Beside steady traffic, the client gets 40001 after 20 s.
 The function can be in SET, WHERE or a row policy, in a BEFORE statement trigger, or in an earlier INSERT. An EXCEPTION block counts as a read.
 Cause: RoutineFrame::SuspendEnclosingStatements() (src/coordinator/session/routine/routine_frame.cc) calls MakeInteractive(). The attempt then fails at its
@@ -48,7 +47,7 @@ def reproduce(is_control):
         attempt_count = support.fetch_value(observer, "SELECT last_value FROM attempts")
         if response.result().sqlstate is None and attempt_count <= MAX_ATTEMPT_COUNT:
             return []
-        return [f"{update} took {attempt_count} attempts beside {ROW_COUNT} commits, with the SQLSTATE {response.result().sqlstate}; expected 2 attempts"]
+        return [f"{update} took {attempt_count} attempts beside {ROW_COUNT} commits, with the SQLSTATE {response.result().sqlstate}; expected at most {MAX_ATTEMPT_COUNT}"]
 
 
 support.run_reproduction(reproduce)

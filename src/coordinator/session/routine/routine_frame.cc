@@ -230,7 +230,7 @@ Task<Status> RoutineFrame::SuspendEnclosingStatements() {
     if (frame->caller_ != nullptr) CO_RETURN_IF_ERROR(co_await frame->caller_->AwaitWrites());
   }
   // Their reads may be outstanding, so the snapshot must not move.
-  co_return co_await block_.MakeInteractive();
+  co_return co_await block_.FixSnapshot();
 }
 
 Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(

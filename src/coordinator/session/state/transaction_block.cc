@@ -215,6 +215,16 @@ Task<Status> TransactionBlock::MakeInteractive() {
   co_return EndWhole();
 }
 
+Task<Status> TransactionBlock::FixSnapshot() {
+  if (!is_whole_) co_return Status();
+  if (IsReadCommitted() || !transaction_->HasConflictedOnSeveralRows())
+    co_return co_await MakeInteractive();
+  // Once the snapshot is fixed, this fails the attempt, and its retry inherits the locked rows.
+  while (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+  transaction_->FixSnapshot();
+  co_return Status();
+}
+
 Status TransactionBlock::EndWhole() {
   if (is_whole_) RETURN_IF_ERROR(transaction_->EndWhole());
   is_whole_ = false;

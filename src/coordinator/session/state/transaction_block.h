@@ -179,6 +179,9 @@ class TransactionBlock {
   Task<Status> RefreshSnapshotWithinQuery();
   // Awaits the locks of a whole transaction, confirms its snapshot and calls EndWhole().
   Task<Status> MakeInteractive();
+  // Confirms the snapshot and keeps it from moving. Calls MakeInteractive(), except for a retry at
+  // snapshot isolation or above after conflicts on several rows, which must still lock first.
+  Task<Status> FixSnapshot();
   // Fixes the snapshot of a whole transaction for good, so that output can be sent. If it is
   // unconfirmed, the transaction stays whole, and fails with 40001.
   Status EndWhole();
