@@ -18,7 +18,7 @@ handler fails first, and output and commit pass the checks of any whole attempt.
 
 Cost: four attempts instead of the two of a subquery.
 
-Not fixed: an attempt still ends at the first query of a function after a changed row. So a statement that alternates between locks and such queries, like
+[Not fixed](retry_gains_one_row_after_lock_or_function_call.md): an attempt still ends at the first query of a function after a changed row. So a statement that alternates between locks and such queries, like
 `SELECT f(id) FROM accounts` with an updating function, keeps its rows but can need many attempts. An earlier `pg_advisory_lock()` and a deferred trigger still call `MakeInteractive()`.
 
 Tests: `tests/regressions/retries/function_starves_whole_table_update.py` and `function_starves_whole_table_update_with_outdated_read.py`.
