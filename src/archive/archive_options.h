@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "common/node_id.h"
 #include "runtime/event_loop.h"
 #include "txn/history_position.h"
 #include "txn/identifiers.h"
@@ -20,6 +21,9 @@ struct ArchiveOptions {
   size_t object_size = size_t{8} << 20;
   // On a manager, returns the current name of the first database. Blocks.
   std::function<std::string()> read_database_name = [] { return std::string(); };
+  // On a manager, returns the current number of configured data groups, or the maximum if that is
+  // unknown. Blocks.
+  std::function<GroupId()> read_group_count = [] { return GroupId{0}; };
   uint32_t group_incarnation = 0;  // Exceeds that of each removed group with the same number.
   // On a data node, returns the version of its BucketMap.
   std::function<SnapshotVersion()> get_map_version = [] { return SnapshotVersion{0}; };

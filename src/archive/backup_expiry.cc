@@ -110,13 +110,14 @@ Status BackupExpiry::RemoveRetiredGroups(const std::vector<Manifest>& backups,
                                          GroupId active_group_count) {
   const BackupNumber number = backups.front().number;
   ASSIGN_OR_RETURN(const auto archives, archive_.ListDataArchives());
-  ASSIGN_OR_RETURN(const auto active_incarnations,
-                   archive_.ListGroupIncarnations(active_group_count));
+  // A configured group without buckets can still join, even if it is stopped.
+  ASSIGN_OR_RETURN(const auto current_incarnations, archive_.ListGroupIncarnations(std::max(
+                                                        active_group_count, read_group_count_())));
   for (const GroupArchive& archive : archives) {
     const auto includes_group = [&](const Manifest& backup) {
       return archive.IsAmong(backup.group_incarnations);
     };
-    if (archive.IsAmong(active_incarnations) || std::ranges::any_of(backups, includes_group))
+    if (archive.IsAmong(current_incarnations) || std::ranges::any_of(backups, includes_group))
       continue;
     // A group that runs without buckets still writes its parts, and removes its own objects.
     ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());

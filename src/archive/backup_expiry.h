@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -22,7 +23,8 @@ class BackupExpiry {
   BackupExpiry(const GroupArchive& archive, const ArchiveOptions& options)
       : archive_(archive),
         backup_interval_(options.backup_interval),
-        retention_(options.retention) {}
+        retention_(options.retention),
+        read_group_count_(options.read_group_count) {}
 
   // `backups` are the managers' manifests, and are not empty.
   Status RemoveExpiredObjects(std::vector<Manifest> backups, const Observation& now);
@@ -36,6 +38,7 @@ class BackupExpiry {
   const GroupArchive archive_;
   const Duration backup_interval_;
   const Duration retention_;
+  const std::function<GroupId()> read_group_count_;
   std::map<BackupNumber, TimePoint> creation_times_;  // On the steady clock.
   BackupNumber first_retained_number_ = 0;            // As of the last removal.
 };

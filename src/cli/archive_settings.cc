@@ -40,11 +40,16 @@ archive::ArchiveOptions BuildArchiveOptions(const cluster::Config& config) {
       name = current->database_name;
     return name;
   };
+  auto read_group_count = [file = config.file]() -> GroupId {
+    const auto current = cluster::LoadConfig(file);
+    return current.IsOk() ? current->GetGroupCount() : cluster::kMaxGroupCount;
+  };
   return {.upload_interval = std::chrono::milliseconds(config.archive_interval_ms),
           .backup_interval = std::chrono::seconds(config.archive_backup_interval_s),
           .retention = std::chrono::seconds(config.archive_retention_s),
           .max_backlog_size = uint64_t{config.archive_backlog_mb} << 20,
-          .read_database_name = std::move(read_database_name)};
+          .read_database_name = std::move(read_database_name),
+          .read_group_count = std::move(read_group_count)};
 }
 
 }  // namespace snapshard::cli

@@ -8,6 +8,10 @@ That is so if a base backup is in progress from its start to the switch.
 
 Cause: `RemoveRetiredGroups()` asks `MayBeNewGroup()` only for a group without parts. It deletes an expired part together with the whole log.
 
-Fix: none yet. The expiry could keep the last part and the later log of a group that has never been active.
+Fix: the expiry treats no group as retired while the manager primary's `cluster.toml` has it. It reads that file each time, and keeps the last incarnation of every group if it cannot.
+
+Rejected: deciding from the group's log. After its own expiries, the log of a group that has left looks like that of a new one, so its last checkpoint would never be deleted.
+
+Cost: a stopped group without buckets keeps its objects until the first expiry after its removal from that file.
 
 Test: `tests/regressions/archive/expiry_deletes_log_of_stopped_new_group.py`.

@@ -9,7 +9,6 @@ Got: the restore fails with "a resize to 2 groups has switched the buckets", and
 Cause: BackupExpiry::RemoveRetiredGroups() asks MayBeNewGroup() only for a group without parts. If its last part has expired, it deletes the
     part and the whole log. After its start, the group continues that log, and may have no part up to the last complete base backup.
 Control: the new group is not stopped.
-Open: see the known issues in README.md.
 """
 
 import contextlib
