@@ -69,7 +69,7 @@ class ArchiveChecker {
       // A later cut can follow a later part.
       ASSIGN_OR_RETURN(const auto parts, archive.ListManifests());
       for (const Manifest& part : parts) {
-        if (part.number >= first_part.number && part.number <= number_)
+        if (part.number >= first_part.number && part.number <= std::max(number_, first_part.number))
           RETURN_IF_ERROR(CheckChunks(archive, part));
       }
     }

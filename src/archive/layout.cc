@@ -106,7 +106,8 @@ Result<std::optional<Manifest>> GroupArchive::FindLastPart(BackupNumber max_numb
   ASSIGN_OR_RETURN(const std::vector<Manifest> parts, ListManifests());
   std::optional<Manifest> last_part;
   for (const Manifest& part : parts) {
-    if (part.number <= max_number && part.required_index <= cut_index) last_part = part;
+    if (part.required_index <= cut_index && (part.number <= max_number || !last_part))
+      last_part = part;
   }
   return last_part;
 }

@@ -124,7 +124,7 @@ class GroupArchive {
   // Damaged ones are omitted, and are added to `defects` unless that is null.
   Result<std::vector<Manifest>> ListManifests(std::vector<Status>* defects = nullptr) const;
   // Returns a data group's last part up to base backup `max_number` that precedes or ends at log
-  // index `cut_index`, if any.
+  // index `cut_index`, or else the first such part of a later base backup, if any.
   Result<std::optional<Manifest>> FindLastPart(BackupNumber max_number, LogIndex cut_index) const;
   // Returns the keys of the chunks and leases of all attempts at base backup `number`.
   Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;

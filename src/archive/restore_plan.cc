@@ -412,8 +412,7 @@ class Planner {
     // The log before a part may be damaged, expired, or never archived.
     ASSIGN_OR_RETURN(const std::vector<Manifest> parts, archive.ListManifests());
     for (const Manifest& part : parts) {
-      if (part.number > plan_.backup_number) break;
-      if (part.map_version == layout.map.version) return true;
+      if (part.number <= plan_.backup_number && part.map_version == layout.map.version) return true;
       has_record = HasResizeRecord(archive, part.index, layout.resize->id);
       if (has_record.IsOk() ? *has_record : !IsDamageOrLoss(has_record.GetStatus())) break;
     }

@@ -7,6 +7,10 @@ It needs a base backup that is requested before the group starts, and is not com
 
 Cause: the group writes its part under the requested number. `FindLastPart()` accepts only numbers up to that of the restored base backup.
 
-Fix: none yet. The planner could accept any part that precedes the cut. `FindPartBeforeSwitch()` and `archive check` have the same limit on the number.
+Fix: without an earlier part, `FindLastPart()` returns the first part of a later base backup that precedes the cut. The log indexes decide that, as for any other part.
+The planner, each member's restore and `archive check` use it, and the search for the added incarnation reads the log after such a part.
+The expiry is unchanged: it already keeps the whole log and all later parts of such a group.
 
-Test: `tests/regressions/archive/added_group_part_of_pending_backup_is_ignored.py`.
+Cost: at cluster version 5, such a restore now needs that part instead of the log before it.
+
+Test: `tests/regressions/archive/added_group_part_of_pending_backup_is_ignored.py` and `BaseBackupTest.RestoresAnAddedGroupFromItsPartOfAnIncompleteOne`.

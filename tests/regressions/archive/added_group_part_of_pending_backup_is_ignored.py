@@ -9,7 +9,6 @@ Got: the restore fails with "a resize to 2 groups has switched the buckets", and
 Cause: the group writes its part under the requested number, 2. Planner::OpenAddedGroup() calls FindLastPart() with the number of the
     last complete base backup, 1. Version 5 then replays the whole log, which version 4 does not do.
 Control: no base backup is in progress.
-Open: see the known issues in README.md.
 """
 
 import contextlib

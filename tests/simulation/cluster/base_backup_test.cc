@@ -345,6 +345,31 @@ TEST(BaseBackupTest, RestoresAnAddedGroupFromItsPartOfAnExpiredOne) {
   }
 }
 
+TEST(BaseBackupTest, RestoresAnAddedGroupFromItsPartOfAnIncompleteOne) {
+  ArchivedRun run({});
+  const archive::GroupArchive group = run.archive.GetDataArchive(2, 0);
+  {
+    SimulatedCluster cluster(run.options);
+    cluster.history.initial_group_count = cluster.GetGroupCount();
+    WaitUntilRestorable(cluster, run);
+    HangBaseBackupWriters(cluster, GetManagerId(0), 1h);
+    ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+    cluster.deployment.AddGroup(NodeRole::kData, 2);
+    ASSERT_TRUE(cluster.simulation.RunUntil(
+        [&] { return run.store.objects.contains(group.GetManifestKey(2)); }, 30s));
+    ResizeCluster(cluster, 3);
+    FinishSource(cluster, run);
+  }
+  const Result<archive::RestorePlan> plan = PlanRestore(run.archive, {});
+  ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+  EXPECT_EQ(plan->backup_number, 1);
+  EXPECT_FALSE(plan->group_cuts.at(2).starts_empty);
+  EXPECT_EQ(run.ListDefects(), "");
+  run.CheckLatestPointHasAllTransfers();
+  run.store.objects.erase(group.GetChunkKey(group.ListManifests()->front(), 1));
+  EXPECT_THAT(run.ListDefects(), testing::ContainsRegex("base backup 1: .*data-2/chunks"));
+}
+
 // Adds a group that writes no part. If `restarts_managers`, an expiry precedes the resize.
 void AddGroupWithoutPart(ArchivedRun& run, bool restarts_managers) {
   SimulatedCluster cluster(run.options);
