@@ -546,7 +546,8 @@ Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const Resto
   return Planner(manager_archive, target).BuildPlan();
 }
 
-Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count) {
+Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count,
+                                  std::optional<SnapshotVersion> map_version) {
   ASSIGN_OR_RETURN(const auto backups, manager_archive.ListManifests());
   const auto follows_gaps = [&](const GroupArchive& archive) {
     const auto head = ReadObject<LogHead>(archive.GetStore(), archive.GetHeadKey());
@@ -561,6 +562,7 @@ Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId g
         manager_archive.GetDataArchive(group, backups.back().group_incarnations.at(group)));
   }
   if (!is_continuous) return false;
+  if (map_version) return backups.back().map_version >= *map_version;
   // A group that has joined since then may have left again. An earlier one has only earlier parts.
   ASSIGN_OR_RETURN(const auto archives, manager_archive.ListDataArchives());
   for (const GroupArchive& archive : archives) {

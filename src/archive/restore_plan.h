@@ -55,8 +55,10 @@ struct NewCluster {
 Result<RestorePlan> PlanRestore(const GroupArchive& manager_archive, const RestoreTarget& target);
 
 // Whether the last base backup follows every gap and every resize, and has `group_count` groups. It
-// does not replay the log. Blocks.
-Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count);
+// does not replay the log. Without `map_version`, that of the current bucket map, it assumes that
+// each group that has started since that base backup has had buckets. Blocks.
+Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId group_count,
+                                  std::optional<SnapshotVersion> map_version = std::nullopt);
 
 // A group that a restore past a switch needs.
 struct AddedGroup {

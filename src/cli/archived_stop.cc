@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "cluster/data_directory.h"
 #include "cluster/launcher.h"
 #include "cluster/node_status.h"
+#include "cluster/resizing.h"
 #include "common/cluster_version.h"
 
 namespace snapshard::cli {
@@ -19,6 +21,7 @@ namespace {
 using cluster::Config;
 
 constexpr auto kPollInterval = std::chrono::milliseconds(200);
+constexpr auto kLayoutTimeout = std::chrono::seconds(2);
 
 // A primary has all commits of its group, so its own upload stands for that of the other members.
 std::vector<NodeId> SelectMembersWithOtherPrimary(const cluster::ClusterStatus& status,
@@ -29,12 +32,20 @@ std::vector<NodeId> SelectMembersWithOtherPrimary(const cluster::ClusterStatus& 
   return members;
 }
 
+// Returns the version of the current bucket map, unless the manager primary does not answer.
+std::optional<SnapshotVersion> QueryMapVersion(const Config& config) {
+  const auto status = cluster::ResizeClient(config, kLayoutTimeout).SendRequest({});
+  return status.IsOk() ? std::optional(status->layout.map.version) : std::nullopt;
+}
+
 // A base backup that is due, as in a new cluster, can complete only while the nodes run.
-void WaitForBaseBackup(const Config& config, const archive::GroupArchive& archive) {
+void WaitForBaseBackup(const Config& config, const archive::GroupArchive& archive,
+                       std::optional<SnapshotVersion> map_version) {
   const auto deadline =
       std::chrono::steady_clock::now() + std::chrono::milliseconds(config.drain_timeout_ms);
   while (std::chrono::steady_clock::now() < deadline) {
-    const Result<bool> has_backup = HasCurrentBaseBackup(archive, config.GetGroupCount());
+    const Result<bool> has_backup =
+        HasCurrentBaseBackup(archive, config.GetGroupCount(), map_version);
     if (!has_backup.IsOk() || *has_backup) return;
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -60,14 +71,16 @@ Status StopArchivedCluster(const Config& config) {
   std::erase_if(members, [&](NodeId member) { return !is_pending(member); });
 
   const cluster::ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
+  const bool awaits_backup = !members.empty() && FindPrimary(cluster_status, {NodeRole::kManager});
+  // This request must precede the activation, because its link carries the cluster version.
+  const auto map_version = awaits_backup ? QueryMapVersion(config) : std::nullopt;
   // To read any object. Status requests use HTTP, so no node learns of this version.
   RETURN_IF_ERROR(ActivateClusterVersion(kMaxClusterVersion));
   const auto store = CreateObjectStore(config);
   const auto get_archive = [&] {
     return archive::GroupArchive(**store, config.cluster_id, {NodeRole::kManager});
   };
-  if (!members.empty() && store.IsOk() && FindPrimary(cluster_status, {NodeRole::kManager}))
-    WaitForBaseBackup(config, get_archive());
+  if (awaits_backup && store.IsOk()) WaitForBaseBackup(config, get_archive(), map_version);
   RETURN_IF_ERROR(StopAllNodes(config));
   for (const NodeId member : SelectMembersWithOtherPrimary(cluster_status, members))
     RETURN_IF_ERROR(SetUploadPending(config, member, false));

@@ -8,7 +8,6 @@ Got: it exits with 0 only after that time, also at every later stop until the ne
 Cause: HasCurrentBaseBackup() returns false if a group outside the last base backup has a part with that number, or none.
     The canceled group has one, and no member requests another base backup.
 Control: `archive backup` follows the cancellation.
-Open: see the known issues in README.md.
 """
 
 import time
