@@ -414,6 +414,8 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
   if (copy.is_backup) {
     auto target = std::make_shared<TableDefinition>(*insert.target.table);
     target->is_restore_target = true;
+    // As in REFRESH: an outer join can yield NULL for a domain that rejects it.
+    if (target->IsMaterializedView()) target->domain_checks.clear();
     for (const ColumnPosition position : positions) target->columns[position].is_generated = false;
     insert.target.table = std::move(target);
   }

@@ -6,7 +6,6 @@ Promise: O17
 Expected: the restored domain refuses NULL, as the source does.
 Got: the backup succeeds. The restore prints "omitted ALTER DOMAIN public.amount SET NOT NULL" and exits with 1, and every table of the domain then accepts NULL.
 Cause: the column of the materialized view keeps its domain (src/sql/ddl/materialized_views.cc), and REFRESH does not check it. The restore loads those rows with the checks of the domain, and src/backup/rejected_definitions.cc then drops its NOT NULL.
-Open: a restore checks the rows of a materialized view against their domains.
 """
 
 import operator_support
