@@ -54,6 +54,18 @@ Result<ResolvedType> ResolveColumnType(const Catalog& catalog, const AccessConte
                    names.back(), relation.GetName());
 }
 
+// Whether a built-in function of that name has more parameters than `routine`, and the registry
+// represents their defaults by shorter overloads. Those match a call, but no signature.
+bool OmitsBuiltInDefaults(const RoutineDefinition& routine) {
+  static constexpr std::pair<std::string_view, size_t> kParameterCounts[] = {
+      {"jsonb_insert", 4},  {"jsonb_set", 4},
+      {"make_interval", 7}, {"pg_create_logical_replication_slot", 4},
+      {"pg_promote", 2},    {"pg_terminate_backend", 2}};
+  return std::ranges::any_of(kParameterCounts, [&](const auto& entry) {
+    return routine.name == entry.first && routine.ListInputTypeIds().size() < entry.second;
+  });
+}
+
 // Whether `name` denotes a built-in function with the input types of `routine` instead of it.
 bool IsHiddenByBuiltIn(const Catalog& catalog, const AccessContext& access,
                        const ast::QualifiedName& name, const RoutineDefinition& routine) {
@@ -228,7 +240,8 @@ Result<const RoutineDefinition*> ResolveRoutine(const Catalog& catalog, const Ac
   if (!std::ranges::all_of(routines, is_hidden))
     return MakeError(sql_state::kAmbiguousFunction, R"({} name "{}" is not unique)", name.kind,
                      name.name.ToString());
-  if (routines.empty() || IsHiddenByBuiltIn(catalog, access, name.name, *routines[0])) {
+  if (routines.empty() || (IsHiddenByBuiltIn(catalog, access, name.name, *routines[0]) &&
+                           !(name.parameters && OmitsBuiltInDefaults(*routines[0])))) {
     return MakeError(sql_state::kUndefinedFunction, "{} {}({}) does not exist", name.kind,
                      name.name.ToString(), FormatInputTypes(catalog, access, written));
   }

@@ -6,7 +6,6 @@ Promise: Q1
 Expected: pg_terminate_backend(int) denotes the function in public, as in PostgreSQL 15, whose own has two parameters.
 Got: GRANT and REVOKE give 42883, and DROP FUNCTION IF EXISTS keeps the function. Also for pg_promote() and make_interval(). A qualified name works.
 Cause: default arguments of built-in functions are separate overloads, which IsHiddenByBuiltIn() in src/sql/catalog/routines.cc compares too.
-Open: the registry does not mark the overloads that only supply defaults.
 """
 
 import sql_support
