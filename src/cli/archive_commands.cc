@@ -100,18 +100,6 @@ Result<archive::Timestamp> ParseTimestamp(const std::string& text) {
                    text);
 }
 
-Status CopyArchiveSettings(const cluster::Config& source, const Path& config_file) {
-  ASSIGN_OR_RETURN(cluster::Config config, cluster::LoadConfig(config_file));
-  if (source.archive_location.find("://") == std::string::npos) {
-    config.archive_location = source.ResolvePath(source.archive_location);
-  } else {
-    config.archive_location = source.archive_location;
-    config.archive_credentials_file = source.ResolvePath(source.archive_credentials_file);
-    config.archive_region = source.archive_region;
-  }
-  return cluster::SaveConfig(config);
-}
-
 Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive) {
   archive::RestoreTarget target = options.target;
   if (options.time) {
@@ -127,8 +115,8 @@ Status RestoreCluster(const CommandOptions& options, const GroupArchive& archive
                          archive.GetStore(), archive.GetManifestKey(new_plan->backup_number)));
     new_cluster.group_count = new_plan->group_cuts.size();
     new_cluster.database_name = backup.database_name;
-    RETURN_IF_ERROR(InitializeLocalCluster(new_cluster));
-    if (target.is_standby) RETURN_IF_ERROR(CopyArchiveSettings(options.source, config_file));
+    RETURN_IF_ERROR(
+        InitializeLocalCluster(new_cluster, target.is_standby ? &options.source : nullptr));
   }
   ASSIGN_OR_RETURN(const cluster::Config config, cluster::LoadConfig(config_file));
   if (target.is_standby && config.archive_location.empty()) {

@@ -70,6 +70,16 @@ Result<Config> BuildConfig(const ClusterOptions& options, std::vector<std::strin
   return config;
 }
 
+void CopyArchiveSettings(const Config& source, Config& config) {
+  if (source.archive_location.find("://") == std::string::npos) {
+    config.archive_location = source.ResolvePath(source.archive_location);
+  } else {
+    config.archive_location = source.archive_location;
+    config.archive_credentials_file = source.ResolvePath(source.archive_credentials_file);
+    config.archive_region = source.archive_region;
+  }
+}
+
 // The configuration is written last, so that it exists only if the cluster is complete.
 Status CreateCluster(const Config& config, const std::vector<NodeId>& local_nodes) {
   RETURN_IF_ERROR(CheckPorts(config, local_nodes));
@@ -162,8 +172,9 @@ Status PromoteAndReport(const Config& config, NodeId target) {
 
 }  // namespace
 
-Status InitializeLocalCluster(const ClusterOptions& options) {
-  ASSIGN_OR_RETURN(const Config config, BuildConfig(options, {"127.0.0.1"}));
+Status InitializeLocalCluster(const ClusterOptions& options, const Config* standby_source) {
+  ASSIGN_OR_RETURN(Config config, BuildConfig(options, {"127.0.0.1"}));
+  if (standby_source != nullptr) CopyArchiveSettings(*standby_source, config);
   return CreateCluster(config, {});
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/config.h"
 #include "common/status.h"
 #include "files/file_system.h"
 
@@ -40,7 +41,8 @@ struct ClusterOptions {
 };
 
 // Writes the configuration and secrets of a cluster on loopback, without data directories.
-Status InitializeLocalCluster(const ClusterOptions& options);
+// A standby gets the archive settings of `standby_source`, which is null for another cluster.
+Status InitializeLocalCluster(const ClusterOptions& options, const cluster::Config* standby_source);
 Status InitializeCluster(const ClusterOptions& options);
 Status PrepareHost(const ClusterOptions& options);
 Status StartCluster(const ClusterOptions& options);

@@ -4,6 +4,6 @@ Found by a model-run tester, which killed `archive restore` at each of its first
 
 Result: each repetition fails until the operator deletes the directory, or adds `archive_location` to its `cluster.toml`.
 
-Fix: none yet. The first write could include the archive's settings.
+Fix: `cluster.toml` is written once, with the archive's settings. No cost.
 
 Test: `tests/regressions/archive/interrupted_standby_creation_cannot_be_repeated.py`.

@@ -5,10 +5,9 @@ Trigger: rare fault
 Promise: R8: "You can repeat an interrupted restore." standby.md: on one machine, the restore needs no configuration.
 Expected: the same command succeeds, and the standby has the archived row.
 Got: exit status 1 and "a standby needs the source's archive_location in .../cluster.toml".
-Cause: RestoreCluster() writes cluster.toml without the archive's settings, and CopyArchiveSettings() then rewrites it. A repetition finds
-    the file and skips both steps.
+Cause: RestoreCluster() wrote cluster.toml without the archive's settings, and CopyArchiveSettings() then rewrote it. A repetition found
+    the file and skipped both steps.
 Control: the command is killed before it writes cluster.toml.
-Open: see the known issues in README.md.
 """
 
 import os
