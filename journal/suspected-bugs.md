@@ -15,7 +15,7 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A clock that was once far ahead hides a later one that is behind during the oldest base backup ([details](bugs/archive/expiry_hides_regressed_clock.md)).
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
-- A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs. `--time` picks one of two steps if the clock showed that time twice.
+- A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs.
 
 [The review of the statement order](statement-order-review.md) lists the differences from PostgreSQL that its manual allows.
 
@@ -99,9 +99,12 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - `pg_restore --use-set-session-authorization` fails, `pg_restore` 18 sends the refused `SET transaction_timeout`, and psql's `\dO` and `\dX` fail. `attstorage`, which Debezium reads, marks no column as toastable.
 - With a hung S3 server, `cluster down` takes about 41 s. From reading, a manager that runs 3f5e11b6 during `add-group` keeps a removed group's log index after its upgrade.
 - A soak at load averages of 100 to 190 had 15 delays of groups without a fault, waits of up to 27 s, and one unexplained abort of an open transaction.
+- A function's error in `COPY ... WHERE` names no line. A scalar result of a domain gives 23514 for a stored value that violates a `NOT VALID` check. A domain's later check can reject an existing partition's bound, and PostgreSQL then cannot attach it from a dump.
+- After about 16,384 releases of other advisory keys since its snapshot, a lock on an unused key gives a transaction's next read 40001 ([limit](global-locks.md)).
 
 ## Tests
 
+- `test_random_ddl.py` does not know the documented 42710 for a parent's foreign key whose name a partition's different key has, so about 2 of 100 new seeds fail (41059, 41132).
 - No suite of the mutation run detects five of its 156 entries: "A member that lost committed entries elects no log without them", "A counter operation depends on its owner's definition",
   "An online build that loses a deadlock releases its builder's locks", "Index entries are passed on with their row" and "The lost primaries of a waiting request do not end its retries".
 
