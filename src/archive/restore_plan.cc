@@ -148,6 +148,48 @@ Result<std::optional<BackupNumber>> FindBackupBeforeRegression(const GroupArchiv
   return std::optional<BackupNumber>();
 }
 
+// Fails if the clock has passed `target_time`, in a usual interval or after `cut_index`, and has
+// then returned before it by more than a usual interval. Reads all readable entries after `backup`.
+Status CheckTimeIsUnambiguous(const GroupArchive& archive, const Manifest& backup,
+                              LogIndex cut_index, Timestamp target_time) {
+  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, backup.index));
+  std::optional<Timestamp> previous_time = backup.time;
+  std::optional<Timestamp> max_time;        // Since the clock has passed `target_time`.
+  std::optional<Timestamp> regressed_time;  // The lowest one since the clock has returned.
+  bool has_passed_cut = false;
+  while (reader.GetIndex() < reader.GetEndIndex() || !reader.GetGap().IsOk()) {
+    const Result<std::string_view> payload = reader.ReadEntry();
+    if (IsDamageOrLoss(payload.GetStatus())) {
+      RETURN_IF_ERROR(reader.SkipDefect());
+      previous_time.reset();
+      continue;
+    }
+    RETURN_IF_ERROR(payload.GetStatus());
+    const std::optional<Timestamp> time = FindStepTime(manager::DecodeStep(*payload));
+    if (!time) continue;
+    if (*time > target_time) {
+      const bool is_crossing = previous_time && *previous_time <= target_time;
+      const bool is_usual = is_crossing && *time - *previous_time <= kMaxUsualStepIntervalUs;
+      // A clock that was behind, and whose correction is this jump, has not shown the time again.
+      const bool is_correction = has_passed_cut && is_crossing && !is_usual && time >= max_time;
+      if (regressed_time && !is_correction) break;
+      regressed_time.reset();
+      has_passed_cut = reader.GetIndex() > cut_index;
+      if (max_time || is_usual || has_passed_cut) max_time = std::max(max_time, time);
+    } else if (max_time && *max_time - *time > kMaxUsualStepIntervalUs) {
+      regressed_time = std::min(regressed_time.value_or(*time), *time);
+    }
+    previous_time = time;
+  }
+  if (!max_time || !regressed_time) return {};
+  return MakeError(sql_state::kInvalidParameterValue,
+                   "{} is ambiguous: the manager primary's clock passed it, and was then set back "
+                   "from {} to {}; use a --time outside that range, --before-transaction or "
+                   "--latest",
+                   FormatTimestamp(target_time), FormatTimestamp(*max_time),
+                   FormatTimestamp(*regressed_time));
+}
+
 // Whether the log of `archive` continues from `previous_index` to a record of resize `resize_id`.
 // The log of another group with the same number lacks that resize.
 Result<bool> HasResizeRecord(const GroupArchive& archive, LogIndex previous_index,
@@ -185,7 +227,10 @@ class Planner {
                        "a standby cannot follow cluster {:016x}, which is a standby itself",
                        plan_.source_cluster_id);
     }
-    if (has_reached_target) return plan_;
+    if (has_reached_target) {
+      if (plan_.target.time) RETURN_IF_ERROR(CheckTargetTime(*plan_.target.time));
+      return plan_;
+    }
     if (!plan_.target.time && !plan_.target.before_transaction_id) {
       RETURN_IF_ERROR(CheckReachesOverdueVersion());
       return plan_;
@@ -218,6 +263,14 @@ class Planner {
     return plan;
   }
 
+  Status CheckTargetTime(Timestamp target_time) const {
+    ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive_.ListManifests());
+    // The log before the plan's base backup matters only if it has a step after `target_time`.
+    const bool needs_earlier_log = max_time_before_backup_ > target_time && !backups.empty();
+    return CheckTimeIsUnambiguous(archive_, needs_earlier_log ? backups.front() : backup_,
+                                  plan_.manager_cut.last_index, target_time);
+  }
+
   Status CheckReachesOverdueVersion() const {
     return DescribeGap(
         CheckHasOverdueVersion(overdue_version_, plan_.manager_cut.last_index, cut_version_));
@@ -226,6 +279,7 @@ class Planner {
   // Returns the reader of the managers' log.
   Result<LogReader> OpenBackup() {
     ASSIGN_OR_RETURN(const Manifest backup, LoadBackup(archive_, plan_.target, state_));
+    backup_ = backup;
     plan_.backup_number = backup.number;
     plan_.time = backup.time;
     max_time_before_backup_ = state_.GetChangeLog().GetTimeUs();
@@ -467,6 +521,7 @@ class Planner {
 
   const GroupArchive archive_;
   RestorePlan plan_;
+  Manifest backup_;
   ManagerState state_;
   SnapshotVersion map_version_ = 0;
   SnapshotVersion cut_version_ = 0;

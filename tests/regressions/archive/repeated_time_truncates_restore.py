@@ -6,7 +6,6 @@ Promise: R7: `--time T` has "every commit that was acknowledged before T ... by 
 Expected: the row, which was acknowledged before T by the corrected clock, or an error that says that T is ambiguous.
 Got: exit status 0, and no row. The clock was ahead, passed T at its usual rate, was corrected, and passed T again.
 Cause: FindStepAfterTime() (src/archive/restore_plan.cc) stops reading the log soon after a crossing with a usual interval.
-Open: finding a later correction needs the whole log after T.
 """
 
 import time

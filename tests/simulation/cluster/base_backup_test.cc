@@ -467,6 +467,69 @@ TEST(BaseBackupTest, ACorrectedJumpOfTheClockDoesNotDenoteATime) {
   }
 }
 
+TEST(BaseBackupTest, ATimeThatTheClockHasShownTwiceIsRefused) {
+  const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
+  constexpr archive::Timestamp kTargetTimeMs = 5000;
+  const struct {
+    std::string_view name;
+    std::vector<archive::Timestamp> step_times_ms;
+    std::optional<LogIndex> expected_last_index{};  // Absent if the time is ambiguous.
+    LogIndex second_backup_index = 0;
+    LogIndex lost_index = 0;
+    LogIndex damaged_index = 0;
+  } kTestCases[] = {
+      {"two usual crossings", {4900, 5100, 6000, 7000, 4000, 4900, 5100}},
+      {"a stall and a usual crossing", {3500, 5100, 6000, 7000, 7100, 4900, 5100}},
+      {"a usual crossing and a stall", {4900, 5100, 6000, 9000, 4000, 6000}},
+      {"an end before the second crossing", {4900, 5100, 6000, 7000, 4000}},
+      {"a base backup between the crossings", {4900, 5100, 7000, 4000, 4900, 5100}, {}, 4},
+      {"a base backup before the regression", {4900, 5100, 7000, 4000, 4900, 5100}, {}, 3},
+      {"a loss before the regression", {4900, 5100, 6000, 7000, 4900, 5100}, {}, 0, 4},
+      {"damage before the regression", {4900, 5100, 6000, 7000, 4900, 5100}, {}, 0, 0, 4},
+      {"a loss and damage after the cut", {4900, 5100, 5300, 5500, 5700, 5900}, 1, 0, 3, 5},
+      {"a small correction", {4900, 5100, 5400, 5800, 4900, 5100}, 1},
+      {"a regression that stays after the target", {4900, 5100, 9000, 5200}, 1},
+      {"a corrected regression", {4900, 5100, 7000, 1000, 1200, 7400}, 1},
+      {"a corrected jump before a base backup", {3000, 9000, 3400, 4900, 5100}, 4, 3},
+  };
+  for (const auto& test_case : kTestCases) {
+    SCOPED_TRACE(test_case.name);
+    MemoryObjectStore store;
+    const archive::GroupArchive archive(store, 1, GetManagerId(0));
+    manager::ManagerState state;
+    const auto write_backup = [&](const archive::Manifest& backup) {
+      CHECK_OK(WriteObject(store, archive.GetManifestKey(backup.number), backup));
+      CHECK_OK(WriteObject(store, archive.GetChunkKey(backup, 0), state));
+    };
+    write_backup({.number = 1});
+    LogIndex index = 0;
+    for (const archive::Timestamp time_ms : test_case.step_times_ms) {
+      ++index;
+      const manager::Command command = manager::RecordRestoreBounds{1000 * time_ms};
+      archive::LogObject object;
+      object.entries.push_back({.payload = Encode(command)});
+      state.ApplyStep(manager::DecodeStep(object.entries.back().payload));
+      const std::string key = archive.GetLogKey({index, index});
+      if (index == test_case.damaged_index) {
+        store.objects[key] = "damaged";
+      } else if (index != test_case.lost_index) {
+        CHECK_OK(WriteObject(store, key, object));
+      }
+      if (index != test_case.second_backup_index) continue;
+      archive::Manifest backup{.number = 2, .time = 1000 * time_ms};
+      backup.index = index;
+      write_backup(backup);
+    }
+    const auto plan = PlanRestore(archive, {.time = 1000 * kTargetTimeMs});
+    if (!test_case.expected_last_index) {
+      EXPECT_THAT(plan.GetStatus().ToString(), HasSubstr("is ambiguous"));
+      continue;
+    }
+    ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+    EXPECT_EQ(plan->manager_cut.last_index, test_case.expected_last_index);
+  }
+}
+
 TEST(BaseBackupTest, TheFirstRetainedOneHasNoRegressedTime) {
   constexpr archive::Timestamp kDayUs = std::chrono::microseconds(24h).count();
   MemoryObjectStore store;
