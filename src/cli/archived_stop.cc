@@ -13,7 +13,6 @@
 #include "cluster/launcher.h"
 #include "cluster/node_status.h"
 #include "cluster/resizing.h"
-#include "common/cluster_version.h"
 
 namespace snapshard::cli {
 namespace {
@@ -32,10 +31,10 @@ std::vector<NodeId> SelectMembersWithOtherPrimary(const cluster::ClusterStatus& 
   return members;
 }
 
-// Returns the version of the current bucket map, unless the manager primary does not answer.
-std::optional<SnapshotVersion> QueryMapVersion(const Config& config) {
+// Returns the current layout, unless the manager primary does not answer.
+std::optional<BucketLayout> QueryLayout(const Config& config) {
   const auto status = cluster::ResizeClient(config, kLayoutTimeout).SendRequest({});
-  return status.IsOk() ? std::optional(status->layout.map.version) : std::nullopt;
+  return status.IsOk() ? std::optional(status->layout) : std::nullopt;
 }
 
 // A base backup that is due, as in a new cluster, can complete only while the nodes run.
@@ -53,14 +52,14 @@ void WaitForBaseBackup(const Config& config, const archive::GroupArchive& archiv
 
 // Without `has_pending_upload`, the nodes may never have run with this archive.
 Status CheckLogEndIsRestorable(const Config& config, const archive::GroupArchive& archive,
-                               bool has_pending_upload) {
+                               bool has_pending_upload, bool was_resizing) {
   if (!has_pending_upload) {
     ASSIGN_OR_RETURN(const auto head, archive::FindObject<archive::LogHead>(archive.GetStore(),
                                                                             archive.GetHeadKey()));
     if (!head) return {};
   }
   ASSIGN_OR_RETURN(const bool has_backup, HasCurrentBaseBackup(archive, config.GetGroupCount()));
-  return has_backup ? Status() : PlanRestore(archive, {}).GetStatus();
+  return has_backup && !was_resizing ? Status() : PlanRestore(archive, {}).GetStatus();
 }
 
 }  // namespace
@@ -72,11 +71,12 @@ Status StopArchivedCluster(const Config& config) {
 
   const cluster::ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
   const bool awaits_backup = !members.empty() && FindPrimary(cluster_status, {NodeRole::kManager});
-  // This request must precede the activation, because its link carries the cluster version.
-  const auto map_version = awaits_backup ? QueryMapVersion(config) : std::nullopt;
-  // To read any object. Status requests use HTTP, so no node learns of this version.
-  RETURN_IF_ERROR(ActivateClusterVersion(kMaxClusterVersion));
+  // This request must precede any activation, because its link carries the cluster version.
+  const auto layout = awaits_backup ? QueryLayout(config) : std::nullopt;
+  const auto map_version = layout ? std::optional(layout->map.version) : std::nullopt;
   const auto store = CreateObjectStore(config);
+  // As in a restore, whose plan depends on it. Status requests use HTTP, so no node learns of it.
+  if (store.IsOk()) (*store)->EnableVersionActivation();
   const auto get_archive = [&] {
     return archive::GroupArchive(**store, config.cluster_id, {NodeRole::kManager});
   };
@@ -91,7 +91,8 @@ Status StopArchivedCluster(const Config& config) {
                      member->GetName());
   }
   const Status status = store.IsOk()
-                            ? CheckLogEndIsRestorable(config, get_archive(), !members.empty())
+                            ? CheckLogEndIsRestorable(config, get_archive(), !members.empty(),
+                                                      layout && layout->resize)
                             : store.GetStatus();
   if (status.IsOk()) return {};
   if (!members.empty()) RETURN_IF_ERROR(SetUploadPending(config, members.front(), true));

@@ -8,6 +8,6 @@ The data directories still have them. It needs a leaving group that stops cleanl
 Cause: the check after the stop plans no restore if the last base backup has the groups of `cluster.toml`, and no other group has an archive.
 During a removal, that holds until the command edits the file.
 
-Fix: none yet. The check could plan the restore unless the managers' bucket map is known to be that of the last base backup.
+Fix: the check plans the restore if a resize was in progress before the stop. That needs an answer of the manager primary; without one, the case remains.
 
 Test: `tests/regressions/archive/down_accepts_unfinished_switch.py`.

@@ -7,6 +7,6 @@ and no complete base backup from then until `drain_timeout_ms` after the command
 
 Cause: the command activates the highest cluster version to read any object. `OpenEmptyGroup()` takes the active version for that of the archive.
 
-Fix: none yet.
+Fix: the command activates only the versions of the objects that it reads, as a restore does.
 
 Test: `tests/regressions/archive/down_accepts_unrestorable_switch.py`.

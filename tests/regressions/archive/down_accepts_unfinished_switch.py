@@ -8,7 +8,6 @@ Got: it exits with 0 and prints nothing. The restore fails with "a resize to 1 g
 Cause: CheckLogEndIsRestorable() calls HasCurrentBaseBackup() without the map's version. The last base backup has the groups of
     cluster.toml, so the command plans no restore.
 Control: the leaving group is started again, and the resize ends, before `cluster down`.
-Open: yes
 """
 
 import re

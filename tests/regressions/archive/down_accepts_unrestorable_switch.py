@@ -8,7 +8,6 @@ Got: it exits with 0 and prints nothing. The restore fails with "a resize to 2 g
 Cause: StopArchivedCluster() activates kMaxClusterVersion before it plans the restore, so Planner::OpenEmptyGroup() accepts the group's
     whole log. `archive restore` activates only the version of the objects, which is 4, and refuses it.
 Control: the cluster has version 5.
-Open: yes
 """
 
 import tempfile
