@@ -326,10 +326,12 @@ class Planner {
   Status OpenAddedGroup(GroupId group, Timestamp step_time) {
     ASSIGN_OR_RETURN(const auto part, GetGroupArchive(group).FindLastPart(
                                           plan_.backup_number, state_.GetRestoreIndex(group)));
-    if (part) return OpenGroup(group, *part);
+    if (part && part->number <= plan_.backup_number) return OpenGroup(group, *part);
     Status status = OpenEmptyGroup(group);
     if (!IsDamageOrLoss(status) && !status.HasCode(sql_state::kObjectNotInPrerequisiteState))
       return status;
+    // A part of a later base backup comes second, because its damage must not fail an earlier one.
+    if (part) return OpenGroup(group, *part);
     // The managers may learn of this checkpoint's index only at the next heartbeat.
     const Result<Manifest> late_part = ReadPart(group);
     if (!IsDamageOrLoss(late_part.GetStatus())) RETURN_IF_ERROR(late_part.GetStatus());

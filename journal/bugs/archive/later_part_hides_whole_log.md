@@ -6,6 +6,6 @@ Result: at cluster version 5, no `--base-backup` restores the times from the swi
 
 Cause: `FindLastPart()` returns a part of a later base backup, and `OpenAddedGroup()` prefers any part to the whole log.
 
-Fix: none yet. `OpenAddedGroup()` could take a later part only if `OpenEmptyGroup()` fails.
+Fix: `OpenAddedGroup()` takes a later part only if it cannot replay the whole log. No release had this bug.
 
 Test: `tests/regressions/archive/later_part_hides_whole_log.py`.

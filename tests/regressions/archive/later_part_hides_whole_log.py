@@ -7,7 +7,6 @@ Expected: `--base-backup 1` restores a time after the switch, because the added 
 Got: it fails with the same damaged chunk of base backup 2 as the restore without that option.
 Cause: GroupArchive::FindLastPart() returns a part of a later base backup, so Planner::OpenAddedGroup() does not replay the whole log.
 Control: no chunk is damaged.
-Open: yes
 """
 
 import archive_support

@@ -363,11 +363,17 @@ TEST(BaseBackupTest, RestoresAnAddedGroupFromItsPartOfAnIncompleteOne) {
   const Result<archive::RestorePlan> plan = PlanRestore(run.archive, {});
   ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
   EXPECT_EQ(plan->backup_number, 1);
-  EXPECT_FALSE(plan->group_cuts.at(2).starts_empty);
+  const bool can_replay_whole_log = GetActiveClusterVersion() >= 5;
+  EXPECT_EQ(plan->group_cuts.at(2).starts_empty, can_replay_whole_log);
   EXPECT_EQ(run.ListDefects(), "");
   run.CheckLatestPointHasAllTransfers();
   run.store.objects.erase(group.GetChunkKey(group.ListManifests()->front(), 1));
-  EXPECT_THAT(run.ListDefects(), testing::ContainsRegex("base backup 1: .*data-2/chunks"));
+  if (can_replay_whole_log) {
+    EXPECT_EQ(run.ListDefects(), "");
+    run.CheckLatestPointHasAllTransfers();
+  } else {
+    EXPECT_THAT(run.ListDefects(), testing::ContainsRegex("base backup 1: .*data-2/chunks"));
+  }
 }
 
 // Adds a group that writes no part. If `restarts_managers`, an expiry precedes the resize.
