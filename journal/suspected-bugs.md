@@ -16,6 +16,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A policy that 3f5e11b6 shifted between two columns of one type cannot be detected, nor can a view that lost `security_barrier`. The changelog has a step for each.
 - From reading: a restore omits the NULL rows of a partition's nullable identity column, which only 3f5e11b6 can create. `cluster verify` names that column.
 - A jump of the clock can advance an expiry of the archive by one backup interval. Two separate archives can issue one range of transaction IDs.
+- From reading: `--time` still takes one of two moments if the log that shows the correction has expired or is unreadable, or if a stop or stall spans the target and the rest of the repeated range.
+- From reading: `cluster down` can accept an unfinished switch of `remove-group` if the manager primary does not answer it ([details](bugs/archive/down_accepts_unfinished_switch.md)).
 
 [The review of the statement order](statement-order-review.md) lists the differences from PostgreSQL that its manual allows.
 
@@ -101,6 +103,8 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 - A soak at load averages of 100 to 190 had 15 delays of groups without a fault, waits of up to 27 s, and one unexplained abort of an open transaction.
 - A function's error in `COPY ... WHERE` names no line. A scalar result of a domain gives 23514 for a stored value that violates a `NOT VALID` check. A domain's later check can reject an existing partition's bound, and PostgreSQL then cannot attach it from a dump.
 - After about 16,384 releases of other advisory keys since its snapshot, a lock on an unused key gives a transaction's next read 40001 ([limit](global-locks.md)).
+- A whole migration `UPDATE t ...; ALTER TABLE t ...` beside eight clients that update its ten rows is aborted in every attempt, and gets 40001 after 20 s. `LOCK TABLE` does not precede the rows in its retry.
+- A group that is canceled before it has a checkpoint or has logged its resize leaves a few archive objects for good. That probably failed `archive/canceled_group_never_expires` once, under ASan at a load average of 100.
 
 ## Tests
 
