@@ -213,6 +213,8 @@ void Primary::RecordHistoryPosition(HistoryPosition position) {
                                        write_position.version < position.version;
   if (position.history_id != reply_history_id_ || advances_write_position)
     log_writer_.AppendLazily(HistoryRecord{position});
+  // The managers' steps already rely on this term's entries, and a restore needs their ID for that.
+  if (position.history_id != reply_history_id_) log_writer_.Flush();
   reply_history_id_ = position.history_id;
 }
 
