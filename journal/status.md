@@ -5,10 +5,11 @@ and those at 78f3819f, d0d242a9 and a343d084 have the earlier testers' work and 
 
 ## Open bugs, worst first
 
-The [known issues](../README.md#known-issues) list the 16 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
+The [known issues](../README.md#known-issues) list the 18 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
 
 | Kind | Bugs | State |
 |---|---|---|
+| Commits missing from a restore | [A stop just after a start](bugs/archive/stop_after_start_hides_last_commit.md). The data directories keep them | Narrowed from 4 of 17 stops to 0 of 72. By reading, a window of milliseconds remains |
 | Omitted changes | [Writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as in PostgreSQL | One fix was undone, and two models see no safe one. The promise needs a decision |
 | Outage, without a script | 27 s without commits on two coordinators, if the manager primary's host drops large packets just after another manager has returned | Seen twice, not reproduced in eight attempts |
 | Hang | Reports on links below 30 KB/s | Not attempted |
@@ -17,10 +18,11 @@ The [known issues](../README.md#known-issues) list the 16 scripts that are expec
 | Starvation | Three kinds of retry with functions, triggers or advisory locks on busy rows. [One](bugs/retries/failed_commit_forgets_inherited_rows.md) is a **regression** of the fix of a more common starvation | Partly fixed |
 | A refused restore time | [After two faults of the clock](bugs/archive/earlier_jump_makes_time_ambiguous.md). A **regression** of the fix of a silent omission | Found late, not attempted |
 | Deadlocks in one lock order | [Interactive pipelines](bugs/hot_rows/parallel_locks_deadlock_in_one_order.md), and requests after the 32nd | A fix [lost committed rows](bugs/hot_rows/withdrawn_bulk_insert_loses_rows.md), and was removed |
-| Needless failures | The rest: retries, slow links, views and `make_interval` | Not attempted, or no fix keeps both promises |
+| Needless failures | The rest: retries, slow links, views, a slow stop and `make_interval` | Not attempted, or no fix keeps both promises |
 
 Known without a script:
 
+- A restore past `add-group` fails if that group's log is damaged after its resize record, although a checkpoint of a later base backup could replace it.
 - `--time` can still take the wrong one of two moments if the log with the clock's correction is unreadable, or a stop spans the target. `cluster down` can accept an unfinished switch if the manager primary does not answer. Both are from reading.
 - Below cluster version 5, a promotion can omit commits if only the managers lack the archive after a restart of all nodes. Several fixes of resizes, of the feed and of handovers also need that version.
 - A function's result can skip a domain's `NOT NULL` or `NOT VALID` check in the cases that `docs/functions.md` lists. The words on `NOT VALID` were added to the manual, not fixed.
@@ -52,12 +54,12 @@ These results, some of them earlier, are weaker than a full fix:
 | Sanitizers | On real processes. ASan and UBSan: 617 scripts and 526 tests. TSan: 123 scripts and 218 tests. Random functions, DDL and cancellations under both | No report |
 | Of the fixes: archive, resizes | 266 restores, wide keys, a rolling upgrade | Three older bugs and one suspected silent omission; all fixed |
 | Of the fixes: SQL | 3,800 cases of deferred keys, 11 minutes of faults | **A regression that committed duplicates**, another regression, and an older bug; all fixed |
-| Of the last fixes: archive | Damaged objects, stops during resizes, clock faults | Two regressions, of which one is fixed; four older bugs, of which two are fixed |
+| Of the last fixes: archive | Damaged objects, stops during resizes, clock faults | Two regressions, of which one is fixed; six older bugs, of which two are fixed and one, a loss, is narrowed |
 | Final histories | 20 recorded histories, the last four on 893f2e9b; 17 runs of an isolation checker | No loss or wrong answer. Two histories had the outage above, and one had starved migrations. One regression, open |
 
 ## Costs
 
-3f5e11b6 against 5eebfac6, alternately on one machine with 32 cores: 4 groups, 2 coordinators, TLS, 4 million accounts, and 8 s for each load. Cells list the three runs in order. The later commits change only the archive's commands.
+3f5e11b6 against 5eebfac6, alternately on one machine with 32 cores: 4 groups, 2 coordinators, TLS, 4 million accounts, and 8 s for each load. Cells list the three runs in order. The later commits change the archive's commands, and add a flush for each new history ID.
 In the first run of 5eebfac6, the virtual CPUs waited 174 s for their host, against at most 6 s in the others. The medians of the interactive, pipelined and Zipf loads are 1.7, 2.2 and 3.5% lower.
 
 | Load | Transactions/s, 3f5e11b6 | Now | Transfer p99 in ms, 3f5e11b6 | Now |
