@@ -5,11 +5,11 @@ and those at 78f3819f, d0d242a9 and a343d084 have the earlier testers' work and 
 
 ## Open bugs, worst first
 
-The [known issues](../README.md#known-issues) list the 18 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
+The [known issues](../README.md#known-issues) list the 19 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
 
 | Kind | Bugs | State |
 |---|---|---|
-| Commits missing from a restore | [A stop just after a start](bugs/archive/stop_after_start_hides_last_commit.md). The data directories keep them | Narrowed from 4 of 17 stops to 0 of 72. By reading, a window of milliseconds remains |
+| Commits missing from a restore | `cluster down` exits with 0, but `--latest` lacks the last commits [if the manager primary changes while the groups stop](bugs/archive/commit_after_group_stop_is_hidden.md): 2 of 24 stops of one host after another under load. The data directories keep them | Found last, **not attempted**. Its case [just after a start](bugs/archive/stop_after_start_hides_last_commit.md) fell from 4 of 17 stops to 0 of 72 |
 | Omitted changes | [Writes before a publication](bugs/change_feed/writes_before_publishing_are_omitted.md) in the same transaction, as in PostgreSQL | One fix was undone, and two models see no safe one. The promise needs a decision |
 | Outage, without a script | 27 s without commits on two coordinators, if the manager primary's host drops large packets just after another manager has returned | Seen twice, not reproduced in eight attempts |
 | Hang | Reports on links below 30 KB/s | Not attempted |
@@ -56,6 +56,7 @@ These results, some of them earlier, are weaker than a full fix:
 | Of the fixes: SQL | 3,800 cases of deferred keys, 11 minutes of faults | **A regression that committed duplicates**, another regression, and an older bug; all fixed |
 | Of the last fixes: archive | Damaged objects, stops during resizes, clock faults | Two regressions, of which one is fixed; six older bugs, of which two are fixed and one, a loss, is narrowed |
 | Final histories | 20 recorded histories, the last four on 893f2e9b; 17 runs of an isolation checker | No loss or wrong answer. Two histories had the outage above, and one had starved migrations. One regression, open |
+| Of the last fix | One history with 124,000 transactions on the final source; 76 faults beside an archive, and its standby | The missing commits above, which 3f5e11b6 has too. The history had two undiagnosed delays of under 2 s without a fault |
 
 ## Costs
 

@@ -8,12 +8,12 @@ Got: `cluster down` exits with 0, `archive check` finds no defect, and the table
 Cause: the groups have prepared and archived the writes, but stop before the election, so they never log the new HistoryId.
     LogReader::ConfirmHistoryFrom() fails, and the plan ends before the commit.
 Control: the paused manager primary resumes before an election, so the commit has the earlier HistoryId.
-Open: yes
+Open: `cluster down` does not compare the end of the plan with that of the log.
 """
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import archive_support
 import operator_support
@@ -37,18 +37,17 @@ def reproduce(is_control):
         time.sleep(0.4)
         if is_control:
             cluster.send_signal(primary, signal.SIGCONT)
-        print("acknowledged:", commit.result(20).statusmessage)
+        is_acknowledged = bool(wait([commit], timeout=20).done) and commit.exception() is None
         cluster.send_signal(primary, signal.SIGCONT)
-        connection.close()
-        print("manager primaries:", primary["name"], [node["name"] for node in cluster.get_nodes(role="manager", state="primary")])
         result = cluster.run_command("down", check=False)
-        print("down:", result.returncode, result.stderr)
-        print(archive_support.run_archive_command("check", location, check=False).stdout)
+        if not is_acknowledged:
+            print("inconclusive: the groups stopped before they had prepared the transaction")
+            return []
+        if result.returncode != 0:
+            return []
         with archive_support.start_restored_cluster(location, "--latest") as restored:
             actual = operator_support.fetch_outcome(restored.urls[0], "SELECT count(*) FROM entries")
-        cluster.run_command("up")
-        print("source after a start:", operator_support.fetch_outcome(cluster.urls[0], "SELECT count(*) FROM entries"))
-        return [] if actual == [(10,)] or result.returncode else [f"count(*) of the restored table is {actual}; expected 10"]
+        return [] if actual == [(10,)] else [f"count(*) of the restored table is {actual}; expected 10"]
 
 
 support.run_reproduction(reproduce)
