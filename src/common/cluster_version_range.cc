@@ -5,6 +5,6 @@
 namespace snapshard {
 
 constexpr ClusterVersion kMinClusterVersion = 4;
-constexpr ClusterVersion kMaxClusterVersion = 5;
+constexpr ClusterVersion kMaxClusterVersion = 6;
 
 }  // namespace snapshard

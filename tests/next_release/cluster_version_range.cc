@@ -3,6 +3,6 @@
 namespace snapshard {
 
 constexpr ClusterVersion kMinClusterVersion = 4;
-constexpr ClusterVersion kMaxClusterVersion = 6;
+constexpr ClusterVersion kMaxClusterVersion = 7;
 
 }  // namespace snapshard
