@@ -1,4 +1,4 @@
-# Libraries are linked statically, so that the binary runs on a minimal Debian 12.
+# Most libraries are linked statically, so that the binary runs on a minimal Debian 12.
 set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
@@ -26,12 +26,11 @@ target_link_libraries(external::gmp INTERFACE -lgmp)
 # Shared for the same reason (LGPL 2.1). login depends on it.
 add_library(external::crypt INTERFACE IMPORTED GLOBAL)
 target_link_libraries(external::crypt INTERFACE -lcrypt)
-# Loaded at run time. It uses the shared OpenSSL, so the binary must not export its own copy.
-add_library(external::curl INTERFACE IMPORTED GLOBAL)
-target_link_libraries(external::curl INTERFACE -Wl,--exclude-libs,libssl.a:libcrypto.a)
+# Shared, so that the distribution's security updates apply.
+add_library(external::openssl INTERFACE IMPORTED GLOBAL)
+target_link_libraries(external::openssl INTERFACE -lssl -lcrypto)
 snapshard_import_library(jemalloc jemalloc_pic)
 snapshard_import_library(lz4 lz4)
-snapshard_import_library(openssl ssl crypto)
 snapshard_import_library(pg_query pg_query)
 snapshard_import_library(rapidcheck rapidcheck)
 snapshard_import_library(re2 re2)

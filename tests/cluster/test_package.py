@@ -23,12 +23,16 @@ def root():
         yield directory
 
 
-def test_the_program_needs_only_glibc_gmp_and_libcrypt(root):
+def test_the_program_needs_only_glibc_gmp_libcrypt_and_openssl(root):
     libraries = subprocess.check_output(["ldd", root / "usr/bin/snapshard"], text=True)
     names = {Path(line.split()[0]).name.split(".")[0] for line in libraries.splitlines()}
     assert "libgmp" in names  # Its license requires that users can replace it.
+    assert {"libssl", "libcrypto"} <= names  # The distribution's security updates must apply.
     assert {name for name in names if not name.startswith("ld-linux")} <= {
-        "linux-vdso", "libc", "libm", "libresolv", "libgmp", "libcrypt"}
+        "linux-vdso", "libc", "libm", "libresolv", "libgmp", "libcrypt", "libssl", "libcrypto"}
+    dependencies = subprocess.check_output(["dpkg-deb", "--field", *root.glob("*.deb"), "Depends"],
+                                           text=True)
+    assert "libssl3" in dependencies
 
 
 def find_source_packages(packages):

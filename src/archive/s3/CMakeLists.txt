@@ -1,1 +1,1 @@
-snapshard_add_library(archive_s3 cryptography external::absl external::curl)
+snapshard_add_library(archive_s3 cryptography external::absl external::openssl)
