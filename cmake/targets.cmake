@@ -38,7 +38,7 @@ endfunction()
 # Also runs the tests of `filter` in the executable `name` at the lowest cluster version, which a
 # cluster has until `raise-version`. `seeds` is a value of SNAPSHARD_SEEDS.
 function(snapshard_add_lowest_version_test name filter seeds)
-  add_test(NAME ${name}_version_4 COMMAND ${name} --gtest_filter=${filter})
-  set_tests_properties(${name}_version_4 PROPERTIES
-    ENVIRONMENT "SNAPSHARD_CLUSTER_VERSION=4;SNAPSHARD_SEEDS=${seeds}")
+  add_test(NAME ${name}_version_5 COMMAND ${name} --gtest_filter=${filter})
+  set_tests_properties(${name}_version_5 PROPERTIES
+    ENVIRONMENT "SNAPSHARD_CLUSTER_VERSION=5;SNAPSHARD_SEEDS=${seeds}")
 endfunction()

@@ -40,12 +40,11 @@ Status RemoveAttempt(const GroupArchive& archive, const Manifest& attempt) {
 
 }  // namespace
 
-Result<bool> CreateLease(const GroupArchive& archive, const Manifest& attempt) {
-  if (GetActiveClusterVersion() < 5) return false;
+Status CreateLease(const GroupArchive& archive, const Manifest& attempt) {
   for (const char* suffix : {kRevocableSuffix, kLeaseSuffix})
     RETURN_IF_ERROR(
         WriteObject(archive.GetStore(), archive.GetChunkPrefix(attempt) + suffix, true));
-  return true;
+  return {};
 }
 
 Status ConfirmLease(const GroupArchive& archive, const Manifest& attempt) {

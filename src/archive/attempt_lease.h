@@ -7,9 +7,8 @@
 
 namespace snapshard::archive {
 
-// Precedes the first chunk of `attempt`. Returns false below cluster version 5, at which an attempt
-// has no lease, and only its own process removes it.
-Result<bool> CreateLease(const GroupArchive& archive, const Manifest& attempt);
+// Precedes the first chunk of `attempt`.
+Status CreateLease(const GroupArchive& archive, const Manifest& attempt);
 // Precedes the manifest. Returns 55006 if the lease has been revoked.
 Status ConfirmLease(const GroupArchive& archive, const Manifest& attempt);
 // Follows the manifest.

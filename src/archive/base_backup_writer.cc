@@ -276,11 +276,11 @@ Status BaseBackupWriter::PublishManifest(const Manifest& manifest,
     RETURN_IF_ERROR(WriteObjectBody(store, archive_.GetChunkKey(manifest, 0), manager_state,
                                     WriteMode::kReplace));
   }
-  if (has_lease_) RETURN_IF_ERROR(ConfirmLease(archive_, manifest));
+  RETURN_IF_ERROR(ConfirmLease(archive_, manifest));
   failed_attempt_.reset();  // A write that fails may take effect.
   ASSIGN_OR_RETURN(const Manifest stored_manifest,
                    CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest));
-  if (has_lease_) RETURN_IF_ERROR(RemoveLease(archive_, manifest));
+  RETURN_IF_ERROR(RemoveLease(archive_, manifest));
   return RemoveChunks(archive_, stored_manifest, /*selects_attempt=*/false);
 }
 
@@ -307,7 +307,8 @@ Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
       return file_system.GetUncachedView().OpenFile(checkpoint_directory_ / name,
                                                     OpenMode::kExisting);
     };
-    ASSIGN_OR_RETURN(has_lease_, CreateLease(archive_, manifest));
+    RETURN_IF_ERROR(CreateLease(archive_, manifest));
+    has_lease_ = true;
     CheckpointVerifier verifier;
     uint64_t chunk_index = 0;
     for (const std::string& name : names) {

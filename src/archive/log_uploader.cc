@@ -5,7 +5,6 @@
 #include "archive/archive_end.h"
 #include "archive/awaited_call.h"
 #include "archive/failure_reporter.h"
-#include "common/cluster_version.h"
 
 namespace snapshard::archive {
 namespace {
@@ -171,11 +170,7 @@ Task<Status> LogUploader::RunRound() {
       co_return co_await SkipMissingEntries(stalled_poll_count);
     if (head_->last_index >= GetUploadableIndex(bounds)) break;
     if (!is_uploading_) co_return Status();
-    const Status status = co_await UploadEntries();
-    // Before cluster version 5, no repair finds out that all members have lost the entry.
-    if (has_read_failed_ && GetActiveClusterVersion() < 5)
-      CO_RETURN_IF_ERROR(co_await SkipMissingEntries(stalled_poll_count));
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await UploadEntries());
     if (manager_state_ != nullptr) CO_RETURN_IF_ERROR(co_await SynchronizeHead());
   } while (head_->last_index < target_index);
   archived_time_ = start_time;
@@ -242,8 +237,7 @@ Task<Status> LogUploader::SynchronizeHead() {
                 head_->start_index > stored_head->start_index ||
                 (IsHeadWriter() && head_->version > stored_head->version))) {
     head_->member_index = member_index_;
-    if (GetActiveClusterVersion() >= 5)
-      head_->upload_interval_ms = options_.upload_interval / std::chrono::milliseconds(1);
+    head_->upload_interval_ms = options_.upload_interval / std::chrono::milliseconds(1);
     CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [this] {
       return WriteObject(archive_.GetStore(), archive_.GetHeadKey(), *head_);
     }));
@@ -281,9 +275,7 @@ Task<Result<bool>> LogUploader::CheckHistory() {
 }
 
 Task<Status> LogUploader::StartHistoryQuery() {
-  if (manager_state_ != nullptr || !head_ || !IsHeadWriter() || history_query_ ||
-      GetActiveClusterVersion() < 5)
-    co_return Status();
+  if (manager_state_ != nullptr || !head_ || !IsHeadWriter() || history_query_) co_return Status();
   const auto read_position = [this] { return ReadArchivedPosition(archive_.GetManagerArchive()); };
   CO_ASSIGN_OR_RETURN(const auto position,
                       co_await AwaitBlockingCall(loop_, *worker_, read_position));
@@ -342,11 +334,6 @@ Task<Status> LogUploader::UploadEntries() {
                            ? log_.PrepareRead(head_->last_index, UINT64_MAX, 1)
                            : nullptr;
   auto read_entries = log_.PrepareRead(head_->last_index + 1, UINT64_MAX, options_.object_size);
-  has_read_failed_ = false;
-  const auto record_failure = [this](Result<std::vector<LogEntry>> entries) {
-    has_read_failed_ = !entries.IsOk();
-    return entries;
-  };
   LogHead head = *head_;
   head.history_id = archived_history_id_;
   if (manager_state_ != nullptr) {
@@ -355,7 +342,7 @@ Task<Status> LogUploader::UploadEntries() {
   }
   CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(loop_, *worker_, [&]() -> Status {
     if (read_previous && head.last_checksum != 0) {
-      ASSIGN_OR_RETURN(const auto previous, record_failure(read_previous()));
+      ASSIGN_OR_RETURN(const auto previous, read_previous());
       if (ComputeEntryChecksum(previous.front()) != head.last_checksum) {
         return MakeError(
             sql_state::kDataCorrupted,
@@ -364,7 +351,7 @@ Task<Status> LogUploader::UploadEntries() {
       }
     }
     LogObject object{.previous_checksum = head.last_checksum, .history_id = head.history_id};
-    ASSIGN_OR_RETURN(object.entries, record_failure(read_entries()));
+    ASSIGN_OR_RETURN(object.entries, read_entries());
     object.entries.resize(std::min(object.entries.size(), max_entry_count));
     const IndexRange range{head.last_index + 1, head.last_index + object.entries.size()};
     head.last_index = range.last_index;

@@ -93,7 +93,6 @@ class LogUploader {
   bool uploads_for_primary_ = false;  // As a standby, in the last round that had the history.
   bool has_head_regressed_ = false;
   bool has_known_primary_ = false;
-  bool has_read_failed_ = false;  // Of the own log, in the last UploadEntries().
   bool is_in_round_ = false;
   bool is_finishing_ = false;
   bool has_finished_ = false;

@@ -2,7 +2,6 @@
 
 #include "archive/log_reader.h"
 #include "archive/open_writes.h"
-#include "common/cluster_version.h"
 #include "datanode/group_state.h"
 #include "manager/manager_store.h"
 #include "replication/log_builder.h"
@@ -131,8 +130,7 @@ Task<Status> ReplayLog(NodeEnvironment& environment, const ReplicationOptions& o
   CO_ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, state->GetDurableIndex()));
   std::optional<OpenWrites> open_writes;
   if constexpr (std::same_as<Replay, DataReplay>) {
-    if (plan.target.is_standby && GetActiveClusterVersion() >= 5)
-      open_writes = StartOpenWrites(*state);
+    if (plan.target.is_standby) open_writes = StartOpenWrites(*state);
   }
   size_t size_since_turn = 0;
   size_t size_since_flush = 0;

@@ -4,7 +4,7 @@
 
 namespace snapshard {
 
-constexpr ClusterVersion kMinClusterVersion = 4;
+constexpr ClusterVersion kMinClusterVersion = 5;
 constexpr ClusterVersion kMaxClusterVersion = 6;
 
 }  // namespace snapshard

@@ -2,7 +2,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "common/cluster_version.h"
 #include "storage/lock_marker.h"
 
 namespace snapshard::datanode {
@@ -114,8 +113,7 @@ bool ExportBatch::AddLogEntries(const GroupState& state) {
     LogIndex index = load != loads.end() ? load->decision_index : get_index(*commit);
     if (commit != commits.end()) index = std::min(index, get_index(*commit));
 
-    const std::vector<Spill>* spills =
-        GetActiveClusterVersion() >= 5 ? state.GetHeldSpills().FindCommittedSpills(index) : nullptr;
+    const std::vector<Spill>* spills = state.GetHeldSpills().FindCommittedSpills(index);
     // If a member without the spills has sent a segment, they would now overwrite newer rows.
     while (spills != nullptr && cursor_.segment_count == 0 &&
            cursor_.spill_count < spills->size()) {

@@ -1,7 +1,5 @@
 #include "datanode/lock_requester.h"
 
-#include "common/cluster_version.h"
-
 namespace snapshard::datanode {
 namespace {
 
@@ -20,7 +18,7 @@ Status StopTrial(LocalTransaction& transaction) {
 // that its locks are contended.
 bool NeedsWaitReports(const LocalTransaction& transaction) {
   return transaction.is_whole && transaction.policy == ContentionPolicy::kUndecided &&
-         !transaction.owner.IsChained() && GetActiveClusterVersion() >= 5;
+         !transaction.owner.IsChained();
 }
 
 }  // namespace

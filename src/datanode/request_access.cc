@@ -2,7 +2,6 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "common/cluster_version.h"
 #include "common/scoped_value.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
@@ -527,7 +526,7 @@ Status RequestAccess::RecordChange(RowWrite& write) {
                      {.kind = RowChange::Kind::kReplacedWrite, .old_row = Encode(found->row)});
   } else if (found != nullptr) {
     const RowWrite earlier = found->row;
-    const bool logs_replacements = earlier.change.IsPublished() && GetActiveClusterVersion() >= 5;
+    const bool logs_replacements = earlier.change.IsPublished();
     if (logs_replacements && !write.value && earlier.value && earlier.change.HasAddedRow())
       RecordTransientRow(earlier, change);
     change = change.CombineWithEarlier(earlier.change);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
-
 namespace snapshard::manager {
 namespace {
 
@@ -134,7 +132,7 @@ std::vector<Command> FailureDetector::Tick(const ManagerState& state) {
     } else if (overdue_tick_count > kPinGraceTicks) {
       commands.emplace_back(ForgetSession{session_id});
     } else if (session.is_expired && overdue_tick_count > 0 &&
-               overdue_tick_count % kOverdueRecordTicks == 0 && GetActiveClusterVersion() >= 5) {
+               overdue_tick_count % kOverdueRecordTicks == 0) {
       const auto overdue_ms = static_cast<uint32_t>(overdue_tick_count * kTickInterval / 1ms);
       commands.emplace_back(RecordOverdueTime{session_id, overdue_ms});
     }

@@ -1,7 +1,6 @@
 #include "replication/eraser.h"
 
 #include "common/atomic_queue.h"
-#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "replication/peer_link.h"
 #include "replication/seeding.h"
@@ -46,12 +45,7 @@ std::string_view DescribeObstacle(Obstacle obstacle) {
 
 Obstacle GetLogObstacle(std::optional<LogHolder> holder) {
   if (!holder) return Obstacle::kLog;
-  if (GetActiveClusterVersion() < 5) return Obstacle::kHold;
   return holder == LogHolder::kArchive ? Obstacle::kArchiveHold : Obstacle::kSlotHold;
-}
-
-Obstacle GetFailureObstacle(Obstacle obstacle) {
-  return GetActiveClusterVersion() >= 5 ? obstacle : Obstacle::kFailure;
 }
 
 }  // namespace
@@ -101,8 +95,8 @@ Task<> Eraser::RunErasure(LogIndex index) {
   const uint64_t clean_number = store_.StartCleanSegment();
   for (Status status; !(status = co_await EraseState()).IsOk();) {
     LogWarning("cannot erase the deleted values: {}", status.ToString());
-    co_await ReportAndSleep(GetFailureObstacle(
-        status.HasCode(sql_state::kDiskFull) ? Obstacle::kFreeSpace : Obstacle::kFailure));
+    co_await ReportAndSleep(status.HasCode(sql_state::kDiskFull) ? Obstacle::kFreeSpace
+                                                                 : Obstacle::kFailure);
     // The delay is random, because a volume may have space for only one of its members' rewrites.
     co_await Sleep(
         environment_.loop,
@@ -129,7 +123,7 @@ Task<> Eraser::WaitUntilDurable(LogIndex index) {
 
 Task<Status> Eraser::EraseState() {
   // A compaction that reads the damage would stop the member.
-  while (is_store_damaged_) co_await ReportAndSleep(GetFailureObstacle(Obstacle::kStoreDamage));
+  while (is_store_damaged_) co_await ReportAndSleep(Obstacle::kStoreDamage);
   const auto queue = std::make_shared<AtomicQueue<Status>>();
   state_machine_.StartErasure([queue](Status status) { queue->Push(std::move(status)); });
   std::deque<Status> results;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "runtime/blocking_call.h"
 
@@ -160,7 +159,6 @@ Task<> LogRepair::CollectEntries(MemberIndex source, Salvage& salvage) {
 Task<std::optional<SalvageReply>> LogRepair::RequestEntries(MemberIndex source,
                                                             SalvageRequest request) {
   const bool is_local = source == environment_.node_id.index;
-  if (!is_local && GetActiveClusterVersion() < 5) co_return std::nullopt;
   awaited_request_ = {source, request.first_index};
   reply_.reset();
   if (is_local) {

@@ -79,13 +79,11 @@ struct ErasureProgress {
     kWriteBack,
     kCompaction,
     kLog,
-    kHold,
+    kHold,  // No longer sent.
     kTransfer,
     kFailure,
-    // They replace kHold from cluster version 5 on.
     kArchiveHold,
     kSlotHold,
-    // They replace kFailure from cluster version 5 on.
     kFreeSpace,
     kStoreDamage,
   };

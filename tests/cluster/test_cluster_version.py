@@ -8,7 +8,7 @@ import pytest
 from support.cluster import BINARY, reserve_cluster, wait_until
 from support.wallet import run_transfers
 
-OLD_VERSION, NEW_VERSION = 5, 6
+OLD_VERSION, NEW_VERSION = 6, 7
 NEXT_BINARY = BINARY.with_name("snapshard_next_release")
 HOSTS = "127.0.0.1,127.0.0.2,127.0.0.3"
 

@@ -1,4 +1,4 @@
-"""A rolling upgrade from the real previous release, with an archive, a slot and a standby."""
+"""Upgrades from real earlier releases, with an archive, a slot and a standby."""
 
 import pytest
 
@@ -8,7 +8,7 @@ from support.cluster import BINARY, reserve_cluster, run_snapshard, wait_until
 from support.releases import get_released_binary
 from support.wallet import run_transfers
 
-OLD_VERSION, NEW_VERSION = 4, 5
+OLD_VERSION, NEW_VERSION = 5, 6
 
 
 def get_active_versions(cluster):
@@ -33,7 +33,7 @@ def read_streamed_ids(cluster):
 
 @pytest.mark.xdist_group("rolling-upgrade")
 def test_no_commit_is_lost_in_an_upgrade_a_rollback_and_the_raise(tmp_path):
-    old_binary = get_released_binary("3f5e11b6")
+    old_binary = get_released_binary("85d957d2")
     (tmp_path / "archive").mkdir()
     with (reserve_cluster(tmp_path / "source") as source,
           reserve_cluster(tmp_path / "standby") as standby):
@@ -68,3 +68,32 @@ def test_no_commit_is_lost_in_an_upgrade_a_rollback_and_the_raise(tmp_path):
         archive.wait_until_archived()
         with archive.restore(tmp_path / "restored", "--latest") as restored:
             assert read_transfer_ids(restored) == expected_ids
+
+
+def test_a_cluster_of_version_4_upgrades_with_a_stop(tmp_path):
+    old_binary = get_released_binary("3f5e11b6")
+    (tmp_path / "archive").mkdir()
+    with reserve_cluster(tmp_path / "source") as source:
+        source.run("up", "--groups", 2, "--event-loops", 1, "--port", source.first_port,
+                   binary=old_binary)
+        enable_archive(source, tmp_path / "archive", binary=old_binary)
+        source_id = source.connect().execute("SHOW cluster_id").fetchone()[0]
+        archive = Archive(tmp_path / "archive", "--cluster-id", source_id)
+        with run_transfers(source, client_count=2) as load:
+            load.wait_for_commits()
+        archive.wait_until_archived()
+        expected_ids = read_transfer_ids(source)
+        source.run("down", binary=old_binary)
+        with archive.restore(tmp_path / "old-archive", "--latest") as restored:
+            assert read_transfer_ids(restored) == expected_ids
+
+        source.run("up")
+        assert get_active_versions(source) == {OLD_VERSION}
+        assert read_transfer_ids(source) == expected_ids
+        source.run("raise-version")
+        source.connect().execute("CREATE TABLE later AS SELECT 1 AS id")
+        source.run("verify")
+        archive.wait_until_archived()
+        with archive.restore(tmp_path / "continued-archive", "--latest") as restored:
+            assert read_transfer_ids(restored) == expected_ids
+            assert restored.connect().execute("TABLE later").fetchall() == [(1,)]

@@ -155,7 +155,7 @@ def check_samples(cluster, postgresql_connection):
 def test_a_cluster_that_was_killed_under_load_opens(archive_directory, tmp_path,
                                                     postgresql_connection):
     with run_archived_cluster(archive_directory, tmp_path) as cluster:
-        assert '"format_version":4' in (tmp_path / "data/manager-0/node.json").read_text()
+        assert '"format_version":5' in (tmp_path / "data/manager-0/node.json").read_text()
         check_samples(cluster, postgresql_connection)
 
         connection = cluster.connect()

@@ -2,7 +2,7 @@
 
 namespace snapshard {
 
-constexpr ClusterVersion kMinClusterVersion = 4;
+constexpr ClusterVersion kMinClusterVersion = 5;
 constexpr ClusterVersion kMaxClusterVersion = 7;
 
 }  // namespace snapshard

@@ -1,4 +1,4 @@
-"""Shared code of the reproductions that damage log entries which the archive still lacks, at cluster version 4."""
+"""Shared code of the reproductions that damage log entries which the archive still lacks, before `raise-version`."""
 
 import datetime
 import re
@@ -31,7 +31,7 @@ def damage_backlog(row_ids):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as parent, archive_support.manage_new_cluster() as cluster:
         location = Path(parent) / "archive"
         location.mkdir()
-        archive_support.create_cluster_of_version(cluster, 4)
+        archive_support.create_cluster_of_version(cluster, 5)
         operator_support.write_settings(cluster.directory, archive_location=str(location), archive_interval_ms=100, scrub_interval_s=1, store_flush_mb=1)
         archive_support.start_nodes(cluster)
         archive_support.wait_for_base_backup(location)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "coordinator/transaction/contended_requests.h"
 
@@ -136,8 +135,7 @@ void FragmentStream::SendRequest() {
       .read_command_offset = request_.read_command_offset,
       .map_version = request_.map_version,
       .is_serializable = context_.is_serializable};
-  if (request_.source_groups && GetActiveClusterVersion() >= 5)
-    execute.source_groups = request_.source_groups;
+  if (request_.source_groups) execute.source_groups = request_.source_groups;
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();

@@ -1,6 +1,5 @@
 #include "coordinator/transaction/transaction_locks.h"
 
-#include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "common/scoped_value.h"
 
@@ -496,7 +495,7 @@ void TransactionLocks::RecordChanges(const GlobalLockRequest& parameters,
 
 Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendRequest(
     AcquireLock lock) {
-  lock.passes_implicit_locks = IsTableLock(lock.request) && GetActiveClusterVersion() >= 5;
+  lock.passes_implicit_locks = IsTableLock(lock.request);
   std::unique_ptr<Request> request;
   const auto replace_request = [&] {
     request = std::make_unique<Request>(cluster_.locks, lock);

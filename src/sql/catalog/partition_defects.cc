@@ -4,7 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include "common/cluster_version.h"
 #include "common/codec.h"
 
 namespace snapshard::sql {
@@ -125,8 +124,7 @@ class DefectFinder {
     for (ForeignKeyDefinition key : parent_.foreign_keys) {
       const auto copy =
           std::ranges::find(partition_.foreign_keys, key.id, &ForeignKeyDefinition::id);
-      if (copy != partition_.foreign_keys.end() && GetActiveClusterVersion() >= 5)
-        key.comment = copy->comment;
+      if (copy != partition_.foreign_keys.end()) key.comment = copy->comment;
       if (copy == partition_.foreign_keys.end() || Encode(*copy) != Encode(key))
         add_changed_constraint(key);
     }

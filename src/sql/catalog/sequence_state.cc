@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "sql/catalog/catalog.h"
 #include "txn/session_protocol.h"
 
@@ -211,7 +210,7 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
   blocks_.erase(sequence.counter_id);
   SequenceOperation operation = sequence.MakeOperation();
   operation.new_position = {value, is_called};
-  operation.always_reserves = GetActiveClusterVersion() >= 5;
+  operation.always_reserves = true;
   operation.reservation_retry_count = kMinReservationRetryCount;
   CO_RETURN_IF_ERROR(
       (co_await run_interruptibly_(RunOperation(MakeSender(service_, sequence), operation)))

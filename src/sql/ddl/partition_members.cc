@@ -1,6 +1,5 @@
 // What a partition inherits from its partitioned table.
 
-#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/partitions.h"
@@ -179,13 +178,9 @@ void DdlEditor::InheritColumns(const TableDefinition& parent, TableDefinition& p
 
 void DdlEditor::InheritForeignKeys(const TableDefinition& parent, TableDefinition& partition) {
   std::vector<ForeignKeyDefinition> copies = parent.foreign_keys;
-  // Release 0.4.0 requires the parent's comment.
-  if (GetActiveClusterVersion() >= 5) {
-    for (ForeignKeyDefinition& copy : copies) {
-      const auto old =
-          std::ranges::find(partition.foreign_keys, copy.id, &ForeignKeyDefinition::id);
-      copy.comment = old == partition.foreign_keys.end() ? "" : old->comment;
-    }
+  for (ForeignKeyDefinition& copy : copies) {
+    const auto old = std::ranges::find(partition.foreign_keys, copy.id, &ForeignKeyDefinition::id);
+    copy.comment = old == partition.foreign_keys.end() ? "" : old->comment;
   }
   std::erase_if(partition.foreign_keys,
                 [&](const ForeignKeyDefinition& key) { return !partition.OwnsKey(key); });
@@ -209,7 +204,7 @@ void DdlEditor::AdoptForeignKeys(const TableDefinition& parent) {
       continue;
     TableDefinition partition = CopyTable(id);
     for (const ForeignKeyDefinition& own_key : partition.foreign_keys) {
-      if (!is_adopted(own_key) || GetActiveClusterVersion() < 5) continue;
+      if (!is_adopted(own_key)) continue;
       for (ForeignKeyDefinition& key : partition.foreign_keys) {
         if (key.table_id == parent.id && key.name == own_key.name) key.comment = own_key.comment;
       }

@@ -9,7 +9,6 @@
 #include <map>
 #include <set>
 
-#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 
 namespace snapshard::sql {
@@ -326,9 +325,7 @@ Status DdlEditor::CheckPublishedWrites(const Catalog& old_catalog) {
 
 void DdlEditor::RecordEndedRoutes(const Catalog& old_catalog) {
   const Transaction* transaction = options_.transaction;
-  if (transaction == nullptr || old_catalog.ListPublications().empty() ||
-      GetActiveClusterVersion() < 5)
-    return;
+  if (transaction == nullptr || old_catalog.ListPublications().empty()) return;
   IntermediateCatalog intermediate;
   std::set<ObjectId> ended_ids;
   bool is_truncation = false;

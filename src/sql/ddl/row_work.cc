@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "sql/binder/definition_binder.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/publications.h"
@@ -144,8 +143,7 @@ std::vector<RowWork> PlanValidation(std::shared_ptr<const Catalog> catalog, Obje
   // By then few entries are left, so a wait blocks few writers. Those that keep rolling back would
   // otherwise keep an entry from every pass.
   constexpr int kMaxSkippingPassCount = 4;
-  const bool waits_for_writers =
-      earlier_pass_count >= kMaxSkippingPassCount && GetActiveClusterVersion() >= 5;
+  const bool waits_for_writers = earlier_pass_count >= kMaxSkippingPassCount;
   RowWork work{.catalog = std::move(catalog), .scanned_table_ids = {table_id}};
   const TableReference scan = StartWithScan(work.statement, work.catalog->GetTable(table_id));
   const TableDefinition& table = *scan.table;

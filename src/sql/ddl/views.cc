@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "sql/binder/stored_views.h"
 #include "sql/ddl/restorable_definition.h"
@@ -122,11 +121,8 @@ Status DdlEditor::SetViewColumnComment(ViewDefinition view, const std::string& n
   const auto position = static_cast<ColumnPosition>(column - view.columns.begin());
   if (text.empty()) {
     view.column_comments.erase(position);
-  } else if (GetActiveClusterVersion() >= 5) {
-    view.column_comments[position] = text;
   } else {
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "a comment on the column of a view requires cluster version 5");
+    view.column_comments[position] = text;
   }
   Store(view.id, view);
   return {};

@@ -1,6 +1,5 @@
 #include "sql/dump/verification_plan.h"
 
-#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partition_defects.h"
 #include "sql/catalog/routine_calls.h"
@@ -76,7 +75,7 @@ VerificationPlan PlanVerification(const Catalog& catalog, const Snapshot& snapsh
     std::erase_if(definition.indexes,
                   [](const IndexDefinition& index) { return index.state != BuildState::kValid; });
     plan.tables.push_back({name, StoredTable(std::move(definition))});
-    if (GetActiveClusterVersion() >= 5) AddDefinitionChecks(catalog, *table, plan.tables.back());
+    AddDefinitionChecks(catalog, *table, plan.tables.back());
     for (const ForeignKeyDefinition& key : table->foreign_keys) {
       if (key.state != BuildState::kValid) continue;
       plan.foreign_keys.push_back(

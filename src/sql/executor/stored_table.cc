@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/cluster_version.h"
 #include "crypto/crypto.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
@@ -67,7 +66,7 @@ ColumnReader ColumnReader::ForTable(const TableDefinition& table,
 StoredTable::StoredTable(TableDefinition definition) {
   const std::shared_ptr<State> state = BuildState(std::move(definition));
   state_ = state;
-  if (state->partitions.empty() || GetActiveClusterVersion() < 5) return;
+  if (state->partitions.empty()) return;
   std::string bytes(kSharedTableMarker);
   Encoder encoder(bytes);
   EncodeTo(encoder);

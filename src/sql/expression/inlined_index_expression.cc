@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string_view>
 
-#include "common/cluster_version.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/datetime_template.h"
@@ -95,10 +94,6 @@ ExpressionPtr FormatDatesWithoutZone(const ExpressionPtr& expression) {
 
 Result<ExpressionPtr> MakeSessionIndependent(const ExpressionPtr& expression) {
   if (!expression->Has(Expression::kUsesSettings)) return expression;
-  if (GetActiveClusterVersion() < 5) {  // Release 0.4.0 could not restore the index.
-    return MakeError(sql_state::kFeatureNotSupported,
-                     "an index on a function with a stable body needs cluster version 5");
-  }
   ExpressionPtr result = RestrictDateInput(FormatDatesWithoutZone(expression));
   const Expression* dependent = nullptr;
   VisitExpression(*result, [&](const Expression& node) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "common/cluster_version.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/on_demand_locks.h"
@@ -94,11 +93,10 @@ void AddChangedKeyLock(PlanBuilder& builder, Subplan& plan, const RowChange& cha
 // a join can yield, and the rows that another part of the statement has written.
 void AddOldRowLock(PlanBuilder& builder, Subplan& plan, const RowChange& change, LockMode mode) {
   const TableDefinition& table = *change.table;
-  const physical::LockKey lock{
-      .key = *change.old_row->key,
-      .mode = mode,
-      .table_name = table.name,
-      .action = GetActiveClusterVersion() >= 5 ? LockAction::kLockUnwrittenRow : LockAction::kLock};
+  const physical::LockKey lock{.key = *change.old_row->key,
+                               .mode = mode,
+                               .table_name = table.name,
+                               .action = LockAction::kLockUnwrittenRow};
   AddRowLock(builder, plan, table, *change.old_row, lock);
   builder.Gather(plan);
   if (!YieldsAtMostOneRow(plan.node))
@@ -239,7 +237,7 @@ class ConflictHandler {
 
   // Leaves the row in `plan` if it was inserted or updated.
   void AddWrites(Subplan& plan) {
-    if (!change_.is_update && GetActiveClusterVersion() >= 5) AddConflictProbes(plan);
+    if (!change_.is_update) AddConflictProbes(plan);
     std::vector<ExpressionPtr> keys;
     std::vector<ExpressionPtr> distribution_values;
     for (const ObjectId id : conflict_.arbiter_indexes) {

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "common/cluster_version.h"
 #include "sql/catalog/publications.h"
 #include "sql/catalog/referenceable_keys.h"
 #include "sql/catalog/routine_calls.h"
@@ -69,7 +68,7 @@ physical::WriteRow MakeRowWrite(const PlanBuilder& builder, const RowChange& cha
       .table = StoredTable(MarkLoggedTables(builder.GetCatalog(), *change.table)),
       .is_counted = is_counted,
       .catalog_index = builder.GetCatalog().GetSplitIndex()};
-  if (kind != physical::WriteKind::kInsert && GetActiveClusterVersion() >= 5)
+  if (kind != physical::WriteKind::kInsert)
     write.earlier_key_positions = ListEarlierKeyColumns(builder.GetCatalog(), *change.table);
   for (const IndexDefinition& index : change.table->indexes) {
     if (!index.is_global && NeedsEntryWrites(change, index))
@@ -143,7 +142,7 @@ void AddRowInsertion(PlanBuilder& builder, Subplan& plan, const RowChange& chang
   const TableDefinition& table = *change.table;
   physical::WriteRow write =
       MakeRowWrite(builder, change, physical::WriteKind::kInsert, is_counted);
-  write.moves_rows = moves_rows && GetActiveClusterVersion() >= 5;
+  write.moves_rows = moves_rows;
   write.values = MakeColumnSources(row, ListAllPositions(table));
   if (table.FindClusteredIndex() == nullptr) write.key = *row.key;
   RunOnGroups(builder, plan, GetRowRoute(builder, table, row), guard, ApplyKind::kEffect,
@@ -347,9 +346,8 @@ void PlanRewriteMarker(PlanBuilder& builder, RowChange& change) {
     return std::ranges::count(table.foreign_keys, BuildState::kNotValid,
                               &ForeignKeyDefinition::state) > 0;
   };
-  if (change.new_row && GetActiveClusterVersion() >= 5 &&
-      (has_unvalidated_key(*change.table) ||
-       std::ranges::any_of(change.table->partitions, has_unvalidated_key)))
+  if (change.new_row && (has_unvalidated_key(*change.table) ||
+                         std::ranges::any_of(change.table->partitions, has_unvalidated_key)))
     change.rewrite_marker = builder.AddColumn("is_rewritten", TypeId::kBool);
 }
 
@@ -374,7 +372,7 @@ void AddOldRowWrite(PlanBuilder& builder, Subplan& plan, const RowChange& change
       builder.IsCountingRows());
   write.key = *change.old_row->key;
   write.moving_positions = ListMovingPositions(change);
-  write.moves_rows = change.new_row && GetActiveClusterVersion() >= 5;
+  write.moves_rows = change.new_row.has_value();
   if (change.new_row) write.values = MakeColumnSources(*change.new_row, change.assigned_positions);
   RunOnGroups(builder, plan, GetRowRoute(builder, *change.table, *change.old_row), change.is_update,
               kind, [&](Subplan& rows) { builder.AddNode(rows, std::move(write)); });

@@ -36,7 +36,7 @@ def block_checkpoint_uploads(group_directory):
 
 def reproduce(is_control):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as location, archive_support.manage_new_cluster() as source:
-        archive_support.create_cluster_of_version(source, 4)
+        archive_support.create_cluster_of_version(source, 5)
         operator_support.write_settings(source.directory, archive_location=location)
         archive_support.start_nodes(source)
         archive_support.wait_for_base_backup(location)

@@ -7,7 +7,7 @@ Expected: `cluster down` exits with 1, or `--latest` has every row.
 Got: it exits with 0 and prints nothing. The restore fails with "a resize to 2 groups has switched the buckets".
 Cause: StopArchivedCluster() activates kMaxClusterVersion before it plans the restore, so Planner::OpenEmptyGroup() accepts the group's
     whole log. `archive restore` activates only the version of the objects, which is 4, and refuses it.
-Control: the cluster has version 5.
+Control: the cluster has the highest version.
 """
 
 import tempfile
@@ -22,7 +22,7 @@ ROW_COUNT = 1000
 
 def reproduce(is_control):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as location, archive_support.manage_new_cluster() as source:
-        archive_support.create_cluster_of_version(source, 5 if is_control else 4)
+        archive_support.create_cluster_of_version(source, 6 if is_control else 5)
         operator_support.write_settings(source.directory, archive_location=location, drain_timeout_ms=8000)
         archive_support.start_nodes(source)
         archive_support.wait_for_base_backup(location)

@@ -24,7 +24,7 @@ UPLOAD_OFFSET_S = 8  # From the data group's upload to that of the managers.
 
 def reproduce(is_control):
     with tempfile.TemporaryDirectory(dir=support.arguments.parent_directory) as location, archive_support.manage_new_cluster() as cluster:
-        archive_support.create_cluster_of_version(cluster, 5 if is_control else 4)
+        archive_support.create_cluster_of_version(cluster, 6 if is_control else 5)
         operator_support.write_settings(cluster.directory, archive_location=location, archive_interval_ms=100)
         archive_support.start_nodes(cluster)
         archive_support.wait_for_base_backup(location)

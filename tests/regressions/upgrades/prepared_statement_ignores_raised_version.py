@@ -40,7 +40,7 @@ def execute_statements(connection, row_id):
 
 def reproduce(is_control):
     with archive_support.manage_new_cluster() as cluster:
-        archive_support.create_cluster_of_version(cluster, 4)
+        archive_support.create_cluster_of_version(cluster, 5)
         archive_support.start_nodes(cluster)
         connection = support.connect(cluster.urls[0])
         connection.execute(SCHEMA)

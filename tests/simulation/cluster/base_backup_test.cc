@@ -100,13 +100,12 @@ TEST(BaseBackupTest, FailedAttemptsLeaveNoChunks) {
 
 TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
   const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
-  if (GetActiveClusterVersion() < 5) GTEST_SKIP();
   MemoryObjectStore store;
   const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
   const archive::Manifest revoked{.number = 1, .attempt_id = 1};
   const archive::Manifest confirmed{.number = 1, .attempt_id = 2};
   const archive::Manifest without_lease{.number = 1, .attempt_id = 3};
-  ASSERT_TRUE(*CreateLease(group, revoked) && *CreateLease(group, confirmed));
+  ASSERT_TRUE(CreateLease(group, revoked).IsOk() && CreateLease(group, confirmed).IsOk());
   for (const archive::Manifest& attempt : {revoked, confirmed, without_lease})
     CHECK_OK(WriteObject(store, group.GetChunkKey(attempt, 1), true));
   CHECK_OK(ConfirmLease(group, confirmed));
@@ -177,7 +176,7 @@ TEST(BaseBackupTest, UnfinishedAttemptIsRemovedFromAFullArchiveAfterARestartOfAl
   SimulatedCluster cluster(run.options);
   WaitUntilRestorable(cluster, run);
   const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
-  ASSERT_TRUE(*CreateLease(group, {.number = 2, .attempt_id = 1}));
+  ASSERT_TRUE(CreateLease(group, {.number = 2, .attempt_id = 1}).IsOk());
   run.store.is_full = true;
   RestartMembers(cluster);
   cluster.simulation.RunFor(8s);
@@ -363,17 +362,12 @@ TEST(BaseBackupTest, RestoresAnAddedGroupFromItsPartOfAnIncompleteOne) {
   const Result<archive::RestorePlan> plan = PlanRestore(run.archive, {});
   ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
   EXPECT_EQ(plan->backup_number, 1);
-  const bool can_replay_whole_log = GetActiveClusterVersion() >= 5;
-  EXPECT_EQ(plan->group_cuts.at(2).starts_empty, can_replay_whole_log);
+  EXPECT_TRUE(plan->group_cuts.at(2).starts_empty);
   EXPECT_EQ(run.ListDefects(), "");
   run.CheckLatestPointHasAllTransfers();
   run.store.objects.erase(group.GetChunkKey(group.ListManifests()->front(), 1));
-  if (can_replay_whole_log) {
-    EXPECT_EQ(run.ListDefects(), "");
-    run.CheckLatestPointHasAllTransfers();
-  } else {
-    EXPECT_THAT(run.ListDefects(), testing::ContainsRegex("base backup 1: .*data-2/chunks"));
-  }
+  EXPECT_EQ(run.ListDefects(), "");
+  run.CheckLatestPointHasAllTransfers();
 }
 
 // Adds a group that writes no part. If `restarts_managers`, an expiry precedes the resize.

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "common/cluster_version.h"
 #include "replication/log_format.h"
 #include "simulation/environment/seeds.h"
 #include "unit/replication/test_group.h"
@@ -13,9 +12,7 @@ using namespace std::chrono_literals;
 // A group whose members hold their whole log, as for a slot.
 class HeldGroup : public TestGroup {
  public:
-  explicit HeldGroup(uint64_t seed = 1, ClusterVersion version = 5)
-      : TestGroup({.seed = seed}, BuildOptions()) {
-    CHECK_OK(ActivateClusterVersion(version));
+  explicit HeldGroup(uint64_t seed = 1) : TestGroup({.seed = seed}, BuildOptions()) {
     for (uint16_t member = 0; member < kMemberCount; ++member) HoldLog(member);
     CHECK(Commit(400) && WaitUntilConverged());
     simulation.RunFor(1s);
@@ -87,19 +84,6 @@ class HeldGroup : public TestGroup {
 
   std::map<LogIndex, std::string> payloads_;
 };
-
-// The version is the process's and only rises, so this test is the first.
-TEST(SegmentRepairTest, KeepsAHeldLogUntilTheClusterVersionPermitsARepair) {
-  if (GetActiveClusterVersion() >= 5) GTEST_SKIP();
-  HeldGroup group(/*seed=*/1, /*version=*/4);
-  group.DamageEntry(0, 100);
-  group.simulation.RunFor(10s);
-  group.RestartAllMembers();
-  EXPECT_EQ(group.GetLog(0).GetBounds().base_index, 0);
-  CHECK_OK(ActivateClusterVersion(5));
-  group.simulation.RunFor(15s);
-  group.ExpectLogsFrom(1);
-}
 
 TEST(SegmentRepairTest, MergesThreeLogsWithDamageInOneExtent) {
   HeldGroup group;
