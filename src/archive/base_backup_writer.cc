@@ -10,6 +10,7 @@
 #include "common/logging.h"
 #include "datanode/log_record.h"
 #include "replication/seeding.h"
+#include "runtime/backoff.h"
 
 namespace snapshard::archive {
 namespace {
@@ -88,12 +89,13 @@ bool BaseBackupWriter::IsWriter() const {
 
 Task<> BaseBackupWriter::Run() {
   FailureReporter reporter("maintain the base backups");
-  for (int backoff_factor = 1;;) {
-    co_await Sleep(environment_.loop, backoff_factor * options_.GetPollInterval());
+  const Duration poll_interval = options_.GetPollInterval();
+  for (ExponentialBackoff backoff(poll_interval, kMaxBackoffFactor * poll_interval);;) {
+    co_await Sleep(environment_.loop, backoff.TakeDelay());
     const Status status = co_await RunRound();
     reporter.RecordResult(status, environment_.loop.GetTime());
     if (!status.IsOk() || uploader_.HasFailed()) ProposeProbeEntry();
-    backoff_factor = status.IsOk() ? 1 : std::min(2 * backoff_factor, kMaxBackoffFactor);
+    if (status.IsOk()) backoff.Reset();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "bench/coroutines.h"
 #include "bench/driver.h"
+#include "runtime/backoff.h"
 
 namespace snapshard::bench {
 namespace {
@@ -94,7 +95,7 @@ class TransactionDriver final : public Driver {
       client.failback_time = TimePoint::max();
       return;
     }
-    const Duration jitter(context_.loop.GenerateRandom() % kMinFailbackDelay.count());
+    const Duration jitter = ComputeJitter(kMinFailbackDelay, context_.loop.GenerateRandom());
     client.failback_time = Clock::now() + kMinFailbackDelay + jitter;
   }
 

@@ -4,6 +4,7 @@
 #include "common/logging.h"
 #include "replication/peer_link.h"
 #include "replication/seeding.h"
+#include "runtime/backoff.h"
 #include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
@@ -100,7 +101,7 @@ Task<> Eraser::RunErasure(LogIndex index) {
     // The delay is random, because a volume may have space for only one of its members' rewrites.
     co_await Sleep(
         environment_.loop,
-        kRetryDelay / 2 + Duration(environment_.loop.GenerateRandom() % kRetryDelay.count()));
+        kRetryDelay / 2 + ComputeJitter(kRetryDelay, environment_.loop.GenerateRandom()));
   }
   const SegmentIndex& segments = store_.GetIndex();
   while (segments.GetLastSegment().number < clean_number) co_await ReportAndSleep(Obstacle::kLog);

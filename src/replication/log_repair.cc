@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/logging.h"
+#include "runtime/backoff.h"
 #include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
@@ -88,13 +89,12 @@ void LogRepair::Poll() {
 }
 
 Task<> LogRepair::RepairAllSegments() {
-  for (Duration delay = kMinRetryDelay; IsLogDamaged();
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (ExponentialBackoff backoff(kMinRetryDelay, kMaxRetryDelay); IsLogDamaged();) {
     for (const LogIndex index : std::set(damaged_indexes_)) {
       for (bool has_progress = true; has_progress && damaged_indexes_.contains(index);)
         has_progress = co_await RepairSegment(index);
     }
-    if (IsLogDamaged()) co_await Sleep(environment_.loop, delay);
+    if (IsLogDamaged()) co_await Sleep(environment_.loop, backoff.TakeDelay());
   }
   is_running_ = false;
 }

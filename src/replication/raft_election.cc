@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "replication/raft.h"
+#include "runtime/backoff.h"
 
 namespace snapshard::replication {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kDelayPerRank = milliseconds(25);
 constexpr Duration kCampaignRetryDelay = milliseconds(80);
 
 Duration GenerateRetryDelay(RaftHost& host) {
-  return kCampaignRetryDelay + Duration(host.GenerateRandom() % kCampaignRetryDelay.count());
+  return kCampaignRetryDelay + ComputeJitter(kCampaignRetryDelay, host.GenerateRandom());
 }
 
 }  // namespace

@@ -38,9 +38,8 @@ void StandbyLag::HandleFlush(Duration now, LogIndex flushed_index) {
 void StandbyLag::HandleTime(Duration now) {
   if (now < GetDeadline().value_or(Duration::max())) return;
   is_synchronous_ = false;
-  if (flush_count_ >= kStableFlushCount) rejoin_backoff_ = {};
-  rejoin_backoff_ = std::clamp(2 * rejoin_backoff_, kMinRejoinBackoff, kMaxRejoinBackoff);
-  rejoin_time_ = now + rejoin_backoff_;
+  if (flush_count_ >= kStableFlushCount) rejoin_backoff_.Reset();
+  rejoin_time_ = now + rejoin_backoff_.TakeDelay();
 }
 
 std::optional<Duration> StandbyLag::GetDeadline() const {

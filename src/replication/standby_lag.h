@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/replicated_log.h"
+#include "runtime/backoff.h"
 
 namespace snapshard::replication {
 
@@ -47,7 +48,7 @@ class StandbyLag {
   std::deque<Commit> unflushed_commits_;  // The later ones.
   bool is_synchronous_ = false;
   uint64_t flush_count_ = 0;  // Since it became synchronous.
-  Duration rejoin_backoff_{};
+  ExponentialBackoff rejoin_backoff_{kMinRejoinBackoff, kMaxRejoinBackoff};
   Duration rejoin_time_{};
 };
 

@@ -1,8 +1,5 @@
 #include "replication/store_repair.h"
 
-#include <algorithm>
-#include <utility>
-
 namespace snapshard::replication {
 
 bool StoreRepair::UpdateState(Duration now, Input input) {
@@ -12,9 +9,7 @@ bool StoreRepair::UpdateState(Duration now, Input input) {
     return false;
   }
   // Each attempt costs the primary a checkpoint. The other standby may repair meanwhile.
-  if (has_started_) {
-    retry_time_ = now + std::exchange(retry_delay_, std::min(2 * retry_delay_, kMaxRetryDelay));
-  }
+  if (has_started_) retry_time_ = now + backoff_.TakeDelay();
   health_ = now >= retry_time_ ? StoreHealth::kRepairing : StoreHealth::kDamaged;
   has_started_ = health_ == StoreHealth::kRepairing && input.is_permitted;
   return has_started_;

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "replication/messages.h"
+#include "runtime/backoff.h"
 
 namespace snapshard::replication {
 
@@ -21,13 +22,10 @@ class StoreRepair {
   StoreHealth GetHealth() const { return health_; }
 
  private:
-  static constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
-  static constexpr Duration kMaxRetryDelay = std::chrono::hours(1);
-
   StoreHealth health_ = StoreHealth::kIntact;
   bool has_started_ = false;
   Duration retry_time_{};
-  Duration retry_delay_ = kMinRetryDelay;
+  ExponentialBackoff backoff_{std::chrono::seconds(1), std::chrono::hours(1)};
 };
 
 }  // namespace snapshard::replication

@@ -1,6 +1,7 @@
 #include "standby/follower.h"
 
 #include "common/logging.h"
+#include "runtime/backoff.h"
 #include "standby/promotion/promotion.h"
 #include "txn/standby_marker.h"
 
@@ -93,7 +94,7 @@ bool Follower::IsOtherFollowerActive(const Progress& progress) {
   if (std::exchange(batch_count_, progress.batch_count) != progress.batch_count) {
     reader_.reset();
     takeover_time_ = loop.GetTime() + kMinTakeoverTimeout +
-                     Duration(loop.GenerateRandom() % kMinTakeoverTimeout.count());
+                     ComputeJitter(kMinTakeoverTimeout, loop.GenerateRandom());
   }
   return loop.GetTime() < takeover_time_;
 }

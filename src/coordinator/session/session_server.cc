@@ -7,6 +7,7 @@
 #include "coordinator/session/views/session_functions.h"
 #include "coordinator/session/views/storage_statistics.h"
 #include "coordinator/session/views/system_views.h"
+#include "runtime/backoff.h"
 #include "runtime/computation_scheduler.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/index_rebuild.h"
@@ -234,12 +235,11 @@ Task<> SessionServer::ConvertTextViews() {
 }
 
 Task<> SessionServer::RebuildStaleIndexes() {
-  constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
   TransactionService& service = host_.GetTransactionService();
   DatabasePoll poll{.has_work = [](const sql::Catalog& catalog) {
     return !catalog.ListIndexesToRebuild().empty();
   }};
-  for (Duration delay = std::chrono::milliseconds(100);;) {
+  for (ExponentialBackoff backoff(std::chrono::milliseconds(100), std::chrono::minutes(5));;) {
     const auto catalogs = co_await PollDatabases(poll);
     std::vector<std::pair<std::shared_ptr<const sql::Catalog>, ObjectId>> indexes;
     for (const auto& catalog : catalogs) {
@@ -256,8 +256,7 @@ Task<> SessionServer::RebuildStaleIndexes() {
                    status.GetError().message);
       }
     }
-    co_await Sleep(host_.GetLoop(), delay);
-    delay = std::min(2 * delay, kMaxRetryDelay);
+    co_await Sleep(host_.GetLoop(), backoff.TakeDelay());
   }
 }
 

@@ -1,5 +1,6 @@
 #include "standby/promotion/promotion.h"
 
+#include "runtime/backoff.h"
 #include "txn/standby_marker.h"
 
 namespace snapshard::standby {
@@ -50,7 +51,7 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
     CO_RETURN_IF_ERROR(
         co_await WaitUntilCaughtUp(loop, service, cluster_id, standby->progress.batch_count));
   }
-  Duration max_retry_delay = kPollInterval;
+  ExponentialBackoff backoff(kPollInterval, kMaxRetryDelay);
   // A follower that holds the lock of the Progress releases it once the marker has changed.
   for (bool has_redefined_marker = false;;) {
     standby.reset();
@@ -69,8 +70,7 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
     if (!status.HasCode(sql_state::kSerializationFailure)) co_return status;
     // Without a random delay, concurrent promotions fail each other's seals indefinitely.
     standby.reset();
-    co_await Sleep(loop, Duration(loop.GenerateRandom() % max_retry_delay.count()));
-    max_retry_delay = std::min(2 * max_retry_delay, kMaxRetryDelay);
+    co_await Sleep(loop, ComputeJitter(backoff.TakeDelay(), loop.GenerateRandom()));
   }
 }
 

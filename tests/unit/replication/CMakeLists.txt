@@ -1,3 +1,3 @@
 snapshard_add_test(replication_test replication simulation)
 snapshard_add_lowest_version_test(replication_test
-  GroupFaultTest.*:SegmentRepairTest.KeepsAHeldLogUntilTheClusterVersionPermitsARepair 1-50)
+  GroupFaultTest.* 1-50)
