@@ -23,7 +23,6 @@ import matplotlib
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter, StrMethodFormatter
 
-FIGURE_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "figures"
 LATENCY_TARGET_MS = 50
 PANELS_PER_ROW = 4
 NUMBER_FORMAT = "{x:,.0f}"
@@ -143,10 +142,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("files", nargs="*", type=Path, help="default: docs/figures/*.csv")
+    parser.add_argument("files", nargs="+", type=Path, help="CSV files")
     # Text stays text, and equal data gives an equal file.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "snapshard"})
-    for path in parser.parse_args().files or sorted(FIGURE_DIRECTORY.glob("*.csv")):
+    for path in parser.parse_args().files:
         plot_file(path)
 
 

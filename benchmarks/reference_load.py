@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs one client machine's share of a load of docs/performance-cluster.md.
+"""Runs one client machine's share of a load of docs/benchmarking.md.
 
 Give all client machines the same --start-at, and pass their files to `snapshard bench merge`."""
 

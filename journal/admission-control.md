@@ -58,8 +58,8 @@ The limit of 1,024 running statements stays. With 256 there was no difference be
 
 ### Open loop on an idle machine
 
-cc41504, the same 32 cores and cluster, two sweeps of each kind of client. Every check passed, and nothing failed. [The rows](../docs/figures/latency-one-machine.csv) are
-[plotted](../docs/figures/latency-one-machine.svg). The peak is the best rate of a sweep. Each run measured only 3 s.
+cc41504, the same 32 cores and cluster, two sweeps of each kind of client. Every check passed, and nothing failed. [The rows](figures/latency-one-machine.csv) are
+[plotted](figures/latency-one-machine.svg). The peak is the best rate of a sweep. Each run measured only 3 s.
 
 ```sh
 benchmarks/sweep_load.py --rates 30000 60000 100000 160000 360000 720000 --connections 6000 --threads 8 --warmup 1 --duration 3 --rounds 2

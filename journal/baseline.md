@@ -62,4 +62,4 @@ benchmarks/compare_with_postgres.py --binary B --only snapshard --duration 12 --
 
 By the medians the total gain is **1.8 times the throughput at 55% of the CPU per transaction**, and 1.7 times with TLS. The report is ten times as fast,
 and loading twice. The baseline was not run with 2,048 clients, where the final version is at its best. PostgreSQL gave 38,915 tps in the same
-rounds, so with enough clients the baseline already had 1.3 times its throughput. [The manual](../docs/performance.md#against-postgresql) has all runs.
+rounds, so with enough clients the baseline already had 1.3 times its throughput. [The manual](measurements-one-machine.md#against-postgresql) has all runs.

@@ -38,7 +38,7 @@ tenants, and its clients' p99 was 0.2 to 0.4 s.
 
 ## Scale-out
 
-![Throughput against groups](../docs/figures/scale-out.svg)
+![Throughput against groups](figures/scale-out.svg)
 
 Load A in a closed loop. Each 8 groups have 8 data machines of one core, and one coordinator of 4 cores with 2 loops and 400 connections. The 3
 manager machines stay the same, and are not counted. These runs checked every response and report, but not the stored rows.

@@ -101,7 +101,7 @@ tables it would add about 4 us, and it would make each test program's link a com
 
 ### The cost of a stale profile
 
-`271f6e3e` was built with its own profile and with that of `67159d07`. Each ran [the interactive closed loop](../docs/performance.md#closed-loop) on a new cluster, in three rounds, the new profile first.
+`271f6e3e` was built with its own profile and with that of `67159d07`. Each ran [the interactive closed loop](measurements-one-machine.md#closed-loop) on a new cluster, in three rounds, the new profile first.
 
 | Profile | Transactions/s | Transfer p99, ms |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Questions for separate machines
 
 The simulator and local processes meet the limits at 300 to 3,000 transactions/s. One machine cannot carry 60,000/s on 64 groups with a margin for recovery,
-and has no real round trips. These questions need the [reference layout](../docs/performance-cluster.md#machines):
+and has no real round trips. These questions need the [reference layout](measurements-cluster.md#machines):
 
 1. For each fault of each role, how slow is the slowest transaction, and how soon is the p99 back?
 2. Do 2,500 clients of a dead coordinator write again within 5 s?
@@ -114,7 +114,7 @@ It took 2.4 s around the kill of the manager primary, but that rise began 2 s ea
 
 ## Open
 
-- **The fee load can still stop for good.** In [the third run](../docs/performance-cluster.md#failures-at-peak) it exceeded the noisy hosts' capacity. Once its latency reached the clients' timeout of 3 s, hardly anything committed for the remaining 88 s.
+- **The fee load can still stop for good.** In [the third run](measurements-cluster.md#failures-at-peak) it exceeded the noisy hosts' capacity. Once its latency reached the clients' timeout of 3 s, hardly anything committed for the remaining 88 s.
   Each disconnect probably aborts a chain member and all behind it, while 20,000 logins repeat. Such aborts were [reproduced and fixed](bugs/hot_rows/disconnects_stop_commits_on_hot_rows.md) on one machine; that run was not repeated.
 - A starved data machine's primaries still handed over only about 3 s after the fault, although one window now suffices. Why is unknown.
 - A TLS login costs the load generator 3.8 ms of CPU with these machines' OpenSSL policy, which prefers P-384. So one client machine cannot log 2,500 clients in within 2 s of their timeout.

@@ -64,7 +64,7 @@ decision replicated beside the prepares, which would save two hops and a flush.
 
 ## The series against 0.1.0 and the model
 
-Release build of 8113f9a, three alternating rounds of 15 s; [the performance page](../docs/performance-cluster.md) has the product's figures. The model's
+Release build of 8113f9a, three alternating rounds of 15 s; [the performance page](measurements-cluster.md) has the product's figures. The model's
 latencies were merged in the same way (`relay=1 loops=3 pace=1 lazy=3 wait_die=0 copies=4`).
 
 | Clients | Model | Product | Ratio of the p99 |

@@ -63,7 +63,7 @@ The message of b2401fea overstates that loss: its baseline of 52 ms had no relay
 ## On separate machines
 
 Loopback cannot show whether 256 groups now reach 80% of the throughput per core of 64, twice 400,000/s, and 400,000/s through both faults. The layouts are those of the first run.
-[The manual](../docs/performance-scale.md) has the figures. They took about 460 core-hours, of which 150 were idle by accident, so the run with faults and the check of the 256 groups' stored data were left out.
+[The manual](measurements-scale.md) has the figures. They took about 460 core-hours, of which 150 were idle by accident, so the run with faults and the check of the 256 groups' stored data were left out.
 
 | Target | Result |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`manager_benchmark` ([command](../docs/performance.md#the-manager-alone)) gave 1.4 million transactions a second, against an aim of 3 million. Eight production proxies hold 20,000
+`manager_benchmark` ([command](measurements-one-machine.md#the-manager-alone)) gave 1.4 million transactions a second, against an aim of 3 million. Eight production proxies hold 20,000
 transactions, and `--clients` coroutines (16,000 by default) each begin one more and commit a random held one, through the replicated and flushed log.
 
 No thread was saturated. The manager primary's loop used 0.6 cores, 430 ns per transaction, so even a saturated one would have stopped at 2.3 million. Its profile: the hash table of IDs in flight

@@ -7,7 +7,7 @@ fail over without a fault? One machine carries neither 203 nodes at that rate no
 
 ## Result
 
-[The manual](../docs/performance-hour.md) has the figures. The data was on the machines' root disks. The minutes' histograms were merged afterwards, by a build that prints them.
+[The manual](measurements-hour.md) has the figures. The data was on the machines' root disks. The minutes' histograms were merged afterwards, by a build that prints them.
 
 | Expectation | Finding |
 |---|---|

@@ -85,7 +85,7 @@ The CPU time with the new profile was not compared again.
 
 ## Result
 
-[The manual](../docs/performance.md#the-highest-rate-within-50-ms) has the figures: at least 72,000 and 77,000/s within 50 ms, against 43,000 and 37,000 at f82de28, and 2.6 times
+[The manual](measurements-one-machine.md#the-highest-rate-within-50-ms) has the figures: at least 72,000 and 77,000/s within 50 ms, against 43,000 and 37,000 at f82de28, and 2.6 times
 PostgreSQL's peak. Four times would be about 115,000/s. At 70,000/s the servers take 18 cores and the clients 7, so the cores bound it near 90,000, which is the closed loop's throughput.
 There is little slack: in the three runs in which the host withheld 1.6 cores or more, with 5 loops and the watchdog, 70,000/s was not sustained.
 

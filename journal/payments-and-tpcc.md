@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target was twice PostgreSQL's highest rate within 50 ms, on one machine. [Both workloads miss it](../docs/performance.md#payments-and-tpc-c).
+The target was twice PostgreSQL's highest rate within 50 ms, on one machine. [Both workloads miss it](measurements-one-machine.md#payments-and-tpc-c).
 
 ## What bounds them
 
@@ -35,7 +35,7 @@ and at 29,608, 33,432 and 34,195/s as a pipeline. The machine was not saturated,
 
 ## Fewer snapshots, and more groups
 
-One series at 0e6fe2ae, with an outdated optimization profile. The host withheld 0 to 6 of the 32 cores in the runs that sampled it. [The manual](../docs/performance.md#payments-and-tpc-c) has the searches.
+One series at 0e6fe2ae, with an outdated optimization profile. The host withheld 0 to 6 of the 32 cores in the runs that sampled it. [The manual](measurements-one-machine.md#payments-and-tpc-c) has the searches.
 
 **[Fewer snapshots](validated-reads.md) showed no gain in throughput.** With 128 clients, a TPC-C transaction takes 1.9 of them. On 12 groups, in alternation, until the series ran into its time limit:
 

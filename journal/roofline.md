@@ -16,7 +16,7 @@ The estimate was 80 us of server CPU per transaction, and the first measurement 
 With 4 million accounts, the shipped flags and the other changes of that day, the medians were 103,051 tps at 164 us with 1,024 clients, and
 108,751 tps at 148 us with 2,048.
 
-[The final measurement](../docs/performance.md#against-postgresql), at 848a092, gave 92,819 tps at 175 us and 104,693 tps at 153 us (149 to 155).
+[The final measurement](measurements-one-machine.md#against-postgresql), at 848a092, gave 92,819 tps at 175 us and 104,693 tps at 153 us (149 to 155).
 With 3,072 clients it gave 149, 141 and 146 us, in alternation with 7e41828 at 141, 143 and 144 us (108,007 to 113,960 tps). So the limit of 150 us
 is met by larger batches, at a transfer p99 of 140 to 190 ms. TLS was not run with that many.
 **The limit of 150 us is therefore missed**, and client TLS adds another 40 us. The two series ran on different virtual machines and did not alternate,

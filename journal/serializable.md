@@ -32,4 +32,4 @@ One read-write conflict aborts, where SSI needs two. In exchange the commit orde
 ## Cost on the saturated wallet
 
 At `92d182d0`, on an idle machine with 32 cores, SERIALIZABLE cost interactive clients 9, 7 and 6% of the default level's throughput in three pairs of 4 s runs,
-and pipelined clients 15, 13 and 18%. The target was under 20%. [The manual](../docs/performance.md#the-wallet-with-tls) has the commands and every run.
+and pipelined clients 15, 13 and 18%. The target was under 20%. [The manual](measurements-one-machine.md#the-wallet-with-tls) has the commands and every run.

@@ -5,7 +5,7 @@ and those at 78f3819f, d0d242a9 and a343d084 have the earlier testers' work and 
 
 ## Open bugs, worst first
 
-The [known issues](../README.md#known-issues) list the 19 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
+The [known issues](../docs/known-issues.md) list the 19 scripts that are expected failures. [Suspected bugs](suspected-bugs.md) have no script.
 
 | Kind | Bugs | State |
 |---|---|---|

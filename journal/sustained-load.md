@@ -35,7 +35,7 @@ Because of the saturation, these runs do not show what a report adds to the tran
 ### Two tasks per scan (added in 2992d67a, removed in c89caf04)
 
 A busy primary runs a report's ten tasks in sequence, and each waits for turns of the loaded loop. This change divided a scan into only two there.
-Three alternating runs of 8 s per rate against f03c3fc4, with [the manual's command](../docs/performance.md#on-another-machine):
+Three alternating runs of 8 s per rate against f03c3fc4, with [the manual's command](measurements-one-machine.md#on-another-machine):
 
 | | Reports before | With two tasks | Transfer p99 before, ms | With two tasks |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## Questions for separate machines
 
-A pipelined transfer has five round trips and three flushes in sequence, and its p50 on the [reference layout](../docs/performance-cluster.md#machines) is 30 ms.
+A pipelined transfer has five round trips and three flushes in sequence, and its p50 on the [reference layout](measurements-cluster.md#machines) is 30 ms.
 There a packet, a flush and a wake-up cost far more than on one machine, and lengthen each other, which neither the simulator nor loopback reproduces.
 
 1. How long is each hop, and how much of that is a batching delay?
@@ -57,7 +57,7 @@ These three were not measured separately. Nothing sends a starved coordinator's 
 
 ## The final run
 
-[The manual's figures](../docs/performance-cluster.md) are from c14b2451 with the changes of 74c14fc6 and the data primaries' drain. Those machines were the noisiest so far, and the message model had a p99 of 140 to 1,080 ms.
+[The manual's figures](measurements-cluster.md) are from c14b2451 with the changes of 74c14fc6 and the data primaries' drain. Those machines were the noisiest so far, and the message model had a p99 of 140 to 1,080 ms.
 
 - Every latency target is missed, also against 1.25 times the model in two of three pairs.
 - 120,000/s was sustained twice, where 67159d07 fell 9 to 12 s behind. 4a424228 did not run, so this does not isolate the changes above.

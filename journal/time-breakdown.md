@@ -2,7 +2,7 @@
 
 A transfer's median is 2.5 to 2.7 times the limit of these machines, and most of it is waiting for round trips. At that load, no role used more than 60% of its CPU.
 
-546ebd7e ran the pipelined wallet at 60,000/s with the report repeating, on the [reference layout](../docs/performance-cluster.md#machines): 64 groups of three,
+546ebd7e ran the pipelined wallet at 60,000/s with the report repeating, on the [reference layout](measurements-cluster.md#machines): 64 groups of three,
 3 managers, 8 coordinators and 4 million accounts on 31 virtual machines (AMD EPYC, 216 cores). The build had the compiler profile, and the settings were the defaults.
 The machines share their hosts with other tenants, and their traffic passes through a tunnel that uses their own cores. They were much quieter than those of the
 manual's figures, so the two do not compare builds.

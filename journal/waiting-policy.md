@@ -92,7 +92,7 @@ The first four together gave 4 to 6%.
 
 ## Result, and the number of loops
 
-[The manual](../docs/performance.md#the-wallet-with-tls) has all three changes against b25c58cb. The measured program was 02906edf before its last rebase, and also had the other changes since b25c58cb.
+[The manual](measurements-one-machine.md#the-wallet-with-tls) has all three changes against b25c58cb. The measured program was 02906edf before its last rebase, and also had the other changes since b25c58cb.
 The same alternation had the earlier default of 6 loops per coordinator. Transfer p50/p99 in ms:
 
 | | b25c58cb, 6 loops | 6 loops | **8 loops** |

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Holds one snapshot for an hour of load on separate machines; see docs/performance-hour.md.
+"""Holds one snapshot for an hour of load on separate machines; see docs/benchmarking.md.
 
 Every host has a copy of a new cluster directory, and runs the same command with its own --host.
 The manager primary is killed after a third of the duration, and all nodes of the first data host

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the wallet workload on a cluster of many hosts; see docs/performance-scale.md.
+"""Runs the wallet workload on a cluster of many hosts; see docs/benchmarking.md.
 
 Every host has a copy of the cluster directory, and runs the same command with its own --host.
 Each coordinator's host runs that coordinator's clients. The control host, which has no node, loads

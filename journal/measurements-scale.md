@@ -1,8 +1,8 @@
-# Performance on hundreds of machines
+# Measurements up to 0.5.0: performance on hundreds of machines
 
 256 groups on 484 machines committed **423,000 to 697,000 transactions/s** in a closed loop. **No run at that size had a p99 under 0.3 s**, and in three of five runs some transactions took over 10 s.
 
-The load is the [wallet workload](benchmarking.md) with pipelined clients, which run on their coordinator's machine. Each group has 62,500 accounts, about 16 of them hot.
+The load is the [wallet workload](../docs/benchmarking.md) with pipelined clients, which run on their coordinator's machine. Each group has 62,500 accounts, about 16 of them hot.
 The report repeats without a pause, and its totals were right. The stored data was verified at 64 groups, but not at 256.
 Each run lasted 12 s, on commit 199dcb04 with an outdated optimization profile. Settings are the defaults, except that `event_loop_count` is 2.
 
@@ -31,11 +31,11 @@ Each row is one run. A coordinator had no load if its clients did not log in bef
 | 256 | 92 | 1,200 | Closed loop | 423,275 | 164 | 7,012 | 79 |
 | 256 | 92 | 1,200 | 575,000 | 558,425, with 2.6% unsent | 110 | 7,340 | 66 |
 
-With 800 connections, throughput per core at 256 groups is 55% of that at 64. The cause of the slow transactions [is unknown](../journal/manager-fan-out.md#on-separate-machines).
+With 800 connections, throughput per core at 256 groups is 55% of that at 64. The cause of the slow transactions [is unknown](manager-fan-out.md#on-separate-machines).
 
 ## Failures
 
-One verified run of 65 s on 484 machines, on [an earlier development build](../journal/thousand-machines.md#machines-and-builds), with one loop and 1,000 connections per coordinator. It offered 395,833/s, because one of the 96 clients did not start.
+One verified run of 65 s on 484 machines, on [an earlier development build](thousand-machines.md#machines-and-builds), with one loop and 1,000 connections per coordinator. It offered 395,833/s, because one of the 96 clients did not start.
 
 | Destroyed | Thousands committed in each second from the fault |
 |---|---|
@@ -46,7 +46,7 @@ No transaction failed. The transfer p99 was 2.9 s, the slowest took 12.7 s, and 
 
 ## Commands
 
-Run `snapshard cluster init` as in [operations](operations.md), and copy its directory to every machine. `$control` is the machine without a node.
+Run `snapshard cluster init` as in [operations](../docs/operations.md), and copy its directory to every machine. `$control` is the machine without a node.
 
 ```sh
 run="benchmarks/scale/scale_run.py --dir cluster --host $(hostname) --control-host $control --accounts 16000000"
@@ -57,4 +57,4 @@ $run run --duration 12 --bench-options="--pipeline --hot-accounts 4000" --steps 
 $run verify     # On the control machine, as is `collect`, which saves the logs.
 ```
 
-`results/STEP.json` has the [merged result](benchmarking.md#json), and under `hosts` the median and maximum CPU time and packet rates of each role.
+`results/STEP.json` has the [merged result](../docs/benchmarking.md#json), and under `hosts` the median and maximum CPU time and packet rates of each role.

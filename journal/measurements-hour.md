@@ -1,7 +1,7 @@
-# One hour with one snapshot
+# Measurements up to 0.5.0: one hour with one snapshot
 
-The [wallet workload](benchmarking.md) ran for an hour at **60,000 transactions/s on 40 million accounts**, while one report held its snapshot and summed all accounts, with pauses of 10 s.
-This is one run of commit `904e18fb`, with default settings, three zones and 8,000 pipelined remote clients, on [these 31 machines](performance-cluster.md#machines).
+The [wallet workload](../docs/benchmarking.md) ran for an hour at **60,000 transactions/s on 40 million accounts**, while one report held its snapshot and summed all accounts, with pauses of 10 s.
+This is one run of commit `904e18fb`, with default settings, three zones and 8,000 pipelined remote clients, on [these 31 machines](measurements-cluster.md#machines).
 Other tenants took 25 of their 216 cores on average.
 
 ![Latency, CPU steal and memory in each minute](figures/hour.svg)
@@ -21,7 +21,7 @@ Other tenants took 25 of their 216 cores on average.
 returned. In the 5 s before those handovers, other tenants took on average 3 to 5 of the machine's 8 cores.
 
 **The data primaries' memory did not level off**, because their row caches were still filling with new rows: 252 of 384 MiB at the end.
-Every node stayed within its [budget](configuration.md), which for a data node was 512 MiB of caches and about 100 MiB more.
+Every node stayed within its [budget](../docs/configuration.md), which for a data node was 512 MiB of caches and about 100 MiB more.
 
 | Resident memory, MiB | Median after 1 minute | 30 minutes | 60 minutes | Largest after 60 minutes |
 |---|--:|--:|--:|--:|
@@ -32,7 +32,7 @@ Every node stayed within its [budget](configuration.md), which for a data node w
 
 ## Commands
 
-Run `snapshard cluster init` as in [operations](operations.md), and copy its directory to every machine. `$clients` lists the 8 machines without a node. Then, on all machines within a minute:
+Run `snapshard cluster init` as in [operations](../docs/operations.md), and copy its directory to every machine. `$clients` lists the 8 machines without a node. Then, on all machines within a minute:
 
 ```sh
 benchmarks/scale/hour_run.py --dir cluster --host $(hostname) --client-hosts $clients --listen-host 0.0.0.0

@@ -1,8 +1,8 @@
-# Performance on separate machines
+# Measurements up to 0.5.0: performance on separate machines
 
-The [wallet workload](benchmarking.md) on 64 groups of three replicas, 8 coordinators and 4 million accounts. Settings are the defaults: TLS to
+The [wallet workload](../docs/benchmarking.md) on 64 groups of three replicas, 8 coordinators and 4 million accounts. Settings are the defaults: TLS to
 clients and between hosts, and commits that wait for both standbys. The balance report repeats without a pause. Load is an open loop, all clients'
-histograms are merged, and the reports' totals and the stored data were verified. The build is [a development one](../journal/tail-latency.md#the-final-run), with an outdated optimization profile.
+histograms are merged, and the reports' totals and the stored data were verified. The build is [a development one](tail-latency.md#the-final-run), with an outdated optimization profile.
 
 Pipelined clients sustained 120,000 transactions/s, which 67159d07 did not. **No load had a p99 within 50 ms** on these machines, not even at 16,000/s.
 
@@ -13,7 +13,7 @@ Pipelined clients sustained 120,000 transactions/s, which 67159d07 did not. **No
 | 12 x 8 cores, 16 nodes each | 3 x 8 cores | 8 x 8 cores | 8 x 4 cores |
 
 They are virtual machines on shared hosts, with Debian 12 and 4 GiB per core. **The servers lost 9 to 59% of their CPU time to other tenants**, 18% at the median, and
-the p99 follows the worst coordinator. [Quieter machines](../journal/reference-layout.md#the-figures) gave 67159d07 and an earlier build much lower figures.
+the p99 follows the worst coordinator. [Quieter machines](reference-layout.md#the-figures) gave 67159d07 and an earlier build much lower figures.
 All traffic passes through a tunnel in user space, so a round trip takes 1.2 ms at best and 5 ms or more under load. A log flush takes about 1.5 ms. Local clients run on their coordinator's machine.
 
 ## Transfer latency
@@ -72,19 +72,19 @@ The clients of a silent coordinator first wait for their own timeout of 3 s, and
 With `--spread`, those clients are on all eight machines.
 
 Beside the coordinator with busy processes, the others' median p99 was 143 ms, against 169 ms before. With interactive clients, which already overloaded these machines, it rose from 1.6 to 1.9 s.
-Power losses, slow disks, delay, packet loss, a reseed and a backup were [measured on an earlier build](../journal/failures-at-peak.md#the-second-run).
+Power losses, slow disks, delay, packet loss, a reseed and a backup were [measured on an earlier build](failures-at-peak.md#the-second-run).
 
 ![The transfer p99 of all clients across each fault](figures/faults-at-peak.svg)
 
 ## What bounds the figures
 
-A pipelined transfer is five round trips and three flushes. On these machines a round trip grows with a host's packet rate and its CPU steal, and the round trips are [most of the latency](../journal/tail-latency.md#the-hops).
+A pipelined transfer is five round trips and three flushes. On these machines a round trip grows with a host's packet rate and its CPU steal, and the round trips are [most of the latency](tail-latency.md#the-hops).
 
-[Larger clusters](performance-scale.md) and [an hour with one snapshot](performance-hour.md) have their own pages.
+[Larger clusters](measurements-scale.md) and [an hour with one snapshot](measurements-hour.md) have their own pages.
 
 ## Commands
 
-Install the cluster as in [operations](operations.md). Then, for the first row:
+Install the cluster as in [operations](../docs/operations.md). Then, for the first row:
 
 ```sh
 urls=$(snapshard cluster url --dir /etc/snapshard --passfile)   # Copy pgpass and server.crt to the client machines.
