@@ -48,17 +48,19 @@ Result<std::optional<LogIndex>> LogReader::AddListedRanges() {
   return std::optional<LogIndex>();
 }
 
-Result<bool> LogReader::ConfirmHistoryFrom(LogIndex index, const manager::ManagerState& state) {
-  const HistoryId current_id = state.GetHistoryId();
-  if (confirmed_history_id_ == current_id) return true;
+Result<bool> LogReader::ConfirmHistoryFrom(LogIndex index, SnapshotVersion version,
+                                           const manager::ManagerState& state) {
+  if (confirmed_version_ >= version) return true;
   LogReader reader(archive_, index - 1);
   reader.ranges_.assign(std::ranges::lower_bound(ranges_, index, {}, &IndexRange::last_index),
                         ranges_.end());
   for (const IndexRange range : reader.ranges_) {
     RETURN_IF_ERROR(reader.LoadNextObject());
-    const HistoryId id = reader.object_.history_id;
-    if (id == current_id || !state.FindLastVersion(id)) {
-      confirmed_history_id_ = current_id;
+    // An ID that `state` lacks is a later one.
+    const SnapshotVersion last_version =
+        state.FindLastVersion(reader.object_.history_id).value_or(state.GetVersion());
+    if (last_version >= version) {
+      confirmed_version_ = last_version;
       return true;
     }
     reader.index_ = range.last_index;

@@ -32,10 +32,12 @@ class LogReader {
   // Also true if only the next FindNewObjects() can tell.
   bool MayHaveGap() const { return needs_head_; }
 
-  // Returns whether the object with `index`, or one that continues it, has the HistoryId of `state`
-  // or a later one. Entries that were uploaded only under earlier IDs may be those of another
-  // history. Requires: GetIndex() < `index`, and no earlier call had a higher one.
-  Result<bool> ConfirmHistoryFrom(LogIndex index, const manager::ManagerState& state);
+  // Returns whether the object with `index`, or one that continues it, has the HistoryId under
+  // which `state` has reached `version`, or a later one. Entries that were uploaded only under
+  // earlier IDs may be those of another history. Requires: GetIndex() < `index`, and no earlier
+  // call had a higher one.
+  Result<bool> ConfirmHistoryFrom(LogIndex index, SnapshotVersion version,
+                                  const manager::ManagerState& state);
 
   // Fails at GetEndIndex(). The payload is valid until the next call.
   Result<std::string_view> ReadEntry();
@@ -53,7 +55,7 @@ class LogReader {
   Status gap_;
   LogIndex last_missing_index_ = 0;  // Of `gap_`.
   bool needs_head_ = true;           // To tell a gap from an incomplete list.
-  HistoryId confirmed_history_id_ = 0;
+  SnapshotVersion confirmed_version_ = 0;
   std::deque<IndexRange> ranges_;  // Each continues or overlaps the previous one.
   size_t loaded_count_ = 0;
   LogObject object_;  // Of ranges_[loaded_count_ - 1].

@@ -5,6 +5,7 @@
 #include "archive/archive_end.h"
 #include "archive/layout_records.h"
 #include "archive/log_reader.h"
+#include "archive/registration_index.h"
 #include "common/cluster_version.h"
 #include "manager/manager_state.h"
 #include "txn/standby_marker.h"
@@ -369,6 +370,7 @@ class Planner {
             "the log has no times from {} to {}: the manager primary had no archive_location",
             FormatTimestamp(plan_.time), FormatTimestamp(*time));
       }
+      registrations_.RecordStep(commands, state_);
       state_.ApplyStep(commands);
       if (HasFinished(state_, target.before_transaction_id)) return true;
       if (state_.GetStateLossReporter()) return false;
@@ -497,7 +499,8 @@ class Planner {
     if (index > reader.GetEndIndex()) return false;
     bool is_confirmed = index == plan_.group_cuts[group].last_index;
     if (!is_confirmed) {
-      ASSIGN_OR_RETURN(is_confirmed, reader.ConfirmHistoryFrom(index, state_));
+      const SnapshotVersion version = registrations_.FindRegistration(group, index, state_).version;
+      ASSIGN_OR_RETURN(is_confirmed, reader.ConfirmHistoryFrom(index, version, state_));
     }
     return is_confirmed;
   }
@@ -525,6 +528,7 @@ class Planner {
   RestorePlan plan_;
   Manifest backup_;
   ManagerState state_;
+  RegistrationIndex registrations_;
   SnapshotVersion map_version_ = 0;
   SnapshotVersion cut_version_ = 0;
   SnapshotVersion overdue_version_ = 0;

@@ -328,6 +328,8 @@ void ManagerPrimary::AppendToStep(Command command, PendingRequest request) {
 void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbeat) {
   // A standby, which sends term 0, may not have applied its group's log.
   if (heartbeat.term != 0) RecordGroupConfirmation(group);
+  // A restore confirms the entries of a term by the HistoryId that is logged with its registration.
+  if (logs_restore_bounds_ && heartbeat.logged_term < heartbeat.term) return;
   if (logs_restore_bounds_ && heartbeat.applied_index > store_.GetState().GetRestoreIndex(group)) {
     LogIndex& index = unlogged_applied_indexes_[group];
     index = std::max(index, heartbeat.applied_index);

@@ -407,6 +407,11 @@ Term ManagerState::GetRegisteredTerm(GroupId group) const {
   return FindRoute(group).value_or(Route()).term;
 }
 
+SnapshotVersion ManagerState::GetRegistrationVersion(GroupId group) const {
+  const auto entry = routes_.find(group);
+  return entry == routes_.end() ? 0 : entry->second.version;
+}
+
 std::optional<Route> ManagerState::FindRoute(GroupId group) const {
   const auto entry = routes_.find(group);
   return entry == routes_.end() ? std::nullopt : std::optional(entry->second.route);

@@ -107,6 +107,8 @@ class ManagerState {
   Retention ComputeRetention() const;
 
   Term GetRegisteredTerm(GroupId group) const;
+  // Of the step that has registered that term, or 0.
+  SnapshotVersion GetRegistrationVersion(GroupId group) const;
   std::optional<Route> FindRoute(GroupId group) const;
   std::vector<Route> ListRoutesChangedAfter(SnapshotVersion version) const;
   SnapshotVersion GetRoutesVersion() const { return routes_version_; }

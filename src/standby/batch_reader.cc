@@ -76,7 +76,8 @@ Task<Result<Batch>> BatchReader::ReadBatch(Progress& progress) {
     const bool is_first_read = !std::exchange(has_started_groups_, true);
     CO_RETURN_IF_ERROR(co_await RunInParallel(group_count, [&](size_t group) {
       if (is_first_read) write_readers_[group].DiscardFinished(*step_reader_->GetStartSnapshot());
-      return write_readers_[group].ReadEntries(step_reader_->GetState());
+      return write_readers_[group].ReadEntries(step_reader_->GetState(),
+                                               step_reader_->GetRegistrations());
     }));
   }
   Batch batch;

@@ -8,14 +8,6 @@ namespace {
 // A new reader replays about this much of the source's time.
 constexpr archive::Timestamp kCheckpointIntervalUs = 10'000'000;
 
-bool ChangesHistoryId(std::span<const manager::Command> commands,
-                      const manager::ManagerState& state) {
-  return std::ranges::any_of(commands, [&](const manager::Command& command) {
-    const auto* record = std::get_if<manager::RecordHistoryId>(&command);
-    return record != nullptr && record->history_id != state.GetHistoryId();
-  });
-}
-
 }  // namespace
 
 Result<StepReader> StepReader::Open(const archive::GroupArchive& archive,
@@ -67,6 +59,7 @@ StepReader::StepReader(archive::ObjectStore& store, std::string checkpoint_key,
     : store_(store),
       checkpoint_key_(std::move(checkpoint_key)),
       checkpoint_(std::move(checkpoint)),
+      registrations_(checkpoint_.registrations.value_or(archive::RegistrationIndex())),
       log_(std::move(log)),
       start_index_(start_index) {}
 
@@ -82,7 +75,6 @@ Status StepReader::ReadSteps(LogIndex applied_index, size_t max_size,
       ASSIGN_OR_RETURN(next_payload_, log_.ReadEntry());
     }
     const std::vector<manager::Command> commands = manager::DecodeStep(next_payload_);
-    if (!steps.empty() && ChangesHistoryId(commands, GetState())) break;
     Result<SourceStep> step = ApplyEntry(commands);
     step_error_ = step.GetStatus();
     if (!step.IsOk()) break;
@@ -120,6 +112,7 @@ Result<SourceStep> StepReader::ApplyEntry(std::span<const manager::Command> comm
       }
     }
   }
+  registrations_.RecordStep(commands, state);
   const manager::StepResult result = state.ApplyStep(commands);
   for (const TransactionId id : result.aborted_ids) undecided_commits.erase(id);
   for (auto& [id, commit] : undecided_commits) {
@@ -155,6 +148,7 @@ void StepReader::StoreCheckpoint(LogIndex applied_index) {
   if (!unstored_checkpoint_ && step_error_.IsOk() &&
       std::abs(time_ - checkpoint_time_) >= kCheckpointIntervalUs) {
     checkpoint_time_ = time_;
+    if (GetActiveClusterVersion() >= 6) checkpoint_.registrations = registrations_;
     unstored_checkpoint_.emplace(checkpoint_.index, Encode(checkpoint_));
   }
   if (!unstored_checkpoint_ || unstored_checkpoint_->first > applied_index) return;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "archive/log_reader.h"
+#include "archive/registration_index.h"
 #include "archive/restore_plan.h"
 #include "manager/manager_state.h"
 #include "standby/promotion/progress.h"
@@ -43,8 +44,9 @@ class StepReader {
   // A transaction with a lower ID may have records before the standby's base backup.
   TransactionId GetBackupXmax() const { return checkpoint_.backup_xmax; }
 
-  // After the last of `steps`, which all have its HistoryId.
+  // Both follow the last of `steps`.
   const manager::ManagerState& GetState() const { return checkpoint_.state; }
+  const archive::RegistrationIndex& GetRegistrations() const { return registrations_; }
   // Precedes the first step. Nothing until the replay has reached that.
   const std::optional<Snapshot>& GetStartSnapshot() const { return start_snapshot_; }
 
@@ -55,8 +57,10 @@ class StepReader {
     HashMap<TransactionId, session_protocol::Commit> undecided_commits;
     TransactionId backup_xmax = kInvalidTransactionId;
     SnapshotVersion map_version = 0;
+    std::optional<archive::RegistrationIndex> registrations;  // As last encoded.
 
     SNAPSHARD_FIELDS(index, backup_xmax, map_version, state, undecided_commits)
+    SNAPSHARD_ADDED_FIELDS(AddedIn<6>(registrations))
   };
 
   // Returns the state of the first retained base backup from that of `plan` on.
@@ -75,6 +79,7 @@ class StepReader {
   archive::ObjectStore& store_;
   std::string checkpoint_key_;
   Checkpoint checkpoint_;
+  archive::RegistrationIndex registrations_;
   archive::LogReader log_;
   std::string_view next_payload_;  // The last entry of `log_`, which may not be applied yet.
   LogIndex start_index_;

@@ -13,11 +13,10 @@ constexpr size_t kRequestCountPerBatch = 4;
 
 }  // namespace
 
-Status WriteReader::ReadEntries(const manager::ManagerState& state) {
-  RETURN_IF_ERROR(ConfirmHistory(state));
-  const LogIndex last_index =
-      std::min(confirmed_index_, state.GetRestoreIndex(archive_.GetGroup()));
-  for (size_t size = 0; size < batch_size_ && log_.GetIndex() < last_index;) {
+Status WriteReader::ReadEntries(const manager::ManagerState& state,
+                                const archive::RegistrationIndex& registrations) {
+  RETURN_IF_ERROR(ConfirmHistory(state, registrations));
+  for (size_t size = 0; size < batch_size_ && HasUnreadEntries();) {
     ASSIGN_OR_RETURN(const std::string_view payload, log_.ReadEntry());
     AddEntry(payload);
     size += payload.size();
@@ -25,11 +24,19 @@ Status WriteReader::ReadEntries(const manager::ManagerState& state) {
   return {};
 }
 
-Status WriteReader::ConfirmHistory(const manager::ManagerState& state) {
-  const LogIndex first_index = std::max(confirmed_index_, log_.GetIndex()) + 1;
-  if (first_index > log_.GetEndIndex()) return {};
-  ASSIGN_OR_RETURN(const bool is_confirmed, log_.ConfirmHistoryFrom(first_index, state));
-  if (is_confirmed) confirmed_index_ = log_.GetEndIndex();
+Status WriteReader::ConfirmHistory(const manager::ManagerState& state,
+                                   const archive::RegistrationIndex& registrations) {
+  const GroupId group = archive_.GetGroup();
+  const LogIndex last_index = std::min(log_.GetEndIndex(), state.GetRestoreIndex(group));
+  confirmed_index_ = std::max(confirmed_index_, log_.GetIndex());
+  while (confirmed_index_ < last_index) {
+    const LogIndex index = confirmed_index_ + 1;
+    const auto registration = registrations.FindRegistration(group, index, state);
+    ASSIGN_OR_RETURN(const bool is_confirmed,
+                     log_.ConfirmHistoryFrom(index, registration.version, state));
+    if (!is_confirmed) break;
+    confirmed_index_ = std::min(last_index, registration.last_index);
+  }
   return {};
 }
 

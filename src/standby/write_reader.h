@@ -5,6 +5,7 @@
 
 #include "archive/log_reader.h"
 #include "archive/open_writes.h"
+#include "archive/registration_index.h"
 #include "common/hash_map.h"
 #include "manager/manager_state.h"
 
@@ -21,7 +22,8 @@ class WriteReader {
   Status FindNewObjectsAndGap() { return log_.FindNewObjectsAndGap(); }
   const archive::GroupArchive& GetArchive() const { return archive_; }
   // Reads about `batch_size` bytes of the entries that `state` needs.
-  Status ReadEntries(const manager::ManagerState& state);
+  Status ReadEntries(const manager::ManagerState& state,
+                     const archive::RegistrationIndex& registrations);
   // Of the last entry that was read.
   LogIndex GetIndex() const { return log_.GetIndex(); }
   bool HasUnreadEntries() const { return log_.GetIndex() < confirmed_index_; }
@@ -63,7 +65,9 @@ class WriteReader {
     size_t buffered_size = 0;
   };
 
-  Status ConfirmHistory(const manager::ManagerState& state);
+  // Advances `confirmed_index_` over the archived entries that `state` needs, term by term.
+  Status ConfirmHistory(const manager::ManagerState& state,
+                        const archive::RegistrationIndex& registrations);
   void AddEntry(std::string_view payload);
   Result<std::string_view> ReadWritesAgain(const Record& record);
 

@@ -7,7 +7,7 @@ Cause: the second host's stop hands the managers over to the last host, and take
 under a `HistoryId` that the groups can no longer log. Its writes are archived, but `ConfirmHistoryFrom()` fails, so the plan ends at the election.
 This is the [remaining case](stop_after_start_hides_last_commit.md) of a group that never gets the reply. It needs no recent start, and no narrow window.
 
-Fix: none yet; it was found too late for an attempt. 3f5e11b6 has it too. A standby or a promotion uses the same check, and probably misses the same commits; that was not tested.
-`cluster down` could plan the restore if a group's last `HistoryId` is not the managers', and fail if the plan ends before their last commit.
+Fix: a group's entries are confirmed by the `HistoryId` under which their term was registered, and not by that of the step. See [the decision](../../confirmed-entries.md). Standbys and promotions had the bug too.
 
 Test: `tests/regressions/archive/commit_after_group_stop_is_hidden.py`. It pauses the manager primary during a `COMMIT`, and stops the data nodes before the election.
+`StandbyTest.AppliesACommitUnderAHistoryIdThatNoGroupHasLogged` does the same for a standby.

@@ -11,7 +11,7 @@ Cause, from the objects of one run: a group's primary was elected 160 ms before 
 
 Fix, in part: a primary logs a new `HistoryId` at once. The script then lost no row in 72 stops, against 4 in 17 without that, in parallel runs. It costs one flush for each new ID.
 
-Still open, from reading: the group can stop in the few milliseconds between the managers' step and its own flush, or never get that reply. The latter [has been reproduced](commit_after_group_stop_is_hidden.md), and needs no recent start.
-A full fix needs the managers to rely on an entry only once the group has logged their ID, or `cluster down` to plan the restore and compare its end with the log's.
+That left the few milliseconds between the managers' step and the group's flush, and a group that never gets the reply. Now the managers rely on a term
+only once its group has logged the registration. See [the decision](../../confirmed-entries.md).
 
-Test: `tests/regressions/archive/stop_after_start_hides_last_commit.py`. It repeats the stop for 50 s, and does not force the timing.
+Test: `tests/regressions/archive/stop_after_start_hides_last_commit.py`. It repeats the stop for 50 s, and does not force the timing. `ArchiveTest.NoStepReliesOnATermWhoseRegistrationItsGroupHasNotLogged` does.

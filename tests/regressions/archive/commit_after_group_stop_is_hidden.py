@@ -8,7 +8,6 @@ Got: `cluster down` exits with 0, `archive check` finds no defect, and the table
 Cause: the groups have prepared and archived the writes, but stop before the election, so they never log the new HistoryId.
     LogReader::ConfirmHistoryFrom() fails, and the plan ends before the commit.
 Control: the paused manager primary resumes before an election, so the commit has the earlier HistoryId.
-Open: `cluster down` does not compare the end of the plan with that of the log.
 """
 
 import signal

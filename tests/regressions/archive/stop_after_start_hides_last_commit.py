@@ -8,7 +8,6 @@ Got: every `cluster down` exits with 0, `archive check` finds no defect, and the
 Cause: a step of the managers relies on the first entry of the group's new term, but the group stops before it logs their new HistoryId.
     Its objects keep the earlier one, so LogReader::ConfirmHistoryFrom() fails, and the plan ends before that step.
 Control: 2 s pass between the start and the insertion.
-Open: the group now logs that ID at once, which leaves a window of a few milliseconds. This script rarely hits it.
 """
 
 import tempfile

@@ -95,6 +95,8 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
     ClusterOptions node_options = options_;
     node_options.archive.get_history_id =
         std::bind_front(&DataNode::GetHistoryId, application->node.get());
+    node_options.archive.get_last_history_id =
+        std::bind_front(&DataNode::GetLastHistoryId, application->node.get());
     node_options.archive.get_commit_version =
         std::bind_front(&DataNode::GetCommitVersion, application->node.get());
     node_options.archive.get_manager_reply_time =
@@ -118,6 +120,13 @@ std::map<std::string, std::string> BaseCluster::ReadKeyspace(NodeId node_id,
                         return entries.emplace(key, value).second;
                       }));
   return entries;
+}
+
+Task<> BaseCluster::FinishUploads(NodeId member) const {
+  const auto& archiver = member.role == NodeRole::kManager
+                             ? deployment.GetApplication<ManagerApplication>(member)->archiver
+                             : deployment.GetApplication<DataApplication>(member)->archiver;
+  return archiver->GetUploader().FinishUploads();
 }
 
 Result<ResizeStatus> BaseCluster::SendResizeRequest(const ResizeRequest& request) const {

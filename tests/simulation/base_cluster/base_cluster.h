@@ -7,6 +7,7 @@
 
 #include "archive/archive_options.h"
 #include "archive/object_store.h"
+#include "common/task.h"
 #include "datanode/data_node_options.h"
 #include "simulation/environment/deployment.h"
 #include "simulation/memory_store/memory_store.h"
@@ -61,6 +62,9 @@ class BaseCluster {
   SimulatedNode& GetNode(NodeId node_id) const { return deployment.GetNode(node_id); }
   // Requires: `node_id` is a running data node.
   std::map<std::string, std::string> ReadKeyspace(NodeId node_id, Keyspace keyspace) const;
+
+  // The last task of a member that stops. Requires: `member` runs with an archive.
+  Task<> FinishUploads(NodeId member) const;
 
   // Fails unless a manager is the primary.
   Result<ResizeStatus> SendResizeRequest(const ResizeRequest& request) const;

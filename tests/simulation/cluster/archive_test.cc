@@ -6,6 +6,7 @@
 
 #include "archive/archive_check.h"
 #include "archive/base_backup_writer.h"
+#include "archive/log_reader.h"
 #include "archive/member_restore.h"
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/base_cluster/random_run.h"
@@ -56,6 +57,53 @@ TEST(RandomArchiveTest, RestoresWholeTransactionsDuringResizes) {
     }
   });
   fmt::print("totals: {}\n", totals);
+}
+
+// Stops `member` as SIGTERM does, except that a handover need not succeed.
+void StopMember(SimulatedCluster& cluster, NodeId member, Random& random) {
+  SimulatedNode& node = cluster.GetNode(member);
+  if (cluster.deployment.GetState(member) == MemberState::kPrimary) {
+    node.Get<Application>()->GetLog()->TransferPrimary(std::nullopt);
+    cluster.simulation.RunFor(1ms * random.GenerateBelow(20));
+  }
+  {
+    Task<> task = cluster.FinishUploads(member);
+    task.Start();
+    CHECK(cluster.simulation.RunUntil([&] { return task.IsDone(); }, 60s));
+  }
+  node.Kill();
+}
+
+TEST(RandomArchiveTest, EveryStepIsRestorableAfterAStopUnderLoad) {
+  ForEachSeed(40, [&](uint64_t seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    ArchivedRun run(GenerateClusterOptions(seed));
+    SimulatedCluster cluster(run.options);
+    WaitUntilRestorable(cluster, run);
+    cluster.StartWorkload();
+    cluster.simulation.RunFor(200ms);
+    std::multimap<uint64_t, NodeId> members;  // In the order of their stops.
+    const bool stops_by_host = random.IsOneIn(2);
+    for (const SimulatedNode* node : cluster.deployment.GetNodes()) {
+      const NodeId member = node->GetId();
+      if (member.role == NodeRole::kCoordinator) continue;
+      members.emplace(random.GenerateBelow(100) + (stops_by_host ? 100 * member.index : 0), member);
+    }
+    for (const auto& [order, member] : members) {
+      if (SimulatedNode* primary = cluster.deployment.FindPrimary(GetManagerId(0));
+          primary != nullptr && random.IsOneIn(3))
+        primary->Get<Application>()->GetLog()->TransferPrimary(std::nullopt);
+      cluster.simulation.RunFor(100us * random.GenerateBelow(1 << random.GenerateBelow(12)));
+      StopMember(cluster, member, random);
+    }
+    const Result<RestorePlan> plan = PlanRestore(run.archive, {});
+    ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+    archive::LogReader reader =
+        *archive::LogReader::Open(run.archive, plan->manager_cut.last_index);
+    while (reader.GetIndex() < reader.GetEndIndex())
+      ASSERT_EQ(reader.ReadEntry()->size(), 0) << "the plan lacks step " << reader.GetIndex();
+  });
 }
 
 TEST(RandomArchiveTest, RestoresWholeTransactionsAndIssuesNewIds) {
@@ -229,28 +277,6 @@ TEST(ArchiveTest, AReseededPrimaryCausesNoGapWhileTheArchiveIsFull) {
   EXPECT_EQ(run.ListDefects(), "");
 }
 
-// Copies all disks of a running cluster, and calls `continue_source`. Returns the options of a
-// cluster on the copies.
-ClusterOptions CopyDisks(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
-  ClusterOptions copy_options = run.options;
-  ++copy_options.simulation.seed;
-  {
-    SimulatedCluster source(run.options);
-    WaitUntilRestorable(source, run);
-    source.simulation.RunFor(30s);
-    const auto read_head = [&] { return run.store.objects.at(run.archive.GetHeadKey()); };
-    const std::string previous_head = read_head();
-    CHECK(source.simulation.RunUntil([&] { return read_head() != previous_head; }, 10s));
-    for (SimulatedNode& node : source.simulation.GetNodes()) {
-      const NodeId node_id = node.GetEnvironment().node_id;
-      if (node_id.role != NodeRole::kCoordinator)
-        copy_options.disk_images[node_id] = node.GetDisk().CreateImage();
-    }
-    continue_source(source);
-  }
-  return copy_options;
-}
-
 // A cluster on the result of CopyDisks() must not change the archive.
 void CheckOldCopiesAreRefused(ArchivedRun& run, Function<void(SimulatedCluster&)> continue_source) {
   const ClusterOptions copy_options = CopyDisks(run, std::move(continue_source));
@@ -284,13 +310,6 @@ TEST(ArchiveTest, OldCopiesCauseNoGapBeyondTheirBacklog) {
 }
 
 TEST(ArchiveTest, RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource) {
-  const auto update_rows = [](SimulatedCluster& cluster, int update_count) {
-    for (int count = 0; count < update_count; ++count) {
-      CHECK_OK(cluster.Run(
-          0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), cluster.GetGroupCount())));
-    }
-    cluster.simulation.RunFor(3s);
-  };
   ArchivedRun run(GetOptionsWithShortLogs());
   std::vector<LogIndex> copied_indexes;
   SimulatedCluster copy(CopyDisks(run, [&](SimulatedCluster& source) {
@@ -298,15 +317,57 @@ TEST(ArchiveTest, RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource) {
       SimulatedNode* primary = source.deployment.FindPrimary(GetDataNodeId(group, 0));
       copied_indexes.push_back(primary->Get<Application>()->GetLog()->GetBounds().committed_index);
     }
-    for (uint16_t index = 0; index < kMemberCount; ++index)
-      source.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", 1h);
-    update_rows(source, 50);
+    HangManagerUploads(source);
+    RepeatUpdates(source, 50);
   }));
-  update_rows(copy, 3);
+  RepeatUpdates(copy, 3);
   const Result<RestorePlan> plan = PlanRestore(run.archive, {});
   ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
   for (size_t group = 0; group < copied_indexes.size(); ++group)
     EXPECT_LE(plan->group_cuts[group].last_index, copied_indexes[group]);
+}
+
+TEST(ArchiveTest, NoStepReliesOnATermWhoseRegistrationItsGroupHasNotLogged) {
+  ArchivedRun run(GetOptionsWithShortLogs());
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    for (const NodeId member : {GetDataNodeId(1, index), GetManagerId(index)})
+      cluster.GetNode(member).Kill();
+  }
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    CHECK_OK(cluster.GetNode(GetManagerId(index)).Start());
+  cluster.simulation.RunFor(10s);
+  const auto get_route = [&] {
+    const auto backups = *run.archive.ListManifests();
+    auto state = *archive::ReadObject<manager::ManagerState>(
+        run.store, run.archive.GetChunkKey(backups.back(), 0));
+    for (auto reader = *archive::LogReader::Open(run.archive, backups.back().index);
+         reader.GetIndex() < reader.GetEndIndex();)
+      state.ApplyStep(manager::DecodeStep(*reader.ReadEntry()));
+    return *state.FindRoute(1);
+  };
+  const Term previous_term = get_route().term;
+  // The group's new primary registers, but receives the reply only after its standbys have stopped.
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    CHECK_OK(cluster.GetNode(GetDataNodeId(1, index)).Start());
+  const auto find_primary = [&] { return cluster.deployment.FindPrimary(GetDataNodeId(1, 0)); };
+  CHECK(cluster.simulation.RunUntil([&] { return find_primary() != nullptr; }, 30s));
+  const NodeId primary_id = find_primary()->GetId();
+  for (uint16_t index = 0; index < kMemberCount; ++index) {
+    if (index != primary_id.index) cluster.GetNode(GetDataNodeId(1, index)).Kill();
+  }
+  cluster.simulation.RunFor(3s);
+  ASSERT_GT(get_route().term, previous_term);
+  Random random(1);
+  StopMember(cluster, primary_id, random);
+  RecordedTransaction& insertion = cluster.Begin(0);
+  CHECK_OK(
+      cluster.Run(0, insertion.Execute({{OperationType::kInsert, {0, kAccountCountPerGroup}}})));
+  CHECK_OK(cluster.Run(0, insertion.Commit()));
+  cluster.simulation.RunFor(1s);
+  const auto plan = PlanRestore(run.archive, {.before_transaction_id = insertion.GetRecord().id});
+  EXPECT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
 }
 
 // No commit follows the removal, so only the groups' reported indexes include it in the restore.

@@ -232,4 +232,42 @@ inline void FinishSource(SimulatedCluster& cluster, ArchivedRun& run) {
   run.history = cluster.history;
 }
 
+// Copies all disks of a running cluster, and calls `continue_source`. Returns the options of a
+// cluster on the copies.
+inline ClusterOptions CopyDisks(ArchivedRun& run,
+                                Function<void(SimulatedCluster&)> continue_source) {
+  ClusterOptions copy_options = run.options;
+  ++copy_options.simulation.seed;
+  {
+    SimulatedCluster source(run.options);
+    WaitUntilRestorable(source, run);
+    source.simulation.RunFor(std::chrono::seconds(30));
+    const auto read_head = [&] { return run.store.objects.at(run.archive.GetHeadKey()); };
+    const std::string previous_head = read_head();
+    CHECK(source.simulation.RunUntil([&] { return read_head() != previous_head; },
+                                     std::chrono::seconds(10)));
+    for (SimulatedNode& node : source.simulation.GetNodes()) {
+      const NodeId node_id = node.GetEnvironment().node_id;
+      if (node_id.role != NodeRole::kCoordinator)
+        copy_options.disk_images[node_id] = node.GetDisk().CreateImage();
+    }
+    continue_source(source);
+  }
+  return copy_options;
+}
+
+inline void HangManagerUploads(SimulatedCluster& cluster) {
+  for (uint16_t index = 0; index < kMemberCount; ++index)
+    cluster.GetNode(GetManagerId(index)).GetLoop().HangWorker("archive-log", std::chrono::hours(1));
+}
+
+// Returns once the members have had time to upload the updates.
+inline void RepeatUpdates(SimulatedCluster& cluster, int update_count) {
+  for (int count = 0; count < update_count; ++count) {
+    CHECK_OK(cluster.Run(
+        0, UpdateAllRows(cluster.GetCoordinator(0).GetClient(), cluster.GetGroupCount())));
+  }
+  cluster.simulation.RunFor(std::chrono::seconds(3));
+}
+
 }  // namespace snapshard::simulation

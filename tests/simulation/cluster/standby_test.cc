@@ -303,6 +303,56 @@ TEST(StandbyTest, AppliesTheLastCommitBeforeAFailoverThatNoGroupHasSeen) {
   EXPECT_EQ(standby.rows, expected_rows);
 }
 
+TEST(StandbyTest, AppliesACommitUnderAHistoryIdThatNoGroupHasLogged) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  TransactionId transfer_id = kInvalidTransactionId;
+  {
+    SimulatedCluster cluster(source.options);
+    upload_count = WaitForBaseBackup(cluster, source);
+    RecordedTransaction& transfer = StartTransfer(cluster);
+    transfer_id = transfer.GetRecord().id;
+    cluster.deployment.FindPrimary(GetManagerId(0))->Pause();
+    const Future commit = cluster.GetCoordinator(0).Start(transfer.Commit());
+    cluster.simulation.RunFor(200ms);
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      for (const GroupId group : {0, 1}) cluster.GetNode(GetDataNodeId(group, index)).Kill();
+    }
+    CHECK_OK(cluster.Await(commit, 20s));
+    cluster.simulation.RunFor(1s);
+    source.history = cluster.history;
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  standby.RepeatUploads(SIZE_MAX);
+  ASSERT_TRUE(standby.Promote(/*is_forced=*/false).IsOk());
+  standby.CheckPromotedCluster();
+  for (const GroupId group : {0, 1}) EXPECT_EQ(standby.rows.at({group, 0})->writer_id, transfer_id);
+  EXPECT_TRUE(source.RestoreCluster({})->contains(transfer_id));
+}
+
+TEST(StandbyTest, CombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource) {
+  ArchivedRun source({});
+  size_t upload_count = 0;
+  size_t source_upload_count = 0;
+  {
+    SimulatedCluster copy(CopyDisks(source, [&](SimulatedCluster& cluster) {
+      upload_count = source.store.uploads.size();
+      HangManagerUploads(cluster);
+      source.history = cluster.history;
+      RepeatUpdates(cluster, 50);
+      source_upload_count = source.store.uploads.size();
+    }));
+    RepeatUpdates(copy, 3);
+  }
+  StandbyRun standby(source, upload_count, 1 << 20);
+  const Rows expected_rows = ReadRows(*standby.cluster);
+  standby.RepeatUploads(source_upload_count - upload_count);
+  standby.cluster->simulation.RunFor(5s);
+  standby.RepeatUploads(SIZE_MAX);
+  EXPECT_EQ(standby.WaitForFollowerError(), Status().ToString());
+  EXPECT_EQ(ReadRows(*standby.cluster), expected_rows);
+}
+
 TEST(StandbyTest, AppliesACommitThatBeganBeforeItsBaseBackup) {
   ArchivedRun source({.data_node = {.spill_threshold = 0}});
   size_t upload_count = 0;
