@@ -128,6 +128,7 @@ class Member final : public DataNode, private ReplicatedStateMachine {
   Status ScrubFiles(uint64_t max_bytes_per_second) override {
     return state_->GetRowStore().ScrubFiles(max_bytes_per_second);
   }
+  uint64_t GetFileSize() override { return state_->GetRowStore().GetFileSize(); }
   void RequestFlush() override { state_->RequestFlush(); }
   void StartErasure(Function<void(Status)> done) override { state_->StartErasure(std::move(done)); }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override {

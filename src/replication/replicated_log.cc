@@ -9,12 +9,14 @@
 #include "common/metrics.h"
 #include "replication/eraser.h"
 #include "replication/log_repair.h"
+#include "replication/log_retention.h"
 #include "replication/log_store.h"
 #include "replication/peer_link.h"
 #include "replication/raft.h"
 #include "replication/scrubber.h"
 #include "replication/seeding.h"
 #include "replication/store_repair.h"
+#include "runtime/blocking_call.h"
 
 namespace snapshard::replication {
 namespace {
@@ -34,10 +36,6 @@ constexpr Duration kBacklogPollInterval = milliseconds(1);
 // A flush of the state machine may not advance its durable index. The request is then repeated when
 // the log has grown as much again, or after this long.
 constexpr Duration kFlushRequestInterval = seconds(20);
-// While a peer is being seeded or is reading old segments, and for this long afterwards, the limit
-// of the retained log is multiplied by kCatchUpRetentionFactor.
-constexpr Duration kCatchUpTimeout = seconds(30);
-constexpr uint64_t kCatchUpRetentionFactor = 8;
 constexpr size_t kMaxHeldMessageCount = 256;
 
 Histogram flush_histogram("replication_flush_seconds", "Duration of a write and flush of the log.");
@@ -174,6 +172,7 @@ class GroupMember final : public ReplicatedLog,
   void PollTransfers();
   void StartTimer();
   void TruncateLog();
+  void SampleDiskUsage();
   std::optional<LogHolder> FindHolder(LogIndex index) const;
   std::optional<LogHolder> FindFirstSegmentHolder() const;
   void SampleGauges() const;
@@ -195,6 +194,7 @@ class GroupMember final : public ReplicatedLog,
   bool is_stopped_ = false;
   bool has_unreported_flush_ = false;
   bool is_replay_read_pending_ = false;
+  bool is_disk_usage_pending_ = false;
 
   TimePoint clock_reading_;
   TimePoint flush_start_time_;
@@ -204,7 +204,7 @@ class GroupMember final : public ReplicatedLog,
   Duration transfer_poll_deadline_{};
   Duration flush_request_deadline_{};
   size_t size_since_flush_request_ = 0;
-  Duration catch_up_deadline_{};
+  LogRetention retention_{options_.max_retained_size};
 
   LogIndex applied_index_;
   // The bytes that may still be applied before yielding. Flushed bytes add to it, so that a standby
@@ -220,6 +220,7 @@ class GroupMember final : public ReplicatedLog,
   std::string encoding_buffer_;
   int pending_save_count_ = 0;
   std::vector<HeldMessage> held_messages_;
+  std::unique_ptr<Worker> disk_usage_worker_;  // Null until the log first grows long.
 };
 
 GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions& options,
@@ -329,7 +330,7 @@ void GroupMember::WriteLog(const LogWrite& write) {
 }
 
 void GroupMember::ReadEntries(MemberIndex receiver, LogIndex first_index) {
-  catch_up_deadline_ = now_ + kCatchUpTimeout;
+  retention_.StartCatchUp(now_, receiver, raft_.GetLog().GetLast().index);
   store_.ReadEntries(first_index, [this, receiver, first_index,
                                    term = raft_.GetTerm()](std::vector<EntryView> entries) {
     Step([&] { raft_.HandleEntriesRead(receiver, term, first_index, std::move(entries)); });
@@ -353,7 +354,10 @@ void GroupMember::HandleLinkClosed(MemberIndex peer_index) {
 
 void GroupMember::HandlePeerMessage(MemberIndex peer_index, const Message& message) {
   if (!is_stopped_ && log_repair_.HandleMessage(peer_index, message)) return;
-  Step([&] { raft_.HandleMessage(peer_index, message); });
+  Step([&] {
+    raft_.HandleMessage(peer_index, message);
+    retention_.HandleMessage(now_, peer_index, message, raft_.GetLog().GetLast().index);
+  });
 }
 
 void GroupMember::HandleInstallFinished(LogPosition position) {
@@ -501,6 +505,7 @@ void GroupMember::RunMaintenance() {
   read_failures_->PopAll(failures);
   for (const auto& [extent, status] : failures) scrubber_.RecordLogRead(extent, status);
   log_repair_.Poll();
+  SampleDiskUsage();
   TruncateLog();
   eraser_.Poll(FindFirstSegmentHolder(), IsStoreDamaged());
   if (applied_index_ > 0) store_.RemoveFoundingMarker();
@@ -526,7 +531,7 @@ void GroupMember::StartTimer() {
 }
 
 std::optional<LogHolder> GroupMember::FindHolder(LogIndex index) const {
-  const uint64_t log_size = store_.GetIndex().GetSizeAfter(0);
+  const uint64_t log_size = store_.GetIndex().GetTotalSize();
   if (archive_hold_.KeepsEntry(index, log_size)) return LogHolder::kArchive;
   if (slot_hold_.KeepsEntry(index, log_size)) return LogHolder::kSlots;
   return std::nullopt;
@@ -537,17 +542,35 @@ std::optional<LogHolder> GroupMember::FindFirstSegmentHolder() const {
   return end_index ? FindHolder(*end_index) : std::nullopt;
 }
 
+void GroupMember::SampleDiskUsage() {
+  if (!retention_.NeedsDiskUsage(store_.GetIndex().GetTotalSize()))
+    return retention_.SetDiskUsage(std::nullopt);
+  if (std::exchange(is_disk_usage_pending_, true)) return;
+  if (disk_usage_worker_ == nullptr)
+    disk_usage_worker_ = environment_.loop.CreateWorker({.name = "disk-usage"});
+  RunBlockingCall(
+      *disk_usage_worker_,
+      [this] {
+        const auto size = environment_.file_system.GetAvailableSize(environment_.data_directory);
+        return DiskUsage{state_machine_.GetFileSize(), size.IsOk() ? *size : 0};
+      },
+      [this](DiskUsage usage) {
+        is_disk_usage_pending_ = false;
+        retention_.SetDiskUsage(usage);
+      });
+}
+
 void GroupMember::TruncateLog() {
   const SegmentIndex& index = store_.GetIndex();
   const LogIndex durable_index = state_machine_.GetDurableIndex();
   // A repair replays the log from the index of its checkpoint.
   const LogIndex obsolete_index = seeding_.IsFetching() ? 0 : raft_.GetReplicatedIndex();
-  if (seeding_.IsServing() || seeding_.IsFetching()) catch_up_deadline_ = now_ + kCatchUpTimeout;
-  const uint64_t max_size =
-      options_.max_retained_size * (now_ < catch_up_deadline_ ? kCatchUpRetentionFactor : 1);
+  if (seeding_.IsFetching())
+    retention_.StartCatchUp(now_, environment_.node_id.index, raft_.GetLog().GetLast().index);
+  const uint64_t max_size = retention_.ComputeMaxSize(now_);
   while (const std::optional<LogIndex> end_index = index.GetFirstSegmentEnd()) {
     if (*end_index > std::min(durable_index, raft_.GetApplicableIndex())) break;
-    if (*end_index > obsolete_index && index.GetSizeAfter(0) <= max_size) break;
+    if (*end_index > obsolete_index && index.GetTotalSize() <= max_size) break;
     if (FindFirstSegmentHolder() || store_.IsReplacingSegment()) break;
     raft_.DiscardThrough(*end_index);
     store_.RemoveFirstSegment();

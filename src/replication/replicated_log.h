@@ -63,10 +63,11 @@ class ReplicatedStateMachine {
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
   // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
   // directory. Its index may be below the applied one. No other call is made until `done`, apart
-  // from GetDurableIndex(), IsStalled(), LacksFreeSpace() and ScrubFiles().
+  // from GetDurableIndex(), IsStalled(), LacksFreeSpace(), ScrubFiles() and GetFileSize().
   virtual void InstallCheckpoint(const Path& directory, Function<void(Status)> done) = 0;
-  // As in KeyValueStore. Unlike all other calls, it is made on a worker.
+  // These two are as in KeyValueStore. Unlike all other calls, they are made on a worker.
   virtual Status ScrubFiles(uint64_t /*max_bytes_per_second*/) { return {}; }
+  virtual uint64_t GetFileSize() { return 0; }
 
  protected:
   ~ReplicatedStateMachine() = default;
@@ -119,7 +120,8 @@ struct ReplicationOptions {
   size_t max_segment_size = size_t{8} << 20;
   // RequestFlush() is called when this much of the log lies above GetDurableIndex().
   size_t flush_request_size = size_t{64} << 20;
-  // A member that falls further behind than this is seeded from a checkpoint.
+  // A member that falls further behind than this is seeded from a checkpoint, unless the sizes of
+  // the store and the free space permit a longer log (log_retention.h).
   size_t max_retained_size = size_t{512} << 20;
   // Applied entries beyond this are read from the disk when a standby needs them.
   size_t max_cache_size = size_t{8} << 20;

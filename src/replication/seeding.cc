@@ -88,11 +88,6 @@ void Seeding::EndTransfer(OutgoingTransfer& transfer) {
   if (!transfer.is_creating) RemoveDirectory(transfer.directory);
 }
 
-bool Seeding::IsServing() const {
-  return std::ranges::any_of(
-      outgoing_, [](const OutgoingTransfer& transfer) { return transfer.sender != nullptr; });
-}
-
 void Seeding::Fetch(MemberIndex source) {
   if (is_installing_ || (incoming_ && incoming_->source == source)) return;
   if (incoming_) RemoveDirectory(incoming_->directory);

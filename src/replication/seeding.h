@@ -42,7 +42,6 @@ class Seeding {
   // As ReplicatedLog::CreateCheckpoint(). No checkpoint is installed until `done`.
   void CreateLocalCheckpoint(const Path& directory, Function<void(Result<Checkpoint>)> done);
 
-  bool IsServing() const;
   bool IsFetching() const { return incoming_.has_value(); }
   bool IsInstalling() const { return is_installing_; }
 

@@ -14,7 +14,9 @@ void SegmentIndex::AddFrame(const Segment& segment, uint64_t offset, uint64_t si
   if (frame.is_reset || previous_index < base_index_) base_index_ = previous_index;
   if (IsEmpty() || GetLastSegment().number != segment.number) {
     segments_.push_back({segment, frame.previous, frame.number});
+    total_size_ += segments_.back().end_offset;
   }
+  total_size_ += offset + size - segments_.back().end_offset;
   segments_.back().end_offset = offset + size;
 
   while (!extents_.empty() && extents_.back().first_index > previous_index) extents_.pop_back();
@@ -80,7 +82,9 @@ std::optional<SegmentOutline> SegmentIndex::FindReplaceableSegment(LogIndex inde
 
 void SegmentIndex::ReplaceSegment(const SegmentIndex& replacement) {
   const uint64_t number = replacement.GetFirstSegment().number;
-  segments_[FindSegment(number) - segments_.cbegin()] = replacement.segments_.front();
+  UsedSegment& replaced = segments_[FindSegment(number) - segments_.cbegin()];
+  total_size_ += replacement.total_size_ - replaced.end_offset;
+  replaced = replacement.segments_.front();
   extents_.insert(extents_.erase(FindFirstExtent(number), FindFirstExtent(number + 1)),
                   replacement.extents_.begin(), replacement.extents_.end());
 }
@@ -107,6 +111,7 @@ std::optional<LogIndex> SegmentIndex::GetFirstSegmentEnd() const {
 
 Segment SegmentIndex::RemoveFirstSegment() {
   const Segment segment = segments_.front().segment;
+  total_size_ -= segments_.front().end_offset;
   segments_.pop_front();
   DiscardThrough(segments_.front().previous.index);
   first_unreadable_number_ = std::max(first_unreadable_number_, GetFirstSegment().number);

@@ -79,6 +79,7 @@ class SegmentIndex {
   const Segment& GetLastSegment() const { return segments_.back().segment; }
   uint64_t GetEndOffset() const { return segments_.back().end_offset; }
 
+  uint64_t GetTotalSize() const { return total_size_; }
   // The size of the segments that may hold an entry after `index`.
   uint64_t GetSizeAfter(LogIndex index) const;
   // The highest index that the first segment may hold. Nothing if that is also the last segment.
@@ -102,6 +103,7 @@ class SegmentIndex {
   size_t max_extent_size_;
   LogIndex base_index_ = UINT64_MAX;
   uint64_t first_unreadable_number_ = UINT64_MAX;
+  uint64_t total_size_ = 0;  // The sum of the end offsets of segments_.
   std::deque<UsedSegment> segments_;
   std::deque<Extent> extents_;
 };

@@ -75,6 +75,9 @@ class KeyValueStore {
   // Counts the completed file operations of flushes and compactions, for which a write can wait.
   // Does not block, and is thread-safe even during InstallCheckpoint().
   virtual uint64_t GetBackgroundIoCount() const { return 0; }
+  // Returns the bytes of the store's files, or 0 if that is unknown. Thread-safe even during
+  // InstallCheckpoint().
+  virtual uint64_t GetFileSize() { return 0; }
 
   virtual std::unique_ptr<WriteBatch> CreateBatch() = 0;
   virtual Status Write(WriteBatch& batch) = 0;

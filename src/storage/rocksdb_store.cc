@@ -203,6 +203,14 @@ class RocksDbStore final : public KeyValueStore {
 
   uint64_t GetBackgroundIoCount() const override { return background_io_count_; }
 
+  uint64_t GetFileSize() override {
+    uint64_t size = 0;
+    shared_database_.VisitDatabase([&](rocksdb::DB& database) {
+      database.GetAggregatedIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+    });
+    return size;
+  }
+
   std::unique_ptr<WriteBatch> CreateBatch() override {
     return std::make_unique<RocksDbBatch>(families_);
   }

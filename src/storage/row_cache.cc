@@ -153,6 +153,7 @@ class RowCache final : public KeyValueStore {
   }
 
   uint64_t GetBackgroundIoCount() const override { return store_->GetBackgroundIoCount(); }
+  uint64_t GetFileSize() override { return store_->GetFileSize(); }
 
   std::unique_ptr<WriteBatch> CreateBatch() override { return std::make_unique<CacheBatch>(); }
 

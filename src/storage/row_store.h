@@ -52,6 +52,7 @@ class RowStore {
   Status ScrubFiles(uint64_t max_bytes_per_second) const {
     return store_.ScrubFiles(max_bytes_per_second);
   }
+  uint64_t GetFileSize() const { return store_.GetFileSize(); }
 
   // Returns the newest stored version, or one without a writer and a value. It points into
   // `buffer`.

@@ -82,6 +82,14 @@ void HashingMember::CreateCheckpoint(const Path& directory, Function<void(Result
 
 void HashingMember::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {
   CHECK(!is_primary_ && !std::exchange(is_installing_, true));
+  install_timer_ =
+      environment_.loop.CreateTimer([this, directory, done = std::move(done)]() mutable {
+        InstallState(directory, std::move(done));
+      });
+  install_timer_->Start(history_.install_duration);
+}
+
+void HashingMember::InstallState(const Path& directory, Function<void(Status)> done) {
   RunBlockingCall(
       *worker_,
       [this, directory]() -> Result<State> {

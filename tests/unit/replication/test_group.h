@@ -18,6 +18,8 @@ struct GroupHistory {
   int install_count = 0;
   // Each checkpoint holds the empty state, although its creator reports the applied index.
   bool are_checkpoints_outdated = false;
+  Duration install_duration{};
+  uint64_t store_size = 0;  // As each member reports it, in bytes.
 };
 
 // A member whose replicated state is the hash of its payloads.
@@ -47,9 +49,11 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   LogIndex GetDurableIndex() const override { return durable_index_; }
   void RequestFlush() override;
   Status ScrubFiles(uint64_t max_bytes_per_second) override;
+  uint64_t GetFileSize() override { return history_.store_size; }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;
 
+  void InstallState(const Path& directory, Function<void(Status)> done);
   Status SaveState(const Path& directory, State state);
   Result<State> LoadState(const Path& directory);
 
@@ -60,6 +64,7 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   bool is_primary_ = false;
   bool is_installing_ = false;
   bool is_backlogged_ = false;
+  std::unique_ptr<Timer> install_timer_;
   std::unique_ptr<Worker> worker_;
   std::unique_ptr<ReplicatedLog> log_;
 };
