@@ -7,6 +7,7 @@
 
 #include "runtime/blocking_call.h"
 #include "storage/key_range.h"
+#include "storage/spill_key_list.h"
 
 namespace snapshard::datanode {
 namespace {
@@ -64,7 +65,7 @@ struct GroupState::WriteBackJob {
   std::vector<std::string> obsolete_prepare_keys;
   std::vector<StorageId> dropped_storage_ids;
   KeyRange history_sweep_range;
-  std::optional<std::pair<TransactionId, KeyRange>> spill_sweep;
+  std::optional<SpillSweep> spill_sweep;
   Progress progress;
   size_t size = 0;  // The bytes of write_sets, spills, and the key ranges in progress.
   bool flushes = false;
@@ -108,7 +109,7 @@ void GroupState::ResetTo(Progress progress) {
   stored_index_ = progress_.spill_index;
   last_edit_index_ = last_tag_index_ = required_edit_index_ = 0;
   shared_horizon_ = progress_.retention.horizon;
-  bulk_loads_.ImportLoads(progress_.bulk_loads);
+  bulk_loads_.ImportLoads(progress_.bulk_loads, progress_.key_list_owners);
   prepared_.clear();
   committed_.clear();
   first_spill_indexes_.clear();
@@ -547,6 +548,7 @@ void GroupState::StartWriteBack() {
   AdvanceReplayIndex(*job);
   progress_.spill_index = std::max(progress_.spill_index, applied_index_);
   progress_.bulk_loads = bulk_loads_.ExportLoads();
+  progress_.key_list_owners = bulk_loads_.ExportKeyListOwners();
   job->progress = progress_;
   job->spills = std::exchange(spills_, {});
   job->edits = std::exchange(edits_, {});
@@ -657,9 +659,7 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
   for (const StoreEdit& edit : job.edits) RETURN_IF_ERROR(row_store_.AddTags(edit.tags, *batch));
   RETURN_IF_ERROR(
       row_store_.AddCommits(job.write_sets, job.progress.retention.pinned_snapshots, *batch));
-  for (const Spill& spill : job.spills) {
-    RowStore::AddSpilledRows(spill.transaction_id, spill.command_id, *spill.rows, *batch);
-  }
+  AddSpills(job, *batch);
   for (const StoreEdit& edit : job.edits) RowStore::AddEdits(edit.rows, *batch);
   for (const StorageId storage_id : job.dropped_storage_ids) {
     RowStore::AddRangeRemoval(GetStorageRange(storage_id), *batch);
@@ -676,11 +676,25 @@ Status GroupState::RunWriteBack(WriteBackJob& job) const {
   return {};
 }
 
+void GroupState::AddSpills(const WriteBackJob& job, WriteBatch& batch) const {
+  uint64_t position = 0;
+  for (const auto& [transaction_id, command_id, rows] : job.spills) {
+    RowStore::AddSpilledRows(transaction_id, command_id, *rows, batch);
+    if (rows->empty() || !bulk_loads_.HasKeyLists(transaction_id)) continue;
+    AddSpillKeyList({transaction_id, job.progress.spill_index, position++}, command_id, *rows,
+                    batch);
+  }
+}
+
 Status GroupState::RunSweeps(WriteBackJob& job) const {
   const std::unique_ptr<WriteBatch> batch = store_->CreateBatch();
   RETURN_IF_ERROR(row_store_.AddHistorySweep(job.history_sweep_range,
                                              job.progress.retention.pinned_snapshots, *batch));
-  if (job.spill_sweep) RETURN_IF_ERROR(row_store_.AddSpillSweep(job.spill_sweep->second, *batch));
+  if (auto& sweep = job.spill_sweep) {
+    RETURN_IF_ERROR(sweep->has_key_lists
+                        ? AddSpillKeyListSweep(*store_, bulk_loads_, *sweep, *batch)
+                        : row_store_.AddSpillSweep(sweep->range, *batch));
+  }
   return store_->Write(*batch);
 }
 
@@ -691,7 +705,7 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
   stored_index_ = job.progress.spill_index;
   if (job.flushes) durable_index_ = job.progress.replay_index;
   if (IsEmpty(history_sweep_range_)) history_sweep_range_ = std::move(job.history_sweep_range);
-  if (job.spill_sweep) bulk_loads_.RecordSweep(job.spill_sweep->first, job.spill_sweep->second);
+  if (job.spill_sweep) bulk_loads_.RecordSweep(*job.spill_sweep);
   submitted_commit_count_ -= job.write_sets.size();
   for (size_t count = 0; count < job.write_sets.size(); ++count) {
     committed_.front()->write_set.is_stored = true;

@@ -212,13 +212,15 @@ class GroupState {
     ResizeState resize;
     SlotHoldRecord slot_hold;
     SnapshotVersion max_decision_version = 0;
+    std::vector<TransactionId> key_list_owners;  // As in BulkLoadTable.
 
     SNAPSHARD_FIELDS(replay_index, written_index, retention, dropped_through_version, spill_index,
                      bulk_loads)
     SNAPSHARD_ADDED_FIELDS(last_write_index, committed_write_index, last_commit_version, prepares,
                            max_committed_id, logged_term, history_position, write_history_position,
                            bulk_load_positions, reported_aborts, reported_abort_index, resize,
-                           bulk_commit_version, slot_hold, max_decision_version)
+                           bulk_commit_version, slot_hold, max_decision_version,
+                           AddedIn<6>(key_list_owners))
   };
 
   struct StoreEdit {
@@ -270,6 +272,7 @@ class GroupState {
   void RemoveObsoletePrepares(WriteBackJob& job);
   void AdvanceReplayIndex(WriteBackJob& job);
   Status RunWriteBack(WriteBackJob& job) const;
+  void AddSpills(const WriteBackJob& job, WriteBatch& batch) const;
   Status RunSweeps(WriteBackJob& job) const;
   void FinishWriteBack(WriteBackJob& job);
 

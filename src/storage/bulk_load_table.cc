@@ -1,8 +1,11 @@
 #include "storage/bulk_load_table.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "common/cluster_version.h"
 #include "storage/key_range.h"
+#include "storage/spill_key_list.h"
 
 namespace snapshard {
 
@@ -45,6 +48,8 @@ BulkLoad* BulkLoadTable::FindUndecided(TransactionId transaction_id) {
 void BulkLoadTable::AddRows(TransactionId transaction_id, TransactionId age,
                             std::string_view first_key, std::string_view last_key) {
   const std::lock_guard lock(mutex_);
+  if (!loads_.contains(transaction_id) && GetActiveClusterVersion() >= 6)
+    key_list_ranges_[transaction_id] = GetSpillKeyListRange(transaction_id);
   BulkLoad& load = loads_[transaction_id];
   load.age = age;
   KeyRange& range = load.key_range;
@@ -71,19 +76,38 @@ void BulkLoadTable::Decide(TransactionId transaction_id, bool is_committed) {
   if (is_committed && load->rolled_back_commands.empty()) loads_.erase(transaction_id);
 }
 
-std::optional<std::pair<TransactionId, KeyRange>> BulkLoadTable::FindSweep() const {
+bool BulkLoadTable::HasKeyLists(TransactionId transaction_id) const {
   const std::lock_guard lock(mutex_);
+  return key_list_ranges_.contains(transaction_id);
+}
+
+std::optional<SpillSweep> BulkLoadTable::FindSweep() const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [transaction_id, range] : key_list_ranges_) {
+    const auto entry = loads_.find(transaction_id);
+    if (entry == loads_.end() || entry->second.outcome != TransactionOutcome::kInProgress)
+      return SpillSweep{transaction_id, /*has_key_lists=*/true, range};
+  }
   for (const auto& [transaction_id, load] : loads_) {
-    if (load.outcome != TransactionOutcome::kInProgress) return {{transaction_id, load.key_range}};
+    if (load.outcome != TransactionOutcome::kInProgress)
+      return SpillSweep{transaction_id, /*has_key_lists=*/false, load.key_range};
   }
   return std::nullopt;
 }
 
-void BulkLoadTable::RecordSweep(TransactionId transaction_id, KeyRange remaining_range) {
+void BulkLoadTable::RecordSweep(SpillSweep sweep) {
   const std::lock_guard lock(mutex_);
-  const bool is_complete = IsEmpty(remaining_range);
-  loads_.at(transaction_id).key_range = std::move(remaining_range);
-  if (is_complete) swept_loads_.insert(loads_.extract(transaction_id));
+  const TransactionId id = sweep.transaction_id;
+  if (!IsEmpty(sweep.range)) {
+    (sweep.has_key_lists ? key_list_ranges_.at(id) : loads_.at(id).key_range) =
+        std::move(sweep.range);
+    return;
+  }
+  key_list_ranges_.erase(id);
+  if (auto load = loads_.extract(id)) {
+    load.mapped().key_range = {};
+    swept_loads_.insert(std::move(load));
+  }
 }
 
 BulkLoads BulkLoadTable::ExportLoads() const {
@@ -91,10 +115,19 @@ BulkLoads BulkLoadTable::ExportLoads() const {
   return loads_;
 }
 
-void BulkLoadTable::ImportLoads(BulkLoads loads) {
+std::vector<TransactionId> BulkLoadTable::ExportKeyListOwners() const {
+  const std::lock_guard lock(mutex_);
+  const auto ids = key_list_ranges_ | std::views::keys;
+  return {ids.begin(), ids.end()};
+}
+
+void BulkLoadTable::ImportLoads(BulkLoads loads,
+                                const std::vector<TransactionId>& key_list_owners) {
   const std::lock_guard lock(mutex_);
   loads_ = std::move(loads);
   swept_loads_.clear();
+  key_list_ranges_.clear();
+  for (const TransactionId id : key_list_owners) key_list_ranges_[id] = GetSpillKeyListRange(id);
 }
 
 }  // namespace snapshard

@@ -19,12 +19,21 @@ struct BulkLoad {
   TransactionId age = kInvalidTransactionId;
   TransactionOutcome outcome = TransactionOutcome::kInProgress;
   std::vector<std::pair<CommandId, CommandId>> rolled_back_commands;  // Inclusive ranges.
-  KeyRange key_range;  // Covers its rows, except for those that have been swept.
+  KeyRange key_range;  // Covers its rows, except for those that a sweep of this range has removed.
 
   SNAPSHARD_FIELDS(age, outcome, rolled_back_commands, key_range.begin, key_range.end)
 };
 
 using BulkLoads = std::map<TransactionId, BulkLoad>;
+
+// What remains to be removed from the store for a decided load.
+struct SpillSweep {
+  TransactionId transaction_id = kInvalidTransactionId;
+  // Whether `range` is that of its lists (spill_key_list.h). A load that began before cluster
+  // version 6 has none, and `range` then covers its rows.
+  bool has_key_lists = false;
+  KeyRange range;
+};
 
 // Tells which spilled rows are not committed. A reader consults it after reading the row, and a
 // load with discarded rows is remembered until the process ends, so no reader can take a row that
@@ -44,14 +53,20 @@ class BulkLoadTable {
   void RollBack(TransactionId transaction_id, CommandId first_command, CommandId last_command);
   void Decide(TransactionId transaction_id, bool is_committed);
 
-  // Returns a decided load whose discarded rows may still be stored, with their range.
-  std::optional<std::pair<TransactionId, KeyRange>> FindSweep() const;
-  void RecordSweep(TransactionId transaction_id, KeyRange remaining_range);
+  // Whether the store is to get a key list for each spill of this load. It is so for all of its
+  // spills or for none, until they have been swept.
+  bool HasKeyLists(TransactionId transaction_id) const;
+  // Returns a decided load whose discarded rows or key lists may still be stored.
+  std::optional<SpillSweep> FindSweep() const;
+  // `sweep` has the remaining range.
+  void RecordSweep(SpillSweep sweep);
 
   // Returns the loads that a restart must remember: those undecided, and those not swept yet.
   BulkLoads ExportLoads() const;
+  // Returns the transactions for which HasKeyLists() holds, which a restart must remember too.
+  std::vector<TransactionId> ExportKeyListOwners() const;
   // Requires: no read of the row store is in progress.
-  void ImportLoads(BulkLoads loads);
+  void ImportLoads(BulkLoads loads, const std::vector<TransactionId>& key_list_owners);
 
  private:
   BulkLoad* FindUndecided(TransactionId transaction_id);
@@ -59,6 +74,7 @@ class BulkLoadTable {
   mutable std::mutex mutex_;
   BulkLoads loads_;
   BulkLoads swept_loads_;
+  std::map<TransactionId, KeyRange> key_list_ranges_;  // Without the lists that have been swept.
 };
 
 }  // namespace snapshard

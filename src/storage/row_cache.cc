@@ -214,6 +214,7 @@ class RowCache final : public KeyValueStore {
 
   // A non-blocking read that should admit rows fails, and its blocking repetition admits them.
   bool ShouldAdmit(const PageTable& table, ReadMode mode) {
+    if (mode == ReadMode::kSequential) return false;
     if (table.HasRoom()) return true;
     if (mode != ReadMode::kNonBlocking) return is_admission_due_.exchange(false);
     if (++miss_count_ % kAdmissionPeriod != 0) return false;

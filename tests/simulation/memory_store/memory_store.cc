@@ -84,6 +84,7 @@ class MemoryStore final : public KeyValueStore {
     const std::lock_guard lock(mutex_);
     RETURN_IF_ERROR(SimulateCacheMiss(mode));
     const Table& table = GetTable(tables_, keyspace);
+    ++read_entry_count_;
     const auto entry = table.find(key);
     if (entry == table.end()) return false;
     value = entry->second;
@@ -100,6 +101,7 @@ class MemoryStore final : public KeyValueStore {
     auto last = table.lower_bound(range.end);
     while (first != last) {
       const auto entry = range.is_reverse ? --last : first++;
+      ++read_entry_count_;
       if (!visitor(entry->first, entry->second)) break;
     }
     return {};
@@ -143,6 +145,8 @@ class MemoryStore final : public KeyValueStore {
     return file_system_.Remove(directory);
   }
 
+  uint64_t GetReadEntryCount() const { return read_entry_count_; }
+
  private:
   Status SimulateCacheMiss(ReadMode mode) {
     if (mode == ReadMode::kNonBlocking && ++non_blocking_read_count_ % cache_miss_period_ == 0) {
@@ -157,9 +161,14 @@ class MemoryStore final : public KeyValueStore {
   std::mutex mutex_;
   Tables tables_;
   uint64_t non_blocking_read_count_ = 0;
+  uint64_t read_entry_count_ = 0;
 };
 
 }  // namespace
+
+uint64_t GetReadEntryCount(const KeyValueStore& store) {
+  return static_cast<const MemoryStore&>(store).GetReadEntryCount();
+}
 
 KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system, uint64_t cache_miss_period) {
   return [&file_system,

@@ -16,4 +16,7 @@ inline constexpr uint64_t kDefaultCacheMissPeriod = 3;
 KeyValueStoreFactory CreateMemoryStoreFactory(FileSystem& file_system,
                                               uint64_t cache_miss_period = kDefaultCacheMissPeriod);
 
+// Returns the number of point reads and scanned entries. Requires: `store` is a memory store.
+uint64_t GetReadEntryCount(const KeyValueStore& store);
+
 }  // namespace snapshard
