@@ -2,7 +2,7 @@
 set(documentation_directory share/doc/snapshard)
 install(TARGETS snapshard DESTINATION bin)
 install(FILES deploy/debian/snapshard@.service DESTINATION /lib/systemd/system)
-install(FILES deploy/cluster.toml DESTINATION ${documentation_directory}/examples)
+install(FILES deploy/cluster.toml deploy/60-snapshard.conf DESTINATION ${documentation_directory}/examples)
 install(DIRECTORY examples/ DESTINATION ${documentation_directory}/examples)
 install(DIRECTORY docs/ DESTINATION ${documentation_directory})
 install(DIRECTORY deploy/monitoring DESTINATION share/snapshard)

@@ -90,6 +90,11 @@ bool NodeLinkPolicy::RequiresEncryption(NodeId peer) const {
   return config_.Get()->encrypt_node_links && !IsOnSameHost(peer);
 }
 
+bool NodeLinkPolicy::MayCarryReplication(NodeId peer, Service service) const {
+  if (service == Service::kChannel) return routing::Topology::AreInSameGroup(node_id_, peer);
+  return service == Service::kPeerRelay && config_.GetTopology()->DoHostsShareGroup(node_id_, peer);
+}
+
 std::optional<uint64_t> NodeLinkPolicy::FindListeningIncarnation(NodeId peer) const {
   const std::pair key(peer, GetLinkAddress(peer));
   const std::lock_guard lock(mutex_);

@@ -27,6 +27,7 @@ class NodeLinkPolicy final : public LinkPolicy {
   ProcessDescription DescribeProcess(NodeId peer) const override;
   Status CheckPeer(NodeId peer, const ProcessDescription& process) override;
   bool RequiresEncryption(NodeId peer) const override;
+  bool MayCarryReplication(NodeId peer, Service service) const override;
   Address GetLinkAddress(NodeId peer) const override {
     return GetPeerConfig(peer).GetLinkAddress();
   }

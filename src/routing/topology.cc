@@ -150,6 +150,13 @@ void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
   if (HasRelays(end)) route.relays.push_back(GetRelay(end, kind));
 }
 
+bool Topology::DoHostsShareGroup(NodeId left, NodeId right) const {
+  return std::ranges::any_of(GetNodesOfHost(left), [&](NodeId member) {
+    return std::ranges::any_of(GetNodesOfHost(right),
+                               [&](NodeId other) { return AreInSameGroup(member, other); });
+  });
+}
+
 bool Topology::HasRelays(NodeId node) const {
   // A host with a single event loop has nothing to share. But a relay also runs TLS and the socket
   // calls, which would be half of a manager's work.

@@ -52,6 +52,13 @@ class Topology {
     return AreOnDifferentHosts(node, source) && AreOnDifferentHosts(node, destination);
   }
 
+  static bool AreInSameGroup(NodeId left, NodeId right) {
+    return left.role != NodeRole::kCoordinator && left.role == right.role &&
+           left.group == right.group;
+  }
+  // Whether one group has members on both nodes' hosts.
+  bool DoHostsShareGroup(NodeId left, NodeId right) const;
+
   // Whether `node` is a manager, and the only node of its host.
   bool IsLoneManager(NodeId node) const {
     return node.role == NodeRole::kManager && GetNextNodeOfHost(node) == node;

@@ -9,6 +9,7 @@
 #include "common/node_id.h"
 #include "common/status.h"
 #include "net/address.h"
+#include "rpc/network.h"
 
 namespace snapshard {
 
@@ -36,6 +37,8 @@ class LinkPolicy {
   virtual Status CheckPeer(NodeId peer, const ProcessDescription& process) = 0;
   // Whether a socket that this node connects to `peer` must be encrypted.
   virtual bool RequiresEncryption(NodeId peer) const = 0;
+  // Whether the replication of a group can run over a socket of `service` with `peer`.
+  virtual bool MayCarryReplication(NodeId peer, Service service) const = 0;
 
   // Returns an empty address for an unknown node.
   virtual Address GetLinkAddress(NodeId peer) const = 0;

@@ -15,6 +15,8 @@ constexpr uint32_t kVersionMarkerSize = 0xfffffffd;
 constexpr size_t kMaxHandshakeFrameSize = 512;
 // Senders control their own flow. This only protects the process from one that fails to.
 constexpr size_t kMaxQueuedSize = 4 * kMaxLinkMessageSize;
+constexpr uint32_t kIntervalsPerFullSegment =
+    std::chrono::seconds(1) / StreamNetwork::kHeartbeatInterval;
 
 class FrameHeader {
  public:
@@ -138,6 +140,10 @@ void StreamLink::HandleInterval() {
   if (state_ != State::kOpen) return;
   if (const Status status = CheckPolicy(); !status.IsOk()) return HandleClose(status);
   WriteUpdates();
+  // Otherwise small appends would keep a primary in its role on a host to which no link opens.
+  if (++open_interval_count_ % kIntervalsPerFullSegment == 0 && queued_size == 0 &&
+      FindPolicy() != nullptr && FindPolicy()->MayCarryReplication(peer_, hello_.service))
+    WriteFullSegment();
   if (!std::exchange(has_sent_in_interval_, false)) {
     stream_->Write(FrameHeader(kHeartbeatSize).GetBytes());
   }

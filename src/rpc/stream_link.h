@@ -111,6 +111,7 @@ class StreamLink final : public Link, public StreamNetwork::LinkHook, private By
   std::string partial_frame_;
   ClusterVersion announced_version_ = kInitialLinkVersion;
   int silent_interval_count_ = 0;
+  uint32_t open_interval_count_ = 0;
   bool is_connector_ = false;
   FrameKind next_frame_kind_ = FrameKind::kMessage;
   bool has_sent_in_interval_ = false;
