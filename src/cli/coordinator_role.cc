@@ -125,7 +125,7 @@ class CoordinatorRole final : public Role {
   cluster::NodeStatus GetStatus() const override {
     const DistributedTransactionService& transactions = loops_.front()->transactions;
     return {.state = cluster::NodeState::kUp,
-            .is_ready = transactions.IsManagerReachable(),
+            .is_ready = transactions.IsManagerReachable() && !transactions.ShouldDivertClients(),
             .reaches_all_groups = transactions.IsReady()};
   }
 

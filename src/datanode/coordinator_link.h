@@ -31,6 +31,12 @@ class CoordinatorLink final : private LinkHandler, private RequestOwner {
   void AnnounceDemotion() {
     if (is_open_) SendReply(data_protocol::Demoted{});
   }
+  NodeId GetPeer() const { return link_->GetPeer(); }
+  // Has the effects of a lost connection, and so calls `handle_close`.
+  void Close() { HandleClose({}); }
+  void VisitReservations(const auto& visit) const {
+    for (const auto& [age, reservation] : reservations_) visit(*reservation.holder);
+  }
 
  private:
   struct Reservation {

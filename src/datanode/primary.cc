@@ -5,6 +5,7 @@
 
 #include "common/cluster_version.h"
 #include "common/logging.h"
+#include "datanode/slow_lock_holders.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {
@@ -114,6 +115,7 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() {
       .write_history_positions = state_.ListWriteHistoryPositions(),
       .reported_aborts =
           is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
+  heartbeat.blocking_coordinator_indexes = std::exchange(blocking_coordinator_indexes_, {});
   resizer_.CompleteHeartbeat(heartbeat);
   slot_hold_keeper_.CompleteHeartbeat(heartbeat);
   if (const auto holder = FindHolderOfLeavingGroup())
@@ -162,6 +164,9 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
+  blocking_coordinator_indexes_ = DisconnectSlowLockHolders(
+      reply.slow_coordinator_indexes, last_reply_time_, transactions_, links_);
+  if (!blocking_coordinator_indexes_.empty()) heartbeat_sender_.RequestHeartbeat();
   slot_hold_keeper_.HandleRetention(reply.slot_retention,
                                     command_handler_.GetErasureDriver().TakeFileWait());
   resizer_.HandleHeartbeatReply(reply);

@@ -76,6 +76,7 @@ class Primary {
   TransactionId manager_xmin_ = kInvalidTransactionId;
   HistoryId reply_history_id_ = 0;  // Of the last heartbeat reply.
   bool is_registered_ = false;
+  std::vector<uint16_t> blocking_coordinator_indexes_;  // For the next heartbeat.
   TimePoint last_reply_time_;
   CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.
   HashSet<StorageId> early_removed_storage_ids_;  // During the current imports.

@@ -186,6 +186,11 @@ Status ManagerPrimary::Handle(Connection& connection, const ReportRedirectedNode
   return {};
 }
 
+Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReportStalls report) {
+  slow_coordinators_.RecordStalls(connection.link->GetPeer().index, report.stalled_percent);
+  return {};
+}
+
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::KeepSession /*request*/) {
   failure_detector_.RecordSessionActivity(std::exchange(connection.session_id, 0));
   return {};
@@ -266,6 +271,9 @@ Status ManagerPrimary::Handle(Connection& connection, SubmitBatch& submit) {
   connection.session_id = submit.batch.session_id;
   connection.sent_version = std::max(connection.sent_version, submit.known_version);
   failure_detector_.RecordSessionActivity(connection.session_id);
+  // A slow coordinator takes long to open a link, whatever the state of the data primary.
+  if (slow_coordinators_.IsSlow(connection.link->GetPeer().index))
+    submit.unreachable_routes.clear();
   failure_detector_.RecordUnreachableRoutes(connection.session_id,
                                             std::move(submit.unreachable_routes));
   if (submit.is_urgent) log_.ExpediteBatch();
@@ -339,6 +347,7 @@ void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbe
   outcome_retention_.RecordHeartbeat(group, heartbeat, store_.GetState());
 
   if (heartbeat.term == 0 || heartbeat.term != store_.GetState().GetRegisteredTerm(group)) return;
+  ExpireBlockingCoordinators(heartbeat);
   if (heartbeat.slot_overflow_version)
     slot_server_.InvalidateSlots(group, *heartbeat.slot_overflow_version);
   const auto [command, pause] =
@@ -347,6 +356,17 @@ void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbe
   if (!pause) return;
   for (const auto& [id, connection] : connections_) {
     if (connection->session_id != 0) connection->link->Send(session_protocol::Reply(*pause));
+  }
+}
+
+void ManagerPrimary::ExpireBlockingCoordinators(const Heartbeat& heartbeat) {
+  const ManagerState& state = store_.GetState();
+  for (const SessionId session_id :
+       slow_coordinators_.ListSlowSessions(heartbeat.blocking_coordinator_indexes, state)) {
+    const auto& proxy = state.GetSessions().at(session_id).proxy;
+    LogWarning("expiring the session of coordinator-{}, loop {}: it is slow and blocks others",
+               proxy.coordinator_index, proxy.loop_index);
+    AddCommand(ExpireSession{session_id, /*pins_recent_snapshots=*/true}, {});
   }
 }
 
@@ -464,7 +484,11 @@ void ManagerPrimary::SendReply(Connection& connection, const SubmitBatch& reques
   const GlobalLockTable& locks = store_.GetState().GetLocks();
   const std::pair revision(request.batch.session_id, locks.GetRevision(request.batch.session_id));
   auto* applied = std::get_if<session_protocol::BatchApplied>(&*reply);
-  if (applied != nullptr) AdaptUpdate(connection, applied->update);
+  if (applied != nullptr) {
+    AdaptUpdate(connection, applied->update);
+    applied->should_divert_clients =
+        slow_coordinators_.ShouldDivertClients(connection.link->GetPeer().index);
+  }
   if (applied != nullptr && std::exchange(connection.sent_lock_revision, revision) != revision) {
     applied->locks = std::make_unique<session_protocol::LockView>(locks.BuildView(revision.first));
     applied->locks->version = store_.GetState().GetVersion();
@@ -495,6 +519,7 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
+  reply->slow_coordinator_indexes = slow_coordinators_.GetIndexes();
   connection.link->Send(*reply);
 }
 
@@ -521,6 +546,7 @@ void ManagerPrimary::Tick() {
   if (confirmation_deadline_ && now >= *confirmation_deadline_) ConfirmState();
   for (const auto& [id, connection] : connections_) KeepConnectionAlive(*connection);
   const ManagerState& state = store_.GetState();
+  slow_coordinators_.Tick(state);
   for (const Command& command : failure_detector_.Tick(state)) {
     if (const auto* expiry = std::get_if<ExpireSession>(&command)) {
       const auto& proxy = state.GetSessions().at(expiry->session_id).proxy;

@@ -17,6 +17,7 @@
 #include "manager/read_validator.h"
 #include "manager/resize_driver.h"
 #include "manager/slot_server.h"
+#include "manager/slow_coordinators.h"
 #include "replication/replicated_log.h"
 #include "rpc/node_environment.h"
 #include "txn/group_protocol.h"
@@ -72,9 +73,11 @@ class ManagerPrimary {
   Status Handle(Connection& connection, session_protocol::KeepSession request);
   Status Handle(Connection& connection, session_protocol::CheckHistory request);
   Status Handle(Connection& connection, const session_protocol::ReportRedirectedNodes& report);
+  Status Handle(Connection& connection, session_protocol::ReportStalls report);
   Status HandleHeartbeat(Connection& connection, std::string_view message);
   // For the heartbeat of an active group.
   void RecordGroupProgress(GroupId group, const group_protocol::Heartbeat& heartbeat);
+  void ExpireBlockingCoordinators(const group_protocol::Heartbeat& heartbeat);
   const BucketLayout& GetLayout() const;
   void TrackActiveGroups();
   // Returns whether the applied state includes `position`. Proposes RecordStateLoss if the log has
@@ -119,6 +122,7 @@ class ManagerPrimary {
   std::set<GroupId> confirming_groups_;
   std::optional<TimePoint> confirmation_deadline_;
   FailureDetector failure_detector_;
+  SlowCoordinators slow_coordinators_;
   TimePoint last_tick_time_ = environment_.loop.GetTime();
   OutcomeRetention outcome_retention_;
   const std::shared_ptr<const BucketLayout> initial_layout_ =

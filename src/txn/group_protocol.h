@@ -65,12 +65,14 @@ struct Heartbeat {
   // The slots that have confirmed no more than this version exceed the group's backlog limit.
   std::optional<SnapshotVersion> slot_overflow_version;
   std::optional<ArchivedPosition> archived_position;  // Only with term 0.
+  // Those of the last reply's slow_coordinator_indexes whose locks block other coordinators.
+  std::vector<uint16_t> blocking_coordinator_indexes;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
                    max_logged_id, history_position, write_history_positions, reported_aborts,
                    resize, lists_all_transactions, needs_catalog, slot_overflow_version)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position), AddedIn<6>(blocking_coordinator_indexes))
 };
 
 struct FinishedTransaction {
@@ -122,6 +124,7 @@ struct HeartbeatReply {
   SlotRetention slot_retention;
   bool has_archived_position =
       false;  // The manager's state and log may include that of the heartbeat.
+  std::vector<uint16_t> slow_coordinator_indexes;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
@@ -129,7 +132,7 @@ struct HeartbeatReply {
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
                    wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
                    has_all_outcomes, catalog, slot_retention)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position), AddedIn<6>(slow_coordinator_indexes))
 };
 
 }  // namespace snapshard::group_protocol

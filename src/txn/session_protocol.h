@@ -198,8 +198,19 @@ struct CheckHistory {
   SNAPSHARD_FIELDS(position, delta_sharing_incarnation)
 };
 
+// Sent five times a second while StallMonitor::GetStalledPercent() of the proxy's loop is at least
+// kMinPercent. Not answered.
+struct ReportStalls {
+  static constexpr uint8_t kMinPercent = 25;
+
+  uint8_t stalled_percent = 0;
+
+  SNAPSHARD_FIELDS(stalled_percent)
+  SNAPSHARD_ADDED_IN(6)
+};
+
 using Request = std::variant<OpenSession, SubmitBatch, ReportRedirectedNodes, ReadSnapshot,
-                             KeepSession, CheckHistory>;
+                             KeepSession, CheckHistory, ReportStalls>;
 
 enum class RejectionReason : uint8_t {
   kNotInFlight,     // The transaction finished earlier. This says nothing about its outcome.
@@ -270,8 +281,10 @@ struct BatchApplied {
   std::unique_ptr<LockView> locks;  // Null if the link has carried this view for this session.
   TransactionId skipped_end_id = kInvalidTransactionId;  // The end of the last skipped range.
   std::vector<ExportedSnapshot> exported_snapshots;      // Those of `export_queries` that exist.
+  bool should_divert_clients = false;  // The coordinator is slow, and enough others are not.
 
   SNAPSHARD_FIELDS(result, outcomes, update, locks, skipped_end_id, exported_snapshots)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(should_divert_clients))
 };
 
 // The update is committed state. It is also current if a witness confirms `epoch`.

@@ -27,6 +27,7 @@ class DistributedTransactionService final : public TransactionService,
   DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity);
 
   bool IsManagerReachable() const { return proxy_.IsConnected(); }
+  bool ShouldDivertClients() const { return proxy_.ShouldDivertClients(); }
   // Whether the manager answers, and the primary of every group does.
   bool IsReady() const;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "common/metrics.h"
 
@@ -380,6 +381,7 @@ void ManagerProxy::SendNextBatches() {
         ids_.RequestRefill(session_protocol::kMaxBatchBeginCount - batch.waiting_begin_count);
     batch.request.batch.begin_count = batch.waiting_begin_count + batch.spare_id_count;
     if (std::exchange(is_report_due_, false)) {
+      ReportStalls();
       batch.request.batch.retention = snapshots_.ComputeRetention(loop_.GetTime());
       unreachable_routes_ = observer_.ListUnreachableRoutes();
     }
@@ -412,6 +414,13 @@ void ManagerProxy::Tick() {
   RequestBatch();
   for (const auto& batch : outstanding_batches_) batch->answered.NotifyAll();
   for (const auto& batch : unsent_batches_) batch->answered.NotifyAll();
+}
+
+void ManagerProxy::ReportStalls() {
+  const session_protocol::ReportStalls report{stall_monitor_.GetStalledPercent()};
+  if (report.stalled_percent >= session_protocol::ReportStalls::kMinPercent &&
+      GetActiveClusterVersion() >= 6)
+    link_.Send(session_protocol::Request(report));
 }
 
 void ManagerProxy::HandleOpen() {
@@ -555,6 +564,7 @@ void ManagerProxy::HandleBatchApplied(BatchApplied& reply) {
   batch.outcomes = std::move(reply.outcomes);
   batch.exported_snapshots = std::move(reply.exported_snapshots);
   skipped_end_id_ = reply.skipped_end_id;
+  should_divert_clients_ = reply.should_divert_clients;
   outcome_watches_.HandleAnswers(batch.request.outcome_queries, batch.outcomes);
   if (outcome_watches_.HasUndecided()) RequestBatch();
   batch.answered.NotifyAll();

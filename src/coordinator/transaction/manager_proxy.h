@@ -15,6 +15,7 @@
 #include "rpc/node_environment.h"
 #include "rpc/primary_link.h"
 #include "runtime/lifetime.h"
+#include "runtime/stall_monitor.h"
 #include "txn/session_protocol.h"
 
 namespace snapshard::coordinator {
@@ -58,6 +59,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
 
   // Whether the manager has answered within the last two seconds.
   bool IsConnected() const;
+  // As in the last session_protocol::BatchApplied.
+  bool ShouldDivertClients() const { return should_divert_clients_; }
   const TableUses& GetTableUses() const { return table_uses_; }
   // The latest state that the manager has sent, in which all IDs of this loop have been issued.
   HistoryPosition GetHistoryPosition() const {
@@ -113,6 +116,7 @@ class ManagerProxy final : private PrimaryLinkHandler {
   void SendBatch(PendingBatch& batch, uint64_t sequence);
   void SendOutstandingRequests();
   void Tick();
+  void ReportStalls();
 
   void HandleOpen() override;
   void HandleReplyTimeout() override;
@@ -158,6 +162,8 @@ class ManagerProxy final : private PrimaryLinkHandler {
   bool has_snapshot_request_ = false;  // Of TakeSnapshot(), since the last tick.
   std::vector<session_protocol::Route> unreachable_routes_;
   std::optional<TimePoint> last_reply_time_;
+  StallMonitor stall_monitor_{loop_};
+  bool should_divert_clients_ = false;
   PacedManagerCall send_next_batches_;
   std::unique_ptr<Timer> tick_timer_;
 };

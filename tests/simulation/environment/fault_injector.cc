@@ -47,6 +47,7 @@ FaultInjector::FaultInjector(Deployment& deployment)
       {"kill", &FaultInjector::Kill},
       {"cut power", &FaultInjector::CutPower},
       {"pause", &FaultInjector::Pause},
+      {"throttle", &FaultInjector::Throttle},
       {"crash during a disk change", &FaultInjector::CrashDuringDiskChange},
       {"cut the cluster's power", &FaultInjector::CutClusterPower},
       {"interrupt every group", &FaultInjector::InterruptEveryGroup},
@@ -215,6 +216,23 @@ void FaultInjector::CutPower(SimulatedNode& node) {
 void FaultInjector::Pause(SimulatedNode& node) {
   node.Pause();
   ScheduleUndo([&node] { node.Resume(); });
+}
+
+// It lasts long enough for a coordinator to count as slow.
+void FaultInjector::Throttle(SimulatedNode& node) {
+  AlternatePauses(node, milliseconds(50 << random_.GenerateBelow(5)),
+                  simulation_.GetTime() + random_.GenerateDuration(seconds(3), seconds(8)));
+}
+
+void FaultInjector::AlternatePauses(SimulatedNode& node, Duration pause_duration,
+                                    Duration end_time) {
+  if (!is_running_ || simulation_.GetTime() >= end_time) return;
+  node.Pause();
+  simulation_.Schedule(pause_duration, [=, this, &node] {
+    node.Resume();
+    simulation_.Schedule(random_.GenerateDuration({}, milliseconds(10)),
+                         [=, this, &node] { AlternatePauses(node, pause_duration, end_time); });
+  });
 }
 
 void FaultInjector::CrashDuringDiskChange(SimulatedNode& node) {

@@ -60,6 +60,8 @@ class FaultInjector {
   void Kill(SimulatedNode& node);
   void CutPower(SimulatedNode& node);
   void Pause(SimulatedNode& node);
+  void Throttle(SimulatedNode& node);
+  void AlternatePauses(SimulatedNode& node, Duration pause_duration, Duration end_time);
   void CrashDuringDiskChange(SimulatedNode& node);
   void CutClusterPower(SimulatedNode& node);
   void InterruptEveryGroup(SimulatedNode& node);

@@ -19,6 +19,7 @@ void Scheduler::Schedule(Duration delay, Function<void()> event, std::shared_ptr
 
 void Scheduler::Resume(const std::shared_ptr<Process>& process) {
   process->is_paused = false;
+  process->resume_time = GetTime();
   for (Function<void()>& event : std::exchange(process->events_during_pause, {})) {
     Schedule(Duration::zero(), std::move(event), process);
   }

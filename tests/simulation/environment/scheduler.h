@@ -19,6 +19,7 @@ struct Process {
   bool is_alive = true;
   bool has_lost_power = false;
   bool is_paused = false;
+  Duration resume_time{};  // The end of its last pause.
   std::vector<Function<void()>> events_during_pause;
 };
 

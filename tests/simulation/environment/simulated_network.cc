@@ -55,6 +55,7 @@ class SimulatedNetwork::Endpoint : public std::enable_shared_from_this<Endpoint>
   std::optional<Duration> last_send_time_;  // Of an incoming packet.
   bool is_delivery_scheduled_ = false;
   int silent_interval_count_ = 0;
+  Duration last_check_time_ = network.scheduler_.GetTime();
 };
 
 class SimulatedNetwork::SimulatedLink final : public Link {
@@ -157,8 +158,13 @@ void SimulatedNetwork::Endpoint::CloseAndNotify(std::string_view reason) {
 
 void SimulatedNetwork::Endpoint::CheckHeartbeat() {
   if (peer == nullptr || !process->is_alive) return;
-  const bool is_peer_sending = peer->peer != nullptr && peer->process != nullptr &&
-                               peer->process->is_alive && !peer->process->is_paused;
+  bool is_peer_sending =
+      peer->peer != nullptr && peer->process != nullptr && peer->process->is_alive;
+  if (is_peer_sending && peer->process->is_paused) {
+    // A process also sends its heartbeat between two pauses.
+    is_peer_sending = peer->process->resume_time > last_check_time_;
+  }
+  last_check_time_ = network.scheduler_.GetTime();
   if (is_peer_sending && !IsPathBlocked()) silent_interval_count_ = 0;
   if (++silent_interval_count_ > StreamNetwork::kSilentIntervalLimit) CloseAndNotify("timeout");
 }
