@@ -6,9 +6,11 @@
 #include "cli/archived_stop.h"
 #include "cluster/administration.h"
 #include "cluster/config_file.h"
+#include "cluster/data_directory.h"
 #include "cluster/files.h"
 #include "cluster/launcher.h"
 #include "cluster/placement.h"
+#include "cluster/readiness.h"
 #include "cluster/secrets.h"
 #include "cluster/superuser_urls.h"
 #include "cluster/version_upgrade.h"
@@ -164,6 +166,18 @@ Status PublishNewNode(const Config& config, NodeId node_id) {
   return {};
 }
 
+// An election, or a peer that has just started, needs only a moment.
+Status WaitForQuorumWithout(const Config& config, NodeId member, Duration timeout) {
+  const Status status = cluster::PollUntilOk(timeout, [&] {
+    return cluster::CheckQuorumWithout(QueryStatus(config, cluster::GetGroupMembers(member)),
+                                       member);
+  });
+  if (status.IsOk()) return {};
+  return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                   "stopping {} would stop its group, because {}: pass --force to accept that",
+                   member.GetName(), status.GetError().message);
+}
+
 Status PromoteAndReport(const Config& config, NodeId target) {
   RETURN_IF_ERROR(cluster::SwitchPrimary(config, target));
   fmt::print("{} is the primary\n", target.GetName());
@@ -234,6 +248,11 @@ Status StartNode(const ClusterOptions& options) {
 Status StopNode(const ClusterOptions& options) {
   ASSIGN_OR_RETURN(const Config config, LoadCluster(options));
   ASSIGN_OR_RETURN(const NodeId node_id, config.FindNode(options.node_name));
+  if (!options.is_forced && node_id.role != NodeRole::kCoordinator &&
+      cluster::FindNodeProcess(config, node_id)) {
+    RETURN_IF_ERROR(
+        WaitForQuorumWithout(config, node_id, std::chrono::seconds(options.quorum_timeout_s)));
+  }
   RETURN_IF_ERROR(StopNodes(config, {node_id}, SIGTERM));
   return CheckIsDown(config, node_id);
 }

@@ -37,7 +37,9 @@ struct ClusterOptions {
   bool needs_all_members = false;
   bool uses_password_file = false;
   bool is_json = false;
+  bool is_forced = false;
   int timeout_s = 120;
+  int quorum_timeout_s = 15;
 };
 
 // Writes the configuration and secrets of a cluster on loopback, without data directories.

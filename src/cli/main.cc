@@ -126,7 +126,12 @@ void AddLifecycleCommands(CLI::App& app) {
       .AddFlag("--create", &ClusterOptions::is_new_cluster, "Run `prepare` first");
   AddCommand(app, "down", "Stop the nodes of this machine, and keep their data", StopCluster);
   AddCommand(app, "start", "Start one node of this machine", StartNode).AddNodeName();
-  AddCommand(app, "stop", "Hand over or drain one node, and stop it", StopNode).AddNodeName();
+  AddCommand(app, "stop", "Hand over or drain one node, and stop it", StopNode)
+      .AddNodeName()
+      .AddOption("--timeout", &ClusterOptions::quorum_timeout_s,
+                 "Seconds to wait until the two other members are a quorum (default 15)",
+                 CLI::Range(0, 86'400))
+      .AddFlag("--force", &ClusterOptions::is_forced, "Stop a member even if that stops its group");
   AddCommand(app, "init", "Write the configuration and secrets for separate machines",
              InitializeCluster)
       .AddRequiredOption("--hosts", &ClusterOptions::hosts,

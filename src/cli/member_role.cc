@@ -7,6 +7,7 @@
 #include "cli/archive_settings.h"
 #include "cli/host_load_sampler.h"
 #include "cli/node_role.h"
+#include "cli/peer_wait_logger.h"
 #include "cli/time_zone_confirmer.h"
 #include "cluster/data_directory.h"
 #include "cluster/machine_share.h"
@@ -76,6 +77,8 @@ class MemberRole final : public Role {
     administration_server_.emplace(environment_, GetLog(), data_node_.get(), manager_.get());
     store_removal_ = RemoveRetainedStoresAfterRecovery();
     store_removal_.Start();
+    peer_wait_logger_ = LogPeerWaits(environment_, GetLog());
+    peer_wait_logger_.Start();
     return {};
   }
 
@@ -98,10 +101,13 @@ class MemberRole final : public Role {
 
   cluster::NodeStatus GetStatus() const override {
     const MemberState state = GetLog().GetState();
-    if (state == MemberState::kRecovering) return {.state = cluster::NodeState::kRecovering};
+    const GroupView view = GetLog().GetGroupView();
+    if (state == MemberState::kRecovering)
+      return {.state = cluster::NodeState::kRecovering, .group_view = view};
     return {.state = state == MemberState::kPrimary ? cluster::NodeState::kPrimary
                                                     : cluster::NodeState::kStandby,
-            .is_ready = true};
+            .is_ready = GetLog().IsCurrent(),
+            .group_view = view};
   }
 
   std::vector<std::string_view> GetMetricSubsystems() const override {
@@ -177,6 +183,7 @@ class MemberRole final : public Role {
   Task<> handover_;
   std::unique_ptr<Worker> removal_worker_;
   Task<> store_removal_;
+  Task<> peer_wait_logger_;
 };
 
 }  // namespace

@@ -36,7 +36,7 @@ using cluster::NodeState;
 constexpr size_t kThreadStackSize = size_t{64} << 20;
 
 Gauge primary_gauge("node_is_primary", "1 if this member is its group's primary.");
-Gauge ready_gauge("node_is_ready", "1 if the node has recovered and is not shutting down.");
+Gauge ready_gauge("node_is_ready", "1 if the node's /ready answers 200.");
 
 // A node must survive SIGKILL at any moment, so a shutdown has nothing to save. Taking the same
 // path keeps one way to recover, which every restart tests.

@@ -10,6 +10,7 @@
 #include "cluster/files.h"
 #include "cluster/node_status.h"
 #include "cluster/process.h"
+#include "cluster/readiness.h"
 #include "files/system_file_system.h"
 #include "net/system_event_loop.h"
 
@@ -120,26 +121,6 @@ class Startup {
   bool has_address_conflict_ = false;
 };
 
-Status CheckReadiness(const Config& config, bool needs_all_members) {
-  const ClusterStatus cluster_status = QueryStatus(config, config.GetNodes());
-  const bool has_coordinator = std::ranges::any_of(
-      cluster_status, [](const auto& entry) { return entry.second.reaches_all_groups; });
-  for (const auto& [node_id, status] : cluster_status) {
-    const bool is_member = node_id.role != NodeRole::kCoordinator;
-    if (!is_member && status.state == NodeState::kDown && has_coordinator && !needs_all_members)
-      continue;
-    if (is_member && !FindPrimary(cluster_status, node_id)) {
-      return MakeError(sql_state::kCannotConnectNow, "the group of {} has no primary",
-                       node_id.GetName());
-    }
-    if (is_member ? needs_all_members && !status.is_ready : !status.reaches_all_groups) {
-      return MakeError(sql_state::kCannotConnectNow, "{} is {} and not ready", node_id.GetName(),
-                       GetStateName(status.state));
-    }
-  }
-  return {};
-}
-
 // Fails if a node runs on this machine, but FindProcesses() cannot find it.
 Status CheckProcessesAreKnown(const Config& config) {
   std::vector<NodeId> node_ids = config.GetNodes();
@@ -220,8 +201,9 @@ Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids) {
 }
 
 Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members) {
-  const Status status =
-      PollUntilOk(timeout, [&] { return CheckReadiness(config, needs_all_members); });
+  const Status status = PollUntilOk(timeout, [&] {
+    return CheckReadiness(QueryStatus(config, config.GetNodes()), needs_all_members);
+  });
   if (status.IsOk()) return {};
   return MakeError(sql_state::kCannotConnectNow, "after {} s, {}; see the logs in {}",
                    timeout / std::chrono::seconds(1), status.GetError().message,

@@ -21,8 +21,7 @@ Status PrepareNodes(const Config& config, const std::vector<NodeId>& node_ids);
 // again.
 Status StartNodes(const Config& config, const std::vector<NodeId>& node_ids);
 
-// Returns when every group has a primary that every running coordinator reaches. One coordinator
-// must run. With `needs_all_members` all must, and each member must have recovered.
+// Returns when CheckReadiness() succeeds.
 Status WaitUntilServing(const Config& config, Duration timeout, bool needs_all_members);
 
 // Sends `signal_number`, and SIGKILL to a node that is still running after the drain timeout.

@@ -16,6 +16,36 @@ constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
 constexpr std::array<std::string_view, 5> kStateNames = {"down", "recovering", "standby", "primary",
                                                          "up"};
 
+constexpr std::array<std::pair<std::string_view, MemberSet GroupView::*>, 3> kGroupViewFields = {{
+    {"connected_peers", &GroupView::connected_peers},
+    {"current_standbys", &GroupView::current_standbys},
+    {"awaited_peers", &GroupView::awaited_peers},
+}};
+
+// Each set is an array of member indexes.
+boost::json::value FormatGroupView(const std::optional<GroupView>& view) {
+  if (!view) return nullptr;
+  boost::json::object fields;
+  for (const auto& [name, members] : kGroupViewFields) {
+    boost::json::array& indexes = fields[name].emplace_array();
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      if (((*view).*members)[index]) indexes.emplace_back(index);
+    }
+  }
+  return fields;
+}
+
+std::optional<GroupView> ParseGroupView(boost::json::value& document) {
+  if (!document.is_object()) return std::nullopt;
+  GroupView view;
+  for (const auto& [name, members] : kGroupViewFields) {
+    const boost::json::array* indexes = document.get_object()[name].if_array();
+    for (uint16_t index = 0; indexes != nullptr && index < kMemberCount; ++index)
+      (view.*members)[index] = std::ranges::count(*indexes, boost::json::value(index)) > 0;
+  }
+  return view;
+}
+
 // Returns kDown if another program or node has answered on the address.
 NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view body) {
   boost::json::error_code error;
@@ -32,6 +62,7 @@ NodeStatus ParseNodeStatus(uint64_t cluster_id, NodeId node_id, std::string_view
   return {.state = static_cast<NodeState>(state - kStateNames.begin()),
           .pid = fields["pid"].to_number<pid_t>(error),
           .is_ready = fields["is_ready"] == true,
+          .group_view = ParseGroupView(fields["group_view"]),
           .reaches_all_groups = fields["reaches_all_groups"] == true,
           .reload_count = fields["reload_count"].to_number<uint64_t>(error),
           .reload_error =
@@ -55,6 +86,7 @@ std::string FormatNodeStatus(uint64_t cluster_id, NodeId node_id, const NodeStat
                                        {"state", GetStateName(status.state)},
                                        {"pid", status.pid.value_or(0)},
                                        {"is_ready", status.is_ready},
+                                       {"group_view", FormatGroupView(status.group_view)},
                                        {"reaches_all_groups", status.reaches_all_groups},
                                        {"reload_count", status.reload_count},
                                        {"reload_error", status.reload_error},

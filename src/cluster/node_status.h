@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "common/group_view.h"
 #include "net/system_event_loop.h"
 
 namespace snapshard::cluster {
@@ -22,12 +23,14 @@ std::string_view GetStateName(NodeState state);
 struct NodeStatus {
   NodeState state = NodeState::kDown;
   std::optional<pid_t> pid;
-  // A member has recovered, or a coordinator reaches the manager, and it is not shutting down. One
-  // failed data group must not make a load balancer drop every coordinator.
+  // A member has recovered and is current, or a coordinator reaches the manager and is not slow,
+  // and it is not shutting down. One failed data group must not make a load balancer drop every
+  // coordinator.
   bool is_ready = false;
-  bool reaches_all_groups = false;  // Of a coordinator.
-  uint64_t reload_count = 0;        // The handled SIGHUP signals.
-  std::string reload_error;         // Empty unless the last reload has failed.
+  std::optional<GroupView> group_view;  // Of a member, unless it runs release 0.5.0.
+  bool reaches_all_groups = false;      // Of a coordinator.
+  uint64_t reload_count = 0;            // The handled SIGHUP signals.
+  std::string reload_error;             // Empty unless the last reload has failed.
   // The active one, and the highest that its binary supports. 0 if the node reports none.
   ClusterVersion cluster_version = 0;
   ClusterVersion max_cluster_version = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replication/batch_pacer.h"
+#include "replication/lag_limit.h"
 #include "replication/messages.h"
 #include "replication/primary_placement.h"
 #include "replication/raft_log.h"
@@ -170,7 +171,9 @@ class Raft {
   LogIndex GetSynchronousIndex() const;
   // Without a second_standby_wait, counts the standbys that are current.
   int CountSynchronousStandbys() const;
-  // These two are as in ReplicatedLog.
+  // These four are as in ReplicatedLog.
+  GroupView GetGroupView() const;
+  bool IsCurrent() const;
   bool AreAllStandbysAvailable() const;
   bool DoesAnyMemberLackSpace() const;
   // On a primary, returns an available standby whose store is neither damaged nor stalled.
@@ -205,6 +208,7 @@ class Raft {
     ErasureProgress erasure;
     Duration heartbeat_deadline{};
     Duration reply_time{};
+    LagLimit lag_limit;
     // Near the minimum of the recent samples, so that it excludes queueing for a busy CPU.
     std::optional<Duration> round_trip_time;
   };
@@ -340,6 +344,7 @@ class Raft {
   std::optional<LogIndex> recovery_index_;
   // Of a standby: the primary's last index when it last asked this member to fetch a checkpoint.
   std::optional<LogIndex> catch_up_index_;
+  LagLimit lag_limit_;  // Of a standby, behind the commit index of the primary's appends.
   // Of a standby: the last request's send_time, less the time of its arrival.
   Duration primary_clock_offset_{};
   // Of a standby: the recent growth of the time that appends take to arrive.

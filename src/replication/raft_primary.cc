@@ -149,6 +149,7 @@ void Raft::SendEntries(Peer& peer) {
 void Raft::SendAppend(Peer& peer, std::vector<EntryView> entries) {
   Progress& progress = peer.progress;
   progress.heartbeat_deadline = now_ + kHeartbeatInterval;
+  progress.lag_limit.Update(now_, progress.flushed_index, commit_index_);
   if (!peer.is_connected) return;
   const bool needs_checkpoint = progress.next_index <= log_.GetBase().index;
   const LogPosition previous =

@@ -41,6 +41,7 @@ void Raft::HandleAppendRequest(Peer& peer, const AppendRequest& request) {
   erasure_index_ = request.erasure_index;
   primary_index_ = peer.index;
   placement_.RecordPrimary(now_, peer.index);
+  lag_limit_.Update(now_, std::min(flushed_index_, matched_index_), request.commit_index);
   UpdateAppendDelay(request);
   // An older request does not show that its sender is still the primary.
   if (append_delay_ < kElectionTimeout) {

@@ -59,6 +59,8 @@ class GroupMember final : public ReplicatedLog,
   LogIndex Propose(std::string payload) override;
   void ExpediteBatch() override { raft_.ExpediteBatch(); }
   MemberState GetState() const override;
+  GroupView GetGroupView() const override { return raft_.GetGroupView(); }
+  bool IsCurrent() const override { return raft_.IsCurrent(); }
   bool AreAllStandbysAvailable() const override { return raft_.AreAllStandbysAvailable(); }
   bool DoesAnyMemberLackSpace() const override { return raft_.DoesAnyMemberLackSpace(); }
   LogIndex GetSynchronousIndex() const override {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/functional.h"
+#include "common/group_view.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
 #include "common/status.h"
@@ -185,6 +186,9 @@ class ReplicatedLog {
   virtual MemberEpoch GetEpoch() const = 0;
   // The member that is believed to be the primary.
   virtual std::optional<uint16_t> GetPrimaryIndex() const = 0;
+  virtual GroupView GetGroupView() const = 0;
+  // Whether this member is the primary, or hears one and lags behind its commits by less than 3 s.
+  virtual bool IsCurrent() const = 0;
   // Whether this member is the primary, and each standby is connected, current and not recovering.
   virtual bool AreAllStandbysAvailable() const = 0;
   // On a primary, whether it or, from cluster version 5 on, a connected standby LacksFreeSpace().

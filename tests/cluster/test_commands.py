@@ -118,10 +118,14 @@ def test_status_start_and_stop_handle_paused_and_dead_nodes(start_cluster):
     os.kill(pid, signal.SIGSTOP)
     assert cluster.get_nodes(name="data-0-2", state="down", pid=pid)
     cluster.run("stop", "data-0-2")
-    cluster.run("stop", "data-0-1")
+    result = cluster.run("stop", "data-0-1", "--timeout", 1, check=False)
+    assert result.returncode == 1 and "would stop its group" in result.stderr
+    assert cluster.get_node("data-0-1")["state"] != "down"
+    cluster.run("stop", "data-0-1", "--force")
     assert cluster.get_nodes(name="data-0-2", state="down", pid=None)
     cluster.run("start", "data-0-1")
     assert cluster.get_node("data-0-1")["state"] == "recovering"
+    wait_until(lambda: "data-0-1 waits for data-0-2: after a" in cluster.read_log("data-0-1"))
     cluster.run("up")
     cluster.wait_until_recovered()
 

@@ -51,7 +51,7 @@ def reproduce(is_control):
         for host in [] if is_control else hosts:
             for name, node in host.read_nodes().items():
                 if name.startswith("data-1-") and node["host"] == host.name:
-                    host.run_command("stop", name, check=False)
+                    host.run_command("stop", name, "--force", check=False)
         last_part_name = max(cluster_directory.glob("data-1/base/0*")).name
         assert support.wait_until(lambda: min(path.name for path in cluster_directory.glob("manager/base/0*")) > last_part_name, 60), "no expiry has run"
         time.sleep(1)

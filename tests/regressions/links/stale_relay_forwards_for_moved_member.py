@@ -28,7 +28,7 @@ def reproduce(is_control):
         for host in hosts[:2]:
             host.run_command("reload")
         time.sleep(2)
-        hosts[1].run_command("stop", "data-0-1")
+        hosts[1].run_command("stop", "data-0-1", "--force")
         with support.connect(url) as connection:
             connection.pgconn.send_query(b"INSERT INTO payments VALUES (1)")
             time.sleep(6)
