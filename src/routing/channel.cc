@@ -20,6 +20,9 @@ constexpr Duration kImprovementInterval = 1s;
 constexpr int kStalledTickLimit = 500ms / Channel::kTickInterval;
 // After this long, the other relays are probed, which needs no connection of this event loop.
 constexpr int kSlowTickLimit = 300ms / Channel::kTickInterval;
+// A throttled relay answers at once while it runs, and one run can include the answer to a probe
+// and the next tick. So a channel returns to a relay only after this many further answers.
+constexpr int kConfirmationCount = 2;
 
 // A channel that carries this much in one tick moves to a connection of its own for a while, so
 // that a scan or a COPY does not queue ahead of other channels' votes.
@@ -105,8 +108,8 @@ void Channel::Tick() {
     network_.RecordLateAnswer(peer_);
     CancelWorseProbes();
   }
-  if (auto route = std::exchange(unconfirmed_route_, std::nullopt))
-    StartProbe(*std::move(route), /*is_confirmation=*/true);
+  if (auto probe = std::exchange(unconfirmed_probe_, std::nullopt))
+    StartProbe(std::move(probe->route), probe->previous_count + 1);
   if (stalled_tick_count_ == kSlowTickLimit) ProbeRelayedRoutes();
   if (stalled_tick_count_ == kStalledTickLimit || was_bulk != (remaining_bulk_tick_count_ > 0)) {
     Search();
@@ -157,13 +160,15 @@ void Channel::HandleOpened(const Circuit& circuit) {
     const bool is_faster = stalled_tick_count_ >= kSlowTickLimit && probe->tick_count == 0 &&
                            window_.GetAcknowledgedSize() == acknowledged_size_at_tick_;
     if (is_faster) SelectRoute(*std::move(probe));
-  } else if (is_relayed && !probe->is_confirmation) {
-    // A throttled relay answers at once if a probe happens to arrive while it runs.
-    if (!unconfirmed_route_ || probe->route.kind < unconfirmed_route_->kind)
-      unconfirmed_route_ = std::move(probe->route);
-  } else if (!is_relayed || probe->tick_count < kSlowTickLimit + route_probe_tick_count_) {
-    SelectRoute(*std::move(probe));
+    return;
   }
+  if (!is_relayed) return SelectRoute(*std::move(probe));
+  if (probe->previous_count > 0 && probe->tick_count >= kSlowTickLimit + route_probe_tick_count_)
+    return;
+  if (probe->previous_count == kConfirmationCount) return SelectRoute(*std::move(probe));
+  probe->circuit.reset();
+  if (!unconfirmed_probe_ || probe->route.kind < unconfirmed_probe_->route.kind)
+    unconfirmed_probe_ = std::move(probe);
 }
 
 void Channel::SelectRoute(Probe probe) {
@@ -195,8 +200,8 @@ void Channel::HandleProbeFailure(const Probe& probe) {
   if (kind < RouteKind::kDirect) {
     // A trunk can also time out or be replaced. Only a refusal is immediate twice in a row.
     const bool is_immediate = probe.tick_count < kSlowTickLimit;
-    if (is_immediate && probe.is_confirmation) return ProbeRouteAfter(kind);
-    return StartProbe(probe.route, /*is_confirmation=*/is_immediate);
+    if (is_immediate && probe.previous_count > 0) return ProbeRouteAfter(kind);
+    return StartProbe(probe.route, /*previous_count=*/is_immediate ? 1 : 0);
   }
   const bool awaits_all_forwarders = carries_transactions_ && generation_ > 0;
   if (kind == RouteKind::kDirect) {
@@ -252,10 +257,10 @@ bool Channel::HasCircuitOn(const Route& route) const {
   return (circuit_ && route == route_) || std::ranges::count(probes_, route, &Probe::route) > 0;
 }
 
-void Channel::StartProbe(Route route, bool is_confirmation) {
+void Channel::StartProbe(Route route, int previous_count) {
   if (HasCircuitOn(route)) return;
   std::unique_ptr<Circuit> circuit = network_.trunks_.OpenCircuit({route.relays, peer_}, *this);
-  probes_.push_back({std::move(route), std::move(circuit), 0, is_confirmation});
+  probes_.push_back({std::move(route), std::move(circuit), 0, previous_count});
 }
 
 void Channel::StartLimitedProbe(Route route) {

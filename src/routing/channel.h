@@ -45,8 +45,8 @@ class Channel final : public LinkStream, private CircuitHandler {
   struct Probe {
     Route route;
     std::unique_ptr<Circuit> circuit;
-    int tick_count = 0;  // Since it was sent.
-    bool is_confirmation = false;
+    int tick_count = 0;      // Since it was sent.
+    int previous_count = 0;  // The probes of this route whose result it confirms.
   };
 
   struct StreamSizes {
@@ -68,7 +68,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   void SelectRoute(Probe probe);
   void Search();
   bool HasCircuitOn(const Route& route) const;
-  void StartProbe(Route route, bool is_confirmation = false);
+  void StartProbe(Route route, int previous_count = 0);
   void StartLimitedProbe(Route route);
   void ProbeRouteAfter(RouteKind kind);
   void ProbeRelayedRoutes();
@@ -100,7 +100,7 @@ class Channel final : public LinkStream, private CircuitHandler {
   // The acceptor resets it on a Select. A reset from this end could arrive before that Select.
   std::unique_ptr<Circuit> previous_circuit_;
   std::list<Probe> probes_;
-  std::optional<Route> unconfirmed_route_;  // A better route that the next tick probes again.
+  std::optional<Probe> unconfirmed_probe_;  // Of a better route, which the next tick probes again.
   int route_probe_tick_count_ = 0;          // Of the probe that found route_.
 
   std::unique_ptr<Timer> search_timer_;   // Null at the acceptor.
