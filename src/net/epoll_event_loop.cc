@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/logging.h"
 #include "common/metrics.h"
 #include "crypto/crypto.h"
 #include "runtime/thread_worker.h"
@@ -18,6 +19,7 @@ constexpr size_t kReadBufferSize = size_t{128} << 10;
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // One name that does not resolve should not delay the others.
 constexpr int kResolverThreadCount = 4;
+constexpr Duration kRegistrationRetryDelay = std::chrono::milliseconds(50);
 
 Histogram turn_histogram("node_turn_seconds", "Durations of the turns of the event loops.");
 Gauge longest_turn_gauge("node_longest_turn_seconds",
@@ -38,8 +40,17 @@ FileDescriptor WatchedSocket::ReleaseSocket() {
 }
 
 void WatchedSocket::WatchEvents(uint32_t events) {
-  if (events == watched_events_) return;
-  int operation = watched_events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  const uint32_t previous_events = std::exchange(watched_events_, events);
+  if (events == previous_events) return;
+  if (retry_hook_.is_linked()) {
+    if (events == 0) retry_hook_.unlink();
+    return;
+  }
+  if (previous_events == 0) {
+    if (!Register()) loop_.DeferRegistration(*this);
+    return;
+  }
+  int operation = EPOLL_CTL_MOD;
   if (events == 0) {
     operation = EPOLL_CTL_DEL;  // A registered socket would still report errors.
     for (epoll_event& event : loop_.pending_events_) {
@@ -48,7 +59,13 @@ void WatchedSocket::WatchEvents(uint32_t events) {
   }
   epoll_event event = {.events = events, .data = {.ptr = this}};
   CHECK_EQ(epoll_ctl(loop_.epoll_.Get(), operation, socket_.Get(), &event), 0);
-  watched_events_ = events;
+}
+
+bool WatchedSocket::Register() {
+  epoll_event event = {.events = watched_events_, .data = {.ptr = this}};
+  if (epoll_ctl(loop_.epoll_.Get(), EPOLL_CTL_ADD, socket_.Get(), &event) == 0) return true;
+  CHECK(errno == ENOSPC || errno == ENOMEM);
+  return false;
 }
 
 Duration GetThreadWorkTime() { return GetThreadCpuTime() - polling_time; }
@@ -210,6 +227,23 @@ void EpollEventLoop::RunExpiredTimers() {
   // A timer that a callback starts has a deadline of at least `now`, so it waits for a later turn.
   const TimePoint now = GetTime();
   while (!timers_.empty() && timers_.begin()->GetDeadline() < now) timers_.begin()->Expire();
+}
+
+void EpollEventLoop::DeferRegistration(WatchedSocket& socket) {
+  if (!registration_timer_.is_linked()) {
+    LogWarning("a connection waits for epoll_ctl(): {}; check fs.epoll.max_user_watches",
+               std::generic_category().message(errno));
+    registration_timer_.Start(kRegistrationRetryDelay);
+  }
+  unregistered_sockets_.push_back(socket);
+}
+
+void EpollEventLoop::RetryRegistrations() {
+  while (!unregistered_sockets_.empty()) {
+    if (!unregistered_sockets_.front().Register())
+      return registration_timer_.Start(kRegistrationRetryDelay);
+    unregistered_sockets_.pop_front();
+  }
 }
 
 EpollEventLoop::LoopTimer::~LoopTimer() {

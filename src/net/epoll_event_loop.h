@@ -42,16 +42,23 @@ class WatchedSocket {
   FileDescriptor ReleaseSocket();
   uint32_t GetWatchedEvents() const { return watched_events_; }
   // Takes EPOLLIN, EPOLLOUT, both or 0. An error or a hang-up is reported as all watched events.
+  // While the kernel refuses another registration, events are delayed and not lost.
   void WatchEvents(uint32_t events);
 
  private:
   friend class EpollEventLoop;
+  using RetryHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
   virtual void HandleEvents(uint32_t events) = 0;
+  // Returns false after ENOSPC or ENOMEM.
+  bool Register();
 
   EpollEventLoop& loop_;
   FileDescriptor socket_;
   uint32_t watched_events_ = 0;
   uint64_t pacer_window_number_ = 0;
+  RetryHook retry_hook_;  // Linked while `watched_events_` are not registered.
 };
 
 // Input that the loop checks in every turn, without a system call.
@@ -148,6 +155,8 @@ class EpollEventLoop final : public SystemEventLoop {
   void PollInputs();
   void RunPostedCallbacks();
   void RunExpiredTimers();
+  void DeferRegistration(WatchedSocket& socket);
+  void RetryRegistrations();
 
   const bool defers_acknowledgements_;
   FileDescriptor epoll_;
@@ -158,6 +167,12 @@ class EpollEventLoop final : public SystemEventLoop {
   std::span<epoll_event> pending_events_;  // The part of events_ that has not been handled.
   boost::intrusive::multiset<LoopTimer, boost::intrusive::constant_time_size<false>> timers_;
   LoopTimer* expiring_timer_ = nullptr;  // Null once its callback has destroyed it.
+  boost::intrusive::list<WatchedSocket,
+                         boost::intrusive::member_hook<WatchedSocket, WatchedSocket::RetryHook,
+                                                       &WatchedSocket::retry_hook_>,
+                         boost::intrusive::constant_time_size<false>>
+      unregistered_sockets_;
+  LoopTimer registration_timer_{*this, [this] { RetryRegistrations(); }};
   std::deque<Function<void()>> running_callbacks_;
   PolledInputList polled_inputs_;
   PollingPolicy polling_policy_;

@@ -1,5 +1,7 @@
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <array>
 #include <thread>
 
 #include "common/logging.h"
@@ -14,6 +16,15 @@ constexpr int kBacklog = 65535;
 constexpr int kMaxAcceptsPerTurn = 64;
 // How long accepting pauses when the process is out of descriptors or memory.
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(200);
+
+// accept(2) reports the pending network error of the connection that it has removed from the
+// backlog. The next connection is not affected.
+bool IsConnectionError(int error_number) {
+  constexpr std::array kErrorNumbers = {ECONNABORTED, EHOSTDOWN, EHOSTUNREACH, ENETDOWN,
+                                        ENETUNREACH,  ENONET,    ENOPROTOOPT,  EOPNOTSUPP,
+                                        EPROTO,       ETIMEDOUT};
+  return std::ranges::count(kErrorNumbers, error_number) > 0;
+}
 
 class TcpListener final : public Listener, private WatchedSocket {
  public:
@@ -42,7 +53,7 @@ class TcpListener final : public Listener, private WatchedSocket {
         accept_(AcceptedSocket(descriptor));
       } else if (errno == EAGAIN) {
         return;
-      } else if (errno != ECONNABORTED) {
+      } else if (!IsConnectionError(errno)) {
         return PauseAfterFailure(std::generic_category().message(errno));
       }
     }
