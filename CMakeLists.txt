@@ -13,6 +13,10 @@ add_link_options(-fuse-ld=lld -static-libstdc++ -static-libgcc)
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+# A relative path of the optimization profile lets ccache share objects between checkouts. CMake's
+# checks above run in other directories, and need the absolute one.
+file(RELATIVE_PATH relative_directory ${PROJECT_BINARY_DIR} ${PROJECT_SOURCE_DIR}/cmake)
+string(REPLACE "=${PROJECT_SOURCE_DIR}/cmake" "=${relative_directory}" CMAKE_CXX_FLAGS "${CMAKE_CXX_FLAGS}")
 enable_testing()
 
 file(GLOB_RECURSE module_files CONFIGURE_DEPENDS src/CMakeLists.txt tests/CMakeLists.txt
