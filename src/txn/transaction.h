@@ -68,7 +68,7 @@ struct FragmentRequest {
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
-  // It belongs to a routine's write that shares the run of a READ COMMITTED statement.
+  // It belongs to a routine's write within the scope of a READ COMMITTED statement.
   bool is_shared_write = false;
   // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().
   std::shared_ptr<const RetainedSnapshot> retained_snapshot;
@@ -116,30 +116,28 @@ class RowLockRelease {
   virtual Task<bool> WaitForGroups(std::chrono::milliseconds timeout) = 0;
 };
 
-// A READ COMMITTED statement that acquires locks. During each of its runs, the transaction's
-// requests wait for their locks and read the newest versions, and the caller holds back all
-// results.
-class RepeatableStatement {
- public:
-  enum class SnapshotSource : uint8_t {
-    kTransaction,
-    // The loop's newest snapshot, under which a run counts only if it locks all that it reads.
-    // Requires: the transaction has requested a snapshot since the statement has arrived.
-    kCache,
-    kUnconfirmedCache,  // The same, but that request overlaps the run.
-  };
+enum class Isolation : uint8_t { kReadCommitted, kSnapshot, kSerializable };
 
-  virtual ~RepeatableStatement() = default;
-  virtual void StartRun(SnapshotSource source) = 0;
-  // The caller cannot repeat the run, so FinishRun() accepts it unless it is known to be outdated.
-  // `definitions` are the routines, views and domains that it has used, with their catalog
-  // versions.
-  virtual void RecordIrreversibleEffect(std::map<ObjectId, SnapshotVersion> definitions) = 0;
-  // Whether the writes of routines may be part of the next run, instead of having their own.
-  virtual bool MayShareRun() const = 0;
-  // Returns true if `outcome` counts. On false, the run's writes are undone, and the caller repeats
-  // it after Transaction::ConfirmSnapshot(). Requires: the run has no outstanding request.
-  virtual Task<Result<bool>> FinishRun(Status outcome) = 0;
+// Routines, views and domains, each with the version of the catalog at its first use.
+using DefinitionVersions = std::map<ObjectId, SnapshotVersion>;
+
+// A READ COMMITTED statement that acquires locks. Each of its executions has a scope on the
+// transaction's stack of snapshots. Its requests wait for their locks and read the newest versions,
+// and the caller holds back all results.
+class RestartableStatement {
+ public:
+  virtual ~RestartableStatement() = default;
+  // If Transaction::IsSnapshotExpired(), the execution uses the loop's newest snapshot, and counts
+  // only if it locks all that it reads. `needs_confirmation` says that the transaction has
+  // requested no snapshot since the statement has arrived. That request then overlaps the
+  // execution.
+  virtual void StartExecution(bool needs_confirmation) = 0;
+  // Returns true if `outcome` counts. On false, the execution's writes are undone, and the caller
+  // restarts it after Transaction::ConfirmSnapshot(). If the caller could not, it passes the
+  // definitions that the execution has used, which then counts unless it is known to be outdated.
+  // Requires: the execution has no outstanding request.
+  virtual Task<Result<bool>> FinishExecution(
+      Status outcome, std::optional<DefinitionVersions> irreversible_definitions) = 0;
 };
 
 // A transaction that has its ID and snapshot. It outlives its streams. Destroying it before
@@ -153,7 +151,7 @@ class Transaction {
   virtual const std::shared_ptr<const CatalogImage>& GetCatalog() const = 0;
   virtual TransactionId GetId() const = 0;
   // Records that the client may learn the ID. The outcome is then recorded before Commit() returns
-  // even without writes, and CanRetry() is false. Requires: the transaction is not whole.
+  // even without writes, and CanRetry() is false. Requires: the transaction is not one-shot.
   virtual void ExposeId() = 0;
 
   // Returns the map of `retained_snapshot`, or for null that of the transaction's snapshot.
@@ -174,33 +172,37 @@ class Transaction {
   virtual std::unique_ptr<ResultStream> Execute(FragmentRequest request) = 0;
   // The bytes of all transactions that wait to be sent on the link to `group`.
   virtual size_t GetQueuedRequestSize(GroupId /*group*/) const { return 0; }
-  // While the transaction is whole, the caller holds back all results and can retry it. Its
+  // While the transaction is one-shot, the caller holds back all results and can retry it. Its
   // requests then wait for their locks and read the newest versions, where others would fail with
-  // 40001.
-  virtual void MarkWhole() = 0;
+  // 40001. A retry may decline, if such an attempt would fail again.
+  virtual void MarkOneShot() = 0;
+  virtual bool IsOneShot() const { return false; }
   // Whether the attempt has failed only in order to take its locks in the order of its requests.
   // That happens at most twice, and is no conflict.
   virtual bool NeedsSequentialAttempt() const { return false; }
-  // Whether other transactions may depend on this whole one, which has all its rows and has met no
-  // error. It then commits without a further lock or input, and its abort would abort them too.
+  // Whether other transactions may depend on this one-shot one, which has all its rows and has met
+  // no error. It then commits without a further lock or input, and its abort would abort them too.
   virtual bool MayHaveDependents() const { return false; }
   // `handler` is called whenever a request starts to queue for a contended row.
   virtual void SetContentionHandler(Function<void()> /*handler*/) {}
   // Ends that state, and fails the attempt unless IsSnapshotConfirmed(). An outstanding request
   // that meets a newer version then fails it too.
-  virtual Status EndWhole() = 0;
+  virtual Status EndOneShot() = 0;
   // Whether earlier attempts have failed on several rows. Further attempts that do not lock first
   // would find the remaining rows only one at a time.
   virtual bool HasConflictedOnSeveralRows() const { return false; }
-  // Counts as an unlocked read: a whole attempt that needs a newer snapshot then fails with 40001.
-  virtual void FixSnapshot() {}
+  // Counts as an unlocked read: a one-shot attempt that needs a newer snapshot then fails with
+  // 40001.
+  virtual void FreezeSnapshot() {}
   // Waits until no request that acquires locks is outstanding. Fails if the attempt has failed, or
   // one of those requests has had a conflict.
   virtual Task<Status> WaitForLockingRequests() = 0;
-  // False for the snapshot of TransactionService::BeginProvisionally(), and after a whole
+  // False for the snapshot of TransactionService::BeginProvisionally(), and after a one-shot
   // transaction has read a version that its snapshot does not see. Results may then reach the
   // client only after ConfirmSnapshot() or Commit() has succeeded.
   virtual bool IsSnapshotConfirmed() const = 0;
+  // Whether the attempt can no longer commit, and only collects the locks for the next one.
+  virtual bool HasOutdatedRead() const { return false; }
   // Replaces the snapshot and the catalog by ones with every commit that was acknowledged before
   // this call. Each earlier request has then failed, or has the result that it would have under the
   // new snapshot. Otherwise this fails with 40001.
@@ -221,19 +223,24 @@ class Transaction {
   // was aborted as a whole, for example because a participant was lost.
   virtual Status RollBackToCommand(CommandId command_id) = 0;
 
-  // READ COMMITTED. These require that the transaction is not whole.
+  // READ COMMITTED. These require that the transaction is not one-shot.
 
   // Precedes the statement's first command.
-  virtual std::unique_ptr<RepeatableStatement> StartRepeatableStatement() = 0;
+  virtual std::unique_ptr<RestartableStatement> StartRestartableStatement() = 0;
   // For a statement without locks, whose reads may outlast it.
   virtual std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const = 0;
   // Makes later statements independent of the reads so far, and releases the snapshot for cleanup.
   // No request may use it until ConfirmSnapshot() has replaced it.
   virtual void EndStatement() = 0;
-  // Until the matching ResumeRun(), statements have their own snapshots and runs, as if the current
-  // run had ended. It then continues with its snapshot and catalog. Its repetition undoes them too.
-  virtual void SuspendRun() {}
-  virtual void ResumeRun() {}
+  virtual bool IsSnapshotExpired() const { return false; }  // Until that replacement.
+  // Whether the top scope is that of a RestartableStatement's execution.
+  virtual bool IsInStatementScope() const { return false; }
+  // Whether the writes of its routines may be parts of that execution, instead of statements.
+  virtual bool AcceptsRoutineWrites() const { return false; }
+  // Between these calls, statements have their own snapshots and scopes. The enclosing execution
+  // then continues with its snapshot and catalog. Its restart undoes those statements too.
+  virtual void PushRoutineScope() {}
+  virtual void PopRoutineScope() {}
 
   // Whether WaitForTables() would return OK at once.
   virtual bool CanAccessTables(const TableAccessSet& accesses) = 0;
@@ -259,11 +266,11 @@ class Transaction {
   // without keys only confirms that this has not happened to the loop's locks.
   virtual Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(
       GlobalLockRequest request, Function<void()> on_loss) = 0;
-  // Precedes Retry(). `locks` are results of AcquireSessionLock() in this attempt, on which its
-  // client has not relied. They may become reservations for the next one.
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes their ownership.
-  virtual void UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> /*locks*/,
-                                bool /*has_other_session_locks*/) {}
+  // Precedes Retry(). `lock` is a result of AcquireSessionLock() in this attempt, on which its
+  // client has not relied. It may be retained for the next one.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes its ownership.
+  virtual void UndoSessionLock(std::unique_ptr<SessionLock> /*lock*/,
+                               bool /*has_other_session_locks*/) {}
   // The client `client_id` holds session-level locks, so its waits for tables can be deadlocked.
   virtual void RecordSessionLocks(uint32_t /*client_id*/) {}
   // An idle transaction waits for its client.
@@ -274,13 +281,12 @@ class Transaction {
 
   // 0 disables the timeout.
   virtual void SetLockTimeout(std::chrono::milliseconds timeout) = 0;
-  // Its commit then requires that no other such transaction has changed what it reads afterwards.
-  virtual void SetSerializable(bool /*is_serializable*/) {}
-  // While it is whole, its reads must then see every transaction for whose row locks it has waited,
-  // and every earlier holder of the row locks of its earlier commands.
-  virtual void SetReadCommitted(bool /*is_read_committed*/) {}
-  // Whether an earlier attempt has failed that check, so that this one should not be whole.
-  virtual bool NeedsStatementSnapshots() const { return false; }
+  // With kSerializable, its commit requires that no other such transaction has changed what it
+  // reads afterwards. With kReadCommitted, a one-shot transaction's reads must see every
+  // transaction for whose row locks it has waited, and every earlier holder of the row locks of its
+  // earlier commands.
+  virtual void SetIsolation(Isolation /*isolation*/) {}
+
   // Makes pending and later reads of streams fail with `reason`, until ClearInterrupt(). It has no
   // effect on a commit that was sent to the manager.
   virtual void Interrupt(Status reason) = 0;
@@ -322,8 +328,8 @@ class TransactionService {
   // The snapshot includes every commit that was acknowledged before this call.
   virtual Task<Result<std::unique_ptr<Transaction>>> Begin() = 0;
   // Begins at once with a snapshot that may be outdated, or returns null if that needs the manager.
-  // Until ConfirmSnapshot() has succeeded, a transaction that is not whole can only send requests
-  // that acquire locks and are not final, or abort.
+  // Until ConfirmSnapshot() has succeeded, a transaction that is not one-shot can only send
+  // requests that acquire locks and are not final, or abort.
   virtual std::unique_ptr<Transaction> BeginProvisionally() = 0;
   // As Begin(), but with the age of a failed transaction of this loop, and after a bounded wait in
   // the queues of its contended rows. Requires: that transaction has ended, and is retried once.

@@ -12,6 +12,6 @@ Cause: once `TransactionBlock::FixSnapshot()` leaves the attempt whole, a newer 
 `DistributedTransaction::Retry()` releases inherited rows after a failure other than an outdated read, and the next attempts find them again, one at a time.
 `GetConflictHistory()` omits them as well.
 
-Fix: none yet. An attempt with a fixed snapshot could also add the row of its outdated read to `RowReservations`.
+Fix: once a transaction has conflicted on several rows, each row that outdates a read counts as contended too (`Attempt::changed_rows`). After a rejected commit, `PlanRetry()` queues for all of them.
 
 Test: `tests/regressions/retries/failed_commit_forgets_inherited_rows.py`.

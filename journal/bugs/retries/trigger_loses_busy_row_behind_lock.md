@@ -8,6 +8,6 @@ So was one with a deferred trigger, and each of the two with `LOCK TABLE`. With 
 Cause: as for [a whole-table update](function_starves_whole_table_update.md), the attempt no longer locks first after `MakeInteractive()`, so a changed row fails it.
 Its retry reserves the row but not the lock. The next attempt queues for the lock, which releases the row.
 
-Fix: none yet. The retry could reserve the advisory locks that precede the row, as `ReserveLocksThatPrecedeRows()` does for an outdated read.
+Fix: `PlanRetry()` retains the advisory locks that preceded the first row lock, and then queues for the row. From the fourth retry on, it acquires such table locks again before it queues.
 
 Test: `tests/regressions/retries/trigger_loses_busy_row_behind_lock.py`.

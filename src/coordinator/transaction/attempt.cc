@@ -4,19 +4,34 @@
 
 namespace snapshard::coordinator {
 
+Status Attempt::Fail(AbortCause cause, Status error) {
+  if (error.IsOk()) return error;
+  RecordAbortCause(cause);
+  if (!HasFailed()) fatal_status_ = std::move(error);
+  return fatal_status_;
+}
+
+void Attempt::RecordRollback(CommandId command_id) {
+  scopes.RecordRollback(command_id);
+  key_accesses.RecordRollback(command_id);
+  request_failure = {};
+  conflict.reset();
+  if (!HasFailed()) abort_cause_ = AbortCause::kOther;
+}
+
 Status Attempt::CheckAlive(const SnapshotCache& snapshots) {
-  if (fatal_status.IsOk() && snapshots.GetLatest().IsVisible(id)) {
-    fatal_status =
+  if (HasFailed()) return fatal_status_;
+  if (snapshots.GetLatest().IsVisible(id)) {
+    return Fail(
+        AbortCause::kOther,
         MakeError(sql_state::kSerializationFailure,
-                  "transaction {} was aborted when the coordinator's manager session expired", id);
+                  "transaction {} was aborted when the coordinator's manager session expired", id));
   }
-  if (fatal_status.IsOk() && map_version && *map_version != snapshots.GetBucketMap().version)
-    fatal_status = MakeOutdatedMapError();
+  if (map_version && *map_version != snapshots.GetBucketMap().version)
+    return Fail(AbortCause::kOther, MakeOutdatedMapError());
   const auto lost = std::ranges::find_if(participants, &Participant::HasLostState);
-  if (fatal_status.IsOk() && lost != participants.end()) {
-    fatal_status = lost->MakeLostStateError();
-  }
-  return fatal_status;
+  if (lost != participants.end()) return Fail(AbortCause::kOther, lost->MakeLostStateError());
+  return {};
 }
 
 void Attempt::PrioritizeLocks() {

@@ -14,11 +14,15 @@ using data_protocol::ContentionPolicy;
 using data_protocol::LockRelease;
 using data_protocol::TrialResult;
 
+constexpr uint32_t kMaxDryRunCount = 4;
+// A revoked attempt takes its shared locks again at once, and several could starve the waiter. As a
+// deadlock's victim it reserves the row instead, but each probe finds only one victim.
+constexpr uint32_t kMaxRevocationCount = 8;
 // Bounds the time for which a wait on one group, of any kind, stops a contended row on another.
 constexpr Duration kOpenProposalTimeout = std::chrono::milliseconds(20);
 
 bool IsUnfinished(const Participant& participant) {
-  return participant.outstanding_request_count > 0 && !participant.has_finished_fragments;
+  return participant.outstanding_request_count > 0 && !participant.HasFinishedFragments();
 }
 
 bool IsPaused(const Participant& participant) {
@@ -54,19 +58,19 @@ bool MayChainElsewhere(const Attempt& attempt, const Participant& participant) {
 }
 
 bool AllowsChains(const Attempt& attempt) {
-  return !attempt.snapshot.HasUnlockedRead() && !attempt.keeps_locks &&
+  return !attempt.scopes.HasUnlockedRead() && attempt.mode != AttemptMode::kKeepLocks &&
          attempt.request_failure.IsOk();
 }
 
 bool MayPassLocksOn(const Attempt& attempt) {
-  return attempt.has_sent_final_request && AllowsChains(attempt);
+  return attempt.HasSentFinalRequest() && AllowsChains(attempt);
 }
 
 // Whether the paused groups can keep their claims, because a timestamp will order them.
 bool CanBeOrdered(const Attempt& attempt) {
   const bool knows_all_rows =
-      attempt.has_submitted_final_request &&
-      (attempt.held_request_count == 0 || attempt.lock_order == LockOrder::kSequentialClaims);
+      attempt.final_request_state != FinalRequestState::kNone &&
+      (attempt.held_request_count == 0 || attempt.plan.lock_order == LockOrder::kSequentialClaims);
   return knows_all_rows && AllowsChains(attempt) &&
          std::ranges::none_of(attempt.participants, [](const Participant& participant) {
            return IsPaused(participant) &&
@@ -78,7 +82,7 @@ bool CanBeOrdered(const Attempt& attempt) {
 // Whether the paused groups must give up their claims now, and wait for the locks.
 bool MustLockPausedRows(const Attempt& attempt) {
   if (std::ranges::none_of(attempt.participants, IsPaused)) return false;
-  return attempt.snapshot.HasUnlockedRead() ||
+  return attempt.scopes.HasUnlockedRead() ||
          (attempt.unsent_request_count == attempt.held_request_count &&
           std::ranges::none_of(attempt.participants, IsRunning) && !CanBeOrdered(attempt));
 }
@@ -109,13 +113,13 @@ bool HasLaterRequest(const Participant& participant, const Participant& waiter) 
 
 // Returns the order that avoids the lock inversion of the attempt, if it has one.
 std::optional<LockOrder> FindLockInversion(const Attempt& attempt, bool locks_paused_rows) {
-  if (!attempt.snapshot.IsWhole() || attempt.has_inherited_rows ||
-      attempt.lock_order == LockOrder::kSequentialLocks)
+  if (!attempt.scopes.IsOneShot() || attempt.plan.rows == RowRetention::kLockedRows ||
+      attempt.plan.lock_order == LockOrder::kSequentialLocks)
     return std::nullopt;
   for (const Participant& waiter : attempt.participants) {
     const bool gives_up_claims = locks_paused_rows && IsPaused(waiter);
     const bool may_wait =
-        attempt.lock_order == LockOrder::kParallel && IsUnfinished(waiter) && MayWait(waiter);
+        attempt.plan.lock_order == LockOrder::kParallel && IsUnfinished(waiter) && MayWait(waiter);
     if (!gives_up_claims && !may_wait) continue;
     for (const Participant& holder : attempt.participants) {
       if (!HasLaterRequest(holder, waiter)) continue;
@@ -243,7 +247,7 @@ bool IsTrialLikelyElsewhere(const Attempt& attempt, const Participant& participa
 }
 
 void RequestEarlyProposals(Attempt& attempt) {
-  if (attempt.participants.size() < 2 || !attempt.snapshot.IsWhole() || !MayPassLocksOn(attempt))
+  if (attempt.participants.size() < 2 || !attempt.scopes.IsOneShot() || !MayPassLocksOn(attempt))
     return;
   bool is_agreement_likely = false;
   for (const Participant& participant : attempt.participants) {
@@ -258,7 +262,7 @@ void RequestEarlyProposals(Attempt& attempt) {
 
 bool MayWaitOnOtherGroup(const Attempt& attempt, const GroupClient& client) {
   const bool keeps_claims =
-      attempt.lock_order == LockOrder::kSequentialClaims && CanBeOrdered(attempt);
+      attempt.plan.lock_order == LockOrder::kSequentialClaims && CanBeOrdered(attempt);
   return attempt.unsent_request_count > attempt.held_request_count ||
          std::ranges::any_of(attempt.participants, [&](const Participant& other) {
            return other.client != &client && IsUnfinished(other) &&
@@ -296,7 +300,7 @@ bool MayHaveSkippedRows(const Attempt& failed_attempt) {
   if (failed_attempt.participants.size() < 2) return false;
   // The rows of an ordered group do not become reservations.
   if (std::ranges::any_of(failed_attempt.participants, &Participant::IsOrdered)) return true;
-  return failed_attempt.lock_order == LockOrder::kParallel &&
+  return failed_attempt.plan.lock_order == LockOrder::kParallel &&
          failed_attempt.incomplete_request_count > 0 && failed_attempt.last_request_number > 1;
 }
 
@@ -308,23 +312,24 @@ bool WouldReserveInvertedRows(const Attempt& failed_attempt) {
 
 LockOrder ChooseOrderWithInheritedRows(const Attempt& failed_attempt) {
   const bool needs_further_rows =
-      !failed_attempt.has_sent_final_request || failed_attempt.incomplete_request_count > 0;
+      !failed_attempt.HasSentFinalRequest() || failed_attempt.incomplete_request_count > 0;
   return needs_further_rows && HasAwaitedRows(failed_attempt) ? LockOrder::kSequentialLocks
                                                               : LockOrder::kParallel;
 }
 
 void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
   EndFailedAttempt(attempt, context);
-  if (!attempt.fatal_status.IsOk()) return;
+  if (attempt.HasFailed()) return;
   const bool locks_paused_rows = MustLockPausedRows(attempt);
   if (const auto next_order = FindLockInversion(attempt, locks_paused_rows)) {
-    context.retry_policy.RecordLockInversion(*next_order);
-    attempt.fatal_status =
+    attempt.required_lock_order = *next_order;
+    std::ignore = attempt.Fail(
+        AbortCause::kLockInversion,
         MakeError(sql_state::kSerializationFailure,
-                  "could not serialize access due to row locks that were requested in parallel");
+                  "could not serialize access due to row locks that were requested in parallel"));
     return context.progress.NotifyAll();
   }
-  if (attempt.snapshot.HasUnlockedRead()) {
+  if (attempt.scopes.HasUnlockedRead()) {
     // No snapshot sees an undecided version, so it would make that read outdated.
     for (Participant& participant : attempt.participants) {
       if (IsPaused(participant)) ResumeRequests(attempt, participant, ContentionPolicy::kExclusive);
@@ -340,7 +345,7 @@ void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
 
 void EndFailedAttempt(Attempt& attempt, WaitContext& context) {
   const Status& failure = attempt.request_failure;
-  if (failure.IsOk() || !attempt.has_sent_final_request || !attempt.fatal_status.IsOk()) return;
+  if (failure.IsOk() || !attempt.HasSentFinalRequest() || attempt.HasFailed()) return;
   const auto stalls_row = [&](const Participant& participant) {
     const bool has_released_row =
         participant.has_failed_in_one_chain && !MayChainElsewhere(attempt, participant);
@@ -353,10 +358,10 @@ void EndFailedAttempt(Attempt& attempt, WaitContext& context) {
       failure.HasCode(sql_state::kLockNotAvailable) &&
       std::ranges::any_of(attempt.participants, &Participant::IsOrdered);
   if (IsConflict(failure) || is_timeout_in_chain) {
-    attempt.fatal_status = failure;
-  } else if (IsDataError(failure) && attempt.snapshot.IsWhole() &&
-             context.retry_policy.RequestDryRun()) {
-    attempt.fatal_status = MakeDryRunError();
+    std::ignore = attempt.Fail(AbortCause::kOther, failure);
+  } else if (IsDataError(failure) && attempt.scopes.IsOneShot() &&
+             attempt.plan.history.CountAborts(AbortCause::kErrorInChain) < kMaxDryRunCount) {
+    std::ignore = attempt.Fail(AbortCause::kErrorInChain, MakeDryRunError());
   }
   context.progress.NotifyAll();
 }
@@ -367,18 +372,19 @@ Status MakeDryRunError() {
 }
 
 void RevokeClaims(Attempt& attempt, WaitContext& context) {
-  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole() ||
+  if (attempt.HasFailed() || !attempt.scopes.IsOneShot() ||
       std::ranges::none_of(attempt.participants, IsWaitingInTrial) ||
-      !context.retry_policy.AcceptRevocation())
+      attempt.plan.history.CountAborts(AbortCause::kRevokedClaim) >= kMaxRevocationCount)
     return;
-  attempt.fatal_status =
-      MakeError(sql_state::kSerializationFailure,
-                "could not serialize access due to an older transaction's row lock");
+  std::ignore =
+      attempt.Fail(AbortCause::kRevokedClaim,
+                   MakeError(sql_state::kSerializationFailure,
+                             "could not serialize access due to an older transaction's row lock"));
   context.progress.NotifyAll();
 }
 
 void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
-  if (!attempt.fatal_status.IsOk() || !attempt.snapshot.IsWhole()) return;
+  if (attempt.HasFailed() || !attempt.scopes.IsOneShot()) return;
   if (!attempt.HasOutstandingLockingRequest()) {
     // Its commit may have been sent, and the manager can defer that behind another predecessor.
     // Meanwhile no transaction must join its chains on the other groups.
@@ -388,14 +394,15 @@ void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
     }
     return;
   }
-  attempt.fatal_status =
+  std::ignore = attempt.Fail(
+      AbortCause::kOther,
       MakeError(sql_state::kSerializationFailure,
-                "could not serialize access due to the abort of an earlier holder of a row lock");
+                "could not serialize access due to the abort of an earlier holder of a row lock"));
   context.progress.NotifyAll();
 }
 
 void PassContendedLocksOn(Attempt& attempt) {
-  if (attempt.keeps_locks) return;
+  if (attempt.mode == AttemptMode::kKeepLocks) return;
   for (Participant& participant : attempt.participants) {
     if (participant.policy == ContentionPolicy::kUndecided ||
         participant.lock_release != LockRelease::kAtDecision) {

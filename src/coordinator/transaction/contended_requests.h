@@ -1,6 +1,6 @@
 #pragma once
 
-// How a whole transaction takes contended locks. A primary runs the requests that meet one as a
+// How a one-shot transaction takes contended locks. A primary runs the requests that meet one as a
 // trial, which claims their rows, and then pauses them.
 //
 // Once the transaction has sent its final request and all groups have answered or paused, the
@@ -50,8 +50,8 @@ void EndFailedAttempt(Attempt& attempt, WaitContext& context);
 // Ends the attempt before a dry run, and a dry run that has found no error.
 Status MakeDryRunError();
 
-// Fails the attempt if one of its trials waits for a lock, and its RetryPolicy accepts that. It has
-// then passed no lock on.
+// Fails the attempt if one of its trials waits for a lock, unless that has ended many earlier ones.
+// It has then passed no lock on.
 void RevokeClaims(Attempt& attempt, WaitContext& context);
 // Ends the waits of an attempt that can no longer commit. Its chains stay closed until it aborts,
 // so if it kept waiting for another closed chain, the chains would drain one after the other.

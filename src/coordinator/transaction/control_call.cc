@@ -25,7 +25,7 @@ void ControlCall::HandleResponse(data_protocol::Response& response) {
 }
 
 void ControlCall::RecordVote(Attempt& attempt) {
-  attempt.snapshot.AddPredecessors(predecessor_ids_);
+  attempt.scopes.AddPredecessors(predecessor_ids_);
   attempt.FindParticipant(GetClient())->write_position = write_position_;
 }
 

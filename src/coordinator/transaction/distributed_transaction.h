@@ -7,7 +7,8 @@
 #include "coordinator/transaction/manager_proxy.h"
 #include "coordinator/transaction/probe_forwarder.h"
 #include "coordinator/transaction/request_sequencer.h"
-#include "coordinator/transaction/row_reservations.h"
+#include "coordinator/transaction/retained_locks.h"
+#include "coordinator/transaction/retry_runner.h"
 #include "coordinator/transaction/transaction_locks.h"
 #include "coordinator/transaction/two_phase_commit.h"
 #include "runtime/loop_computation.h"
@@ -24,14 +25,14 @@ class DistributedTransaction final : public Transaction {
   DistributedTransaction(const ClusterAccess& cluster, const ConflictHistory& history);
   ~DistributedTransaction() override { Abort(); }
 
-  const Snapshot& GetSnapshot() const override { return attempt_.snapshot.GetShared().snapshot; }
+  const Snapshot& GetSnapshot() const override { return attempt_.scopes.GetShared().snapshot; }
   const std::shared_ptr<const CatalogImage>& GetCatalog() const override {
-    return attempt_.snapshot.GetShared().catalog;
+    return attempt_.scopes.GetShared().catalog;
   }
   TransactionId GetId() const override { return attempt_.id; }
   void ExposeId() override {
-    CHECK(!attempt_.snapshot.IsWhole());
-    context_.retry_policy.ExposeId();
+    CHECK(!attempt_.scopes.IsOneShot());
+    attempt_.is_id_exposed = true;
   }
 
   std::shared_ptr<const BucketMap> GetBucketMap(
@@ -44,18 +45,26 @@ class DistributedTransaction final : public Transaction {
   size_t GetQueuedRequestSize(GroupId group) const override {
     return cluster_.groups.at(group)->GetQueuedSize();
   }
-  void MarkWhole() override;
-  bool NeedsSequentialAttempt() const override { return context_.retry_policy.HasLockInversion(); }
+  void MarkOneShot() override;
+  bool IsOneShot() const override { return attempt_.scopes.IsOneShot(); }
+  bool NeedsSequentialAttempt() const override {
+    return attempt_.GetAbortCause() == AbortCause::kLockInversion;
+  }
   bool MayHaveDependents() const override;
   void SetContentionHandler(Function<void()> handler) override {
     context_.handle_contention = std::move(handler);
   }
-  Status EndWhole() override { return attempt_.FailOnError(attempt_.snapshot.EndWhole()); }
-  bool HasConflictedOnSeveralRows() const override { return reservations_.GetRows().size() > 1; }
-  void FixSnapshot() override { attempt_.snapshot.FixSnapshot(); }
+  Status EndOneShot() override {
+    return attempt_.Fail(AbortCause::kOutdatedRead, attempt_.scopes.EndOneShot());
+  }
+  bool HasConflictedOnSeveralRows() const override {
+    return retained_locks_.GetContendedRows().size() > 1;
+  }
+  void FreezeSnapshot() override { attempt_.scopes.FreezeSnapshot(); }
   Task<Status> WaitForLockingRequests() override;
-  void RecordCatalogRead() override { attempt_.snapshot.RecordCatalogRead(); }
-  bool IsSnapshotConfirmed() const override { return attempt_.snapshot.IsConfirmed(); }
+  void RecordCatalogRead() override { attempt_.scopes.RecordCatalogRead(); }
+  bool IsSnapshotConfirmed() const override { return attempt_.scopes.GetTop().IsConfirmed(); }
+  bool HasOutdatedRead() const override { return attempt_.scopes.GetTop().HasOutdatedRead(); }
   Task<Status> ConfirmSnapshot(CatalogLoader load_catalog = nullptr) override {
     return MoveSnapshot(/*keeps_catalog=*/false, std::move(load_catalog));
   }
@@ -64,16 +73,23 @@ class DistributedTransaction final : public Transaction {
   void ImportSnapshot(Snapshot snapshot) override;
   Status RollBackToCommand(CommandId command_id) override;
 
-  std::unique_ptr<RepeatableStatement> StartRepeatableStatement() override;
+  std::unique_ptr<RestartableStatement> StartRestartableStatement() override;
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override {
-    return attempt_.snapshot.RetainSnapshot();
+    return attempt_.scopes.GetTop().snapshot;
   }
   void EndStatement() override;
-  void SuspendRun() override { attempt_.snapshot.SuspendRun(); }
-  void ResumeRun() override { attempt_.snapshot.ResumeRun(); }
+  bool IsSnapshotExpired() const override {
+    return attempt_.scopes.GetTop().snapshot_state == StatementScope::SnapshotState::kExpired;
+  }
+  bool IsInStatementScope() const override { return attempt_.scopes.IsInStatement(); }
+  bool AcceptsRoutineWrites() const override {
+    return attempt_.scopes.GetTop().history.accepts_routine_writes;
+  }
+  void PushRoutineScope() override { attempt_.scopes.PushRoutine(); }
+  void PopRoutineScope() override { attempt_.scopes.PopRoutine(); }
 
   bool CanAccessTables(const TableAccessSet& accesses) override {
-    return !attempt_.snapshot.FindUncheckedCatalogVersion() && locks_.CanAccessTables(accesses);
+    return !attempt_.scopes.FindUncheckedCatalogVersion() && locks_.CanAccessTables(accesses);
   }
   Task<Status> WaitForTables(const TableAccessSet& accesses) override;
   void RecordTableAccess(const TableAccess& access) override { locks_.RecordTableAccess(access); }
@@ -83,9 +99,8 @@ class DistributedTransaction final : public Transaction {
   Task<Status> AcquireTransactionLock(GlobalLockRequest request) override;
   Task<Result<std::unique_ptr<SessionLock>>> AcquireSessionLock(GlobalLockRequest request,
                                                                 Function<void()> on_loss) override;
-  void UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
-                        bool has_other_session_locks) override {
-    locks_.UndoSessionLocks(std::move(locks), has_other_session_locks);
+  void UndoSessionLock(std::unique_ptr<SessionLock> lock, bool has_other_session_locks) override {
+    locks_.UndoSessionLock(std::move(lock), has_other_session_locks);
   }
   void RecordSessionLocks(uint32_t client_id) override { locks_.RecordSessionLocks(client_id); }
   void SetIdle(bool is_idle) override;
@@ -94,15 +109,7 @@ class DistributedTransaction final : public Transaction {
   }
   void SetCatalogChange(CatalogChange change) override;
 
-  void SetSerializable(bool is_serializable) override {
-    context_.is_serializable = is_serializable;
-  }
-  void SetReadCommitted(bool is_read_committed) override {
-    attempt_.snapshot.SetReadCommitted(is_read_committed);
-  }
-  bool NeedsStatementSnapshots() const override {
-    return attempt_.snapshot.NeedsStatementSnapshots();
-  }
+  void SetIsolation(Isolation isolation) override { attempt_.scopes.SetIsolation(isolation); }
   void SetLockTimeout(std::chrono::milliseconds timeout) override {
     context_.lock_timeout = locks_.LimitLockTimeout(timeout);
   }
@@ -118,11 +125,9 @@ class DistributedTransaction final : public Transaction {
     return commit_.TrackRowLockRelease();
   }
 
-  bool CanRetry(const Status& error) const override;
+  bool CanRetry(const Status& error) const override { return retries_.CanRetry(error); }
   Task<Status> Retry() override;
-  void RecordContendedRow(const ContendedRow& row) override {
-    context_.retry_policy.RecordContendedRow(row);
-  }
+  void RecordContendedRow(const ContendedRow& row) override { attempt_.conflict = {row}; }
   ConflictHistory GetConflictHistory() const override;
   WaitTimes GetWaitTimes() const override { return context_.wait_times; }
   Task<Status> BeginClientRetry();
@@ -131,7 +136,10 @@ class DistributedTransaction final : public Transaction {
   DistributedTransaction(const ClusterAccess& cluster, TransactionId age);
 
   Status CheckAlive() { return attempt_.CheckAlive(cluster_.snapshots); }
-  Status CheckReads() { return attempt_.FailOnError(attempt_.snapshot.CheckReads()); }
+  Status CheckReads() {
+    return attempt_.Fail(AbortCause::kOutdatedRead,
+                         attempt_.scopes.CheckReads(cluster_.GetLatestState()));
+  }
   // Fails the attempt if `snapshot` has another catalog than its own snapshot.
   Status CheckCatalogIsUnchanged(const SharedSnapshot& snapshot);
   Task<Status> MoveSnapshot(bool keeps_catalog, CatalogLoader load_catalog = nullptr);
@@ -143,23 +151,19 @@ class DistributedTransaction final : public Transaction {
   Task<Status> WaitForPredecessors();
   Task<Status> ConfirmAndCommit();
   Task<Status> CommitAfterPredecessors();
-  // Releases what Retry() has reserved. The rows of a client's retry have their own timeout.
-  void ReleaseRetryReservations();
   void StartAttempt(TransactionStart start);
-  Task<Status> BeginNextAttempt();
+  Task<Status> BeginNextAttempt(RetryPlan plan);
 
   const ClusterAccess& cluster_;
   Attempt attempt_;
   WaitContext context_{cluster_.loop, [this] { AdvanceRequests(); }};
-  RowReservations reservations_{cluster_, context_};
+  RetainedLocks retained_locks_{cluster_, context_, attempt_.age};
   ProbeForwarder probe_forwarder_;
   CommandId last_command_id_ = 0;
-  TransactionLocks locks_{cluster_, attempt_, context_, reservations_};
-  TwoPhaseCommit commit_{cluster_, attempt_, context_, reservations_, locks_};
+  TransactionLocks locks_{cluster_, attempt_, context_, retained_locks_};
+  TwoPhaseCommit commit_{cluster_, attempt_, context_, retained_locks_, locks_};
   RequestSequencer sequencer_{attempt_, commit_};
-  // The attempt has the rows that its predecessor had locked when it failed.
-  bool has_inherited_rows_ = false;
-  bool needs_dry_run_ = false;  // The current attempt is one if it is whole.
+  RetryRunner retries_{cluster_, attempt_, context_, retained_locks_, locks_, commit_};
   std::shared_ptr<const CatalogChange> catalog_change_;
   ComputationContext computations_{cluster_.loop};
 };

@@ -40,7 +40,7 @@ bool EarlyPrepares::HandleLockingRequest(const Participant& participant, uint64_
                     .slot = LastRequestPredictor::ComputeSlot(fragment_id, request_count_,
                                                               participant.locking_request_count)});
   if (request_count_ > kMaxPredictedRequestCount) latest.slot.reset();
-  if (participant.is_prepare_requested || !latest.slot || !predictor_.IsLikelyLast(*latest.slot))
+  if (participant.IsPrepareRequested() || !latest.slot || !predictor_.IsLikelyLast(*latest.slot))
     return false;
   SendPrepare(participant, latest);
   return true;
@@ -49,7 +49,7 @@ bool EarlyPrepares::HandleLockingRequest(const Participant& participant, uint64_
 void EarlyPrepares::PrepareAll() {
   for (LatestRequest& latest : latest_requests_) {
     const Participant* participant = attempt_.FindParticipant(*latest.client);
-    if (latest.prepare != nullptr || participant == nullptr || participant->is_prepare_requested ||
+    if (latest.prepare != nullptr || participant == nullptr || participant->IsPrepareRequested() ||
         participant->HasLostState())
       continue;
     SendPrepare(*participant, latest);

@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "coordinator/transaction/contended_requests.h"
+#include "coordinator/transaction/retained_locks.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -34,10 +35,10 @@ size_t HashRequest(const FragmentRequest& request) {
 
 // The timeout of a row's reservation counts only for the request that has conflicted on that row.
 std::chrono::milliseconds ChooseLockTimeout(const FragmentRequest& request, WaitContext& context) {
-  RetryPolicy& policy = context.retry_policy;
-  if (policy.HasReservationTimedOut() && policy.ConsumeContendedRequest(HashRequest(request)))
-    return std::min(context.lock_timeout, kRemainingLockTimeout);
-  return context.lock_timeout;
+  if (!context.timed_out_request_hash || context.timed_out_request_hash != HashRequest(request))
+    return context.lock_timeout;
+  context.timed_out_request_hash.reset();
+  return std::min(context.lock_timeout, kRemainingLockTimeout);
 }
 
 }  // namespace
@@ -80,7 +81,7 @@ void FragmentStream::Send() {
 
 Task<Result<ResultChunk>> FragmentStream::ReadChunk() {
   while (true) {
-    if (!attempt_.fatal_status.IsOk()) co_return attempt_.fatal_status;
+    if (attempt_.HasFailed()) co_return attempt_.GetStatus();
     if (!context_.interrupt.IsOk()) co_return context_.interrupt;
     if (next_chunk_index_ < chunks_.size()) break;
     if (!status_.IsOk()) co_return status_;
@@ -104,9 +105,9 @@ void FragmentStream::SendDueFetch() {
 }
 
 void FragmentStream::SendRequest() {
-  if (!attempt_.fatal_status.IsOk()) return Fail(attempt_.fatal_status, /*is_fatal=*/true);
+  if (attempt_.HasFailed()) return Fail(attempt_.GetStatus(), /*is_fatal=*/true);
   const Participant* participant = attempt_.FindParticipant(GetClient());
-  if (participant != nullptr && participant->is_prepare_requested) {
+  if (participant != nullptr && participant->IsPrepareRequested()) {
     return Fail(MakeError(sql_state::kInternalError, "request to group {} after its final one",
                           request_.group),
                 /*is_fatal=*/true);
@@ -125,17 +126,17 @@ void FragmentStream::SendRequest() {
       .locking_request_count = participant == nullptr ? 0 : participant->locking_request_count,
       .acquires_locks = request_.acquires_locks,
       .is_snapshot_provisional = read_mode_.is_snapshot_provisional,
-      .locks_first = read_mode_.locks_first,
-      .is_read_committed = read_mode_.is_read_committed,
-      .is_dry_run = attempt_.is_dry_run,
+      .locks_first = read_mode_.LocksFirst(),
+      .is_read_committed = read_mode_.rule == ScopeStack::ReadRule::kStatement,
+      .is_dry_run = attempt_.mode == AttemptMode::kDryRun,
       .lock_timeout_ms = static_cast<uint32_t>(ChooseLockTimeout(request_, context_).count()),
       .skipped_row_count = received_row_count_,
       .fragment_id = request_.code->id,
       .arguments = request_.arguments,
       .read_command_offset = request_.read_command_offset,
       .map_version = request_.map_version,
-      .is_serializable = context_.is_serializable};
-  if (request_.source_groups) execute.source_groups = request_.source_groups;
+      .is_serializable = attempt_.scopes.GetIsolation() == Isolation::kSerializable,
+      .source_groups = request_.source_groups};
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();
@@ -156,7 +157,8 @@ void FragmentStream::RegisterLockingRequest(data_protocol::Execute& execute) {
     execute.history_position = proxy_.GetHistoryPosition();
   }
   ++participant->locking_request_count;
-  execute.prepares = participant->is_prepare_requested = request_.is_final;
+  execute.prepares = request_.is_final;
+  if (request_.is_final) participant->vote_state = VoteState::kRequested;
   execute.reports_finish =
       execute.prepares && execute.locks_first && IsTrialLikelyElsewhere(attempt_, *participant);
   if (request_.command_id != attempt_.broadcast_command_id) ++attempt_.last_request_number;
@@ -191,27 +193,31 @@ void FragmentStream::EndLockingRequest() {
 }
 
 Status FragmentStream::RecordSnapshotUse(const data_protocol::Response& response) {
-  SnapshotValidity::ResponseEffect effect = attempt_.snapshot.RecordResponse(
-      request_, read_mode_, response, /*has_attempt_failed=*/!attempt_.fatal_status.IsOk());
+  ScopeStack::ResponseEffect effect = attempt_.scopes.RecordResponse(
+      request_, read_mode_, response, /*has_attempt_failed=*/attempt_.HasFailed());
   if (effect.contended_row) {
     conflict_counter.Increment();
-    context_.retry_policy.RecordContendedRow(*std::move(effect.contended_row),
-                                             HashRequest(request_));
+    attempt_.conflict = {*std::move(effect.contended_row), HashRequest(request_)};
+  } else if (response.snapshot_use.required_version > 0 && !response.conflict_key.empty() &&
+             attempt_.scopes.IsOneShot() && attempt_.scopes.HasUnlockedRead() &&
+             attempt_.changed_rows.size() < RetainedLocks::kMaxRowCount) {
+    attempt_.changed_rows.push_back(
+        {request_.group, response.conflict_key, !request_.is_statement_non_waiting});
   }
-  return std::move(effect.status);
+  return attempt_.Fail(AbortCause::kOutdatedRead, std::move(effect.status));
 }
 
 void FragmentStream::HandleResponse(data_protocol::Response& response) {
   context_.wait_times.lock += std::chrono::microseconds(response.lock_wait_us);
   attempt_.timestamp = std::max(attempt_.timestamp, response.timestamp);
-  if (!read_mode_.locks_first && MayContradictRead(response, attempt_.key_accesses)) {
+  if (!read_mode_.LocksFirst() && MayContradictRead(response, attempt_.key_accesses)) {
     response.status =
         MakeError(sql_state::kSerializationFailure,
                   "could not serialize access due to read/write dependencies among transactions");
   }
   for (const KeyAccess& access : response.accesses)
     attempt_.key_accesses.Add(access.kind, access.begin, access.end, request_.command_id);
-  attempt_.is_urgent |= response.has_lock_queue && !attempt_.snapshot.IsWhole();
+  attempt_.is_urgent |= response.has_lock_queue && !attempt_.scopes.IsOneShot();
   attempt_.RequestPolling(GetClient().GetLoop());
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();
@@ -241,7 +247,7 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
     if (request_.acquires_locks) --attempt_.incomplete_request_count;
     if (request_.acquires_locks && request_.is_final) {
       Participant& participant = *attempt_.FindParticipant(GetClient());
-      participant.is_prepared = true;
+      participant.vote_state = VoteState::kReceived;
       participant.write_position = GetClient().GetWritePosition(response);
     }
   } else if (request_.acquires_locks) {
@@ -301,7 +307,7 @@ void FragmentStream::HandleTimestampProposal(data_protocol::OrderTimestamp times
 
 void FragmentStream::HandleFragmentFinished(data_protocol::OrderTimestamp timestamp) {
   attempt_.timestamp = std::max(attempt_.timestamp, timestamp);
-  attempt_.FindParticipant(GetClient())->has_finished_fragments = true;
+  attempt_.FindParticipant(GetClient())->vote_state = VoteState::kFragmentsFinished;
   context_.advance_call.Schedule();
 }
 
@@ -313,7 +319,7 @@ void FragmentStream::HandleFailure(const Status& status) {
   // A request that waits for a contended row or for its vote has not caused the loss.
   const Participant* waiter = attempt_.FindParticipant(GetClient());
   const bool was_waiting =
-      waiter != nullptr && (waiter->contention || waiter->has_finished_fragments);
+      waiter != nullptr && (waiter->contention || waiter->HasFinishedFragments());
   EventLoop& loop = GetClient().GetLoop();
   if (is_link_lost && was_running && !was_waiting && !GetClient().HasSteppedDown(route_.term)) {
     context_.primary_losses.RecordLoss(request_.command_id, route_, loop.GetTime() - send_time_,
@@ -330,7 +336,7 @@ void FragmentStream::HandleFailure(const Status& status) {
                 /*is_fatal=*/holds_state);
   }
   if (!is_link_lost || holds_state) {
-    context_.retry_policy.RecordPrimaryLoss(backoff);
+    attempt_.loss_backoff = std::max(attempt_.loss_backoff, backoff);
     return Fail(status, /*is_fatal=*/holds_state);
   }
   partial_chunk_ = std::string();
@@ -370,7 +376,7 @@ void FragmentStream::Fail(const Status& status, bool is_fatal) {
   EndLockingRequest();
   is_fetch_due_ = false;
   status_ = status;
-  if (is_fatal && attempt_.fatal_status.IsOk()) attempt_.fatal_status = status;
+  if (is_fatal) std::ignore = attempt_.Fail(AbortCause::kOther, status);
   context_.progress.NotifyAll();
 }
 

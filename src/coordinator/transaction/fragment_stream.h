@@ -71,10 +71,10 @@ class FragmentStream final : public ResultStream, private GroupCall {
   Attempt& attempt_;
   WaitContext& context_;
   const ManagerProxy& proxy_;
-  const SnapshotValidity::ReadMode read_mode_ = attempt_.snapshot.ChooseReadMode(request_);
+  const ScopeStack::ReadMode read_mode_ = attempt_.scopes.ChooseReadMode(request_);
   // Null unless it has NOWAIT or SKIP LOCKED. It shows which lock holders have finished.
   const std::shared_ptr<const SharedSnapshot> latest_snapshot_ =
-      request_.is_statement_non_waiting ? attempt_.snapshot.GetLatest() : nullptr;
+      request_.is_statement_non_waiting ? attempt_.scopes.GetTop().latest_snapshot : nullptr;
   boost::container::small_vector<ResultChunk, 1> chunks_;
   size_t next_chunk_index_ = 0;
   uint64_t received_row_count_ = 0;

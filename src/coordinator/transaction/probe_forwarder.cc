@@ -15,12 +15,12 @@ constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 }  // namespace
 
 ProbeForwarder::ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                               WaitContext& context, RowReservations& reservations)
+                               WaitContext& context, RetainedLocks& retained_locks)
     : forwarders_(forwarders),
       age_(age),
       attempt_(attempt),
       context_(context),
-      reservations_(reservations) {
+      retained_locks_(retained_locks) {
   forwarders_[age_] = this;
 }
 
@@ -42,12 +42,13 @@ bool ProbeForwarder::CanBeSubstitute(const data_protocol::Probe& probe) const {
   // The pipelined statements of an interactive transaction get 40001, as they would if the holder
   // committed a change.
   if (!is_in_statement_ && HasOvertakenRequest(attempt_)) return true;
-  return is_in_statement_ || attempt_.snapshot.IsWhole() || context_.reserving_client != nullptr;
+  return is_in_statement_ || attempt_.scopes.IsOneShot() || context_.reserving_client != nullptr;
 }
 
 bool ProbeForwarder::CanYieldReservation(const data_protocol::Probe& probe) const {
-  return probe.target_id == kInvalidTransactionId && !attempt_.has_inherited_rows &&
-         attempt_.HasOutstandingLockingRequest() && attempt_.fatal_status.IsOk() &&
+  return probe.target_id == kInvalidTransactionId &&
+         attempt_.plan.rows != RowRetention::kLockedRows &&
+         attempt_.HasOutstandingLockingRequest() && !attempt_.HasFailed() &&
          context_.reserving_client == nullptr;
 }
 
@@ -85,8 +86,9 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
            .second) {
     return;
   }
-  // A whole attempt waits for the row instead of failing, so it needs no proof of a cycle.
-  if (CanYieldReservation(probe) && attempt_.snapshot.IsWhole()) return reservations_.Release();
+  // A one-shot attempt waits for the row instead of failing, so it needs no proof of a cycle.
+  if (CanYieldReservation(probe) && attempt_.scopes.IsOneShot())
+    return retained_locks_.ReleaseRows();
   // A statement that waits between two runs has only the locks of earlier statements.
   const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
   const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||
@@ -94,7 +96,7 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   if (!probe.has_found_cycle) RecordMember(probe, has_reordered_locks);
   if (probe.victim == data_protocol::Probe::Wait{.age = age_}) {
     if (!has_reordered_locks) return;  // It has released them since the first lap.
-    if (CanYieldReservation(probe)) return reservations_.Release();
+    if (CanYieldReservation(probe)) return retained_locks_.ReleaseRows();
     if (probe.initiator.age == age_) ++initiator_substitution_count_;
   }
   SendToAwaitedGroups(probe);

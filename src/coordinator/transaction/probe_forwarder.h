@@ -4,7 +4,7 @@
 
 #include "common/hash_map.h"
 #include "coordinator/transaction/attempt.h"
-#include "coordinator/transaction/row_reservations.h"
+#include "coordinator/transaction/retained_locks.h"
 
 namespace snapshard::coordinator {
 
@@ -14,7 +14,7 @@ class ProbeForwarder {
  public:
   // Adds itself to `forwarders`. The arguments outlive it.
   ProbeForwarder(ProbeForwarders& forwarders, TransactionId age, Attempt& attempt,
-                 WaitContext& context, RowReservations& reservations);
+                 WaitContext& context, RetainedLocks& retained_locks);
   ProbeForwarder(const ProbeForwarder&) = delete;
   ~ProbeForwarder();
 
@@ -37,7 +37,7 @@ class ProbeForwarder {
   const TransactionId age_;
   Attempt& attempt_;
   WaitContext& context_;
-  RowReservations& reservations_;
+  RetainedLocks& retained_locks_;
   // A probe that arrives on several paths, or that runs into another cycle, is forwarded once.
   HashSet<std::tuple<TransactionId, GroupId, uint64_t>> forwarded_probes_;
   TimePoint expiry_time_;  // Of all those.

@@ -6,7 +6,9 @@ namespace snapshard::coordinator {
 
 void RequestSequencer::SubmitRequest(FragmentStream& stream) {
   const FragmentRequest& request = stream.GetRequest();
-  attempt_.has_submitted_final_request |= request.acquires_locks && request.is_final;
+  if (request.acquires_locks && request.is_final &&
+      attempt_.final_request_state == FinalRequestState::kNone)
+    attempt_.final_request_state = FinalRequestState::kSubmitted;
   if (held_streams_.empty() && CanSend(stream)) return SendToGroup(stream);
   // A deadlock treats the attempt as it does a parallel one, whichever of the two meets it.
   attempt_.has_overlapping_requests = true;
@@ -15,7 +17,7 @@ void RequestSequencer::SubmitRequest(FragmentStream& stream) {
 }
 
 void RequestSequencer::SendHeldRequests() {
-  while (!held_streams_.empty() && attempt_.fatal_status.IsOk() && CanSend(held_streams_.front())) {
+  while (!held_streams_.empty() && !attempt_.HasFailed() && CanSend(held_streams_.front())) {
     FragmentStream& stream = held_streams_.front();
     held_streams_.pop_front();
     SendToGroup(stream);
@@ -25,7 +27,7 @@ void RequestSequencer::SendHeldRequests() {
 bool RequestSequencer::CanSend(const FragmentStream& stream) const {
   // A large transaction would hold its rows for a round trip per request, so it is left to probes.
   constexpr uint32_t kMaxSequentialRequestCount = 32;
-  return attempt_.lock_order == LockOrder::kParallel || !attempt_.snapshot.IsWhole() ||
+  return attempt_.plan.lock_order == LockOrder::kParallel || !attempt_.scopes.IsOneShot() ||
          attempt_.last_request_number >= kMaxSequentialRequestCount ||
          stream.GetRequest().command_id == attempt_.broadcast_command_id ||
          !stream.GetRequest().acquires_locks || !MayWaitOnOtherGroup(attempt_, stream.GetClient());
@@ -36,7 +38,7 @@ void RequestSequencer::SendToGroup(FragmentStream& stream) {
   GroupClient& client = stream.GetClient();
   commit_.WithdrawEarlyPrepare(client);
   stream.Send();
-  if (request.acquires_locks && !attempt_.is_dry_run)
+  if (request.acquires_locks && attempt_.mode != AttemptMode::kDryRun)
     commit_.PrepareEarly(client, request.code->id);
 }
 

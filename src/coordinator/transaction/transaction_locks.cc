@@ -9,10 +9,6 @@ namespace {
 using session_protocol::AcquireLock;
 using session_protocol::LockState;
 
-constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
-// A table that other clients lock in turn is never free.
-constexpr Duration kMaxTotalBackoff = std::chrono::seconds(5);
-constexpr Duration kBackoffPollInterval = std::chrono::milliseconds(50);
 // Far below the timeout of a manager session.
 constexpr Duration kConfirmationInterval = std::chrono::milliseconds(100);
 // It doubles with each expiry, so that overlapping slow writers cannot starve a table lock.
@@ -21,10 +17,6 @@ constexpr Duration kFirstDrainTimeout = std::chrono::seconds(2);
 constexpr Duration kDeadlockTimeout = std::chrono::seconds(1);
 // A table lock that is not granted in this time may await a writer that waits for a reserved row.
 constexpr Duration kRowReservationTimeout = std::chrono::milliseconds(250);
-constexpr Duration kMinLockReservationTimeout = std::chrono::milliseconds(50);
-// A retry that takes its table locks before its rows reverses its lock order, and can abort the
-// holders of those rows. So that follows only this many missed holders.
-constexpr uint32_t kMaxMissedHolderCountWithRows = 3;
 // The OID of pg_class. Its table lock is the reservation of the catalog.
 constexpr ObjectId kCatalogLockId = 1259;
 // The requester blocks the writers of its tables meanwhile.
@@ -53,10 +45,6 @@ Error MakeOutdatedSnapshotError() {
           .hint = "Take table locks and advisory locks before the transaction's first query."};
 }
 
-bool IsTableLock(const GlobalLockRequest& request) {
-  return !request.keys.empty() && request.keys[0].kind == GlobalLockKey::Kind::kTable;
-}
-
 // Returns the requests for the implicit locks of `accesses`.
 std::vector<GlobalLockRequest> ListImplicitLocks(const TableAccessSet& accesses,
                                                  uint32_t client_id) {
@@ -76,13 +64,11 @@ std::vector<GlobalLockRequest> ListImplicitLocks(const TableAccessSet& accesses,
 
 Status TransactionLocks::CheckLocksAreHeld() {
   if (!holder_.has_lost_locks) return {};
-  if (attempt_.fatal_status.IsOk()) {
-    attempt_.fatal_status = MakeError(
-        sql_state::kSerializationFailure,
-        "the locks of transaction {} ended when the coordinator's manager session expired",
-        attempt_.id);
-  }
-  return attempt_.fatal_status;
+  return attempt_.Fail(
+      AbortCause::kOther,
+      MakeError(sql_state::kSerializationFailure,
+                "the locks of transaction {} ended when the coordinator's manager session expired",
+                attempt_.id));
 }
 
 SnapshotVersion TransactionLocks::GetReleaseVersion(const TableAccess& access) const {
@@ -102,9 +88,9 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
   for (const TableAccess& access : accesses.GetAccesses())
     release_version = std::max(release_version, GetReleaseVersion(access));
   // Any statement may read the catalog, through its names, functions or system tables.
-  if (catalog.version > attempt_.snapshot.GetCatalogVersion() &&
+  if (catalog.version > attempt_.scopes.GetCatalogVersion() &&
       std::max(release_version, explicit_ ? explicit_->any_change_version : 0) >
-          attempt_.snapshot.GetVersion()) {
+          attempt_.scopes.GetVersion()) {
     return MakeOutdatedSnapshotError();
   }
   for (const TableAccess& access : accesses.GetAccesses()) {
@@ -122,7 +108,7 @@ Status TransactionLocks::CheckAccessesAreCurrent(const TableAccessSet& accesses)
       change_version = std::max({change_version, explicit_->any_change_version,
                                  table == explicit_->changed_tables.end() ? 0 : table->second});
     }
-    if (change_version > attempt_.snapshot.GetVersion()) return MakeOutdatedSnapshotError();
+    if (change_version > attempt_.scopes.GetVersion()) return MakeOutdatedSnapshotError();
   }
   return {};
 }
@@ -135,7 +121,7 @@ bool TransactionLocks::CanAccessTables(const TableAccessSet& accesses) {
 Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   const auto is_blocked = [&] { return implicit_locks_.IsBlocked(GetHolder(), accesses); };
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
-  if (is_blocked()) reserved_locks_.clear();
+  if (is_blocked()) retained_locks_.ReleaseGlobalLocks();
   if (is_blocked() && (HasExplicitLocks() || session_lock_client_id_)) {
     // Others may wait for this transaction at the manager, which must therefore know of this wait.
     CO_RETURN_IF_ERROR(co_await WaitForTablesInQueue(
@@ -153,20 +139,17 @@ Task<Status> TransactionLocks::WaitForTables(const TableAccessSet& accesses) {
   Status status = co_await WaitUntil(
       ListImplicitLocks(accesses, 0), [&] { return !is_blocked() || is_deadlocked(); },
       WaitKind::kImplicitLock);
-  if (status.IsOk() && is_blocked()) status = attempt_.fatal_status = MakePossibleDeadlockError();
-  if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
+  if (status.IsOk() && is_blocked())
+    status = attempt_.Fail(AbortCause::kOther, MakePossibleDeadlockError());
+  RecordBlockedAccesses(accesses);
   if (status.IsOk()) status = CheckLocksAreHeld();
   CO_RETURN_IF_ERROR(status);
   status = CheckAccessesAreCurrent(accesses);
-  if (!status.IsOk() && attempt_.snapshot.IsInRun()) {
-    attempt_.snapshot.RecordMissedLockHolder();  // The next run keeps the locks.
+  if (!status.IsOk() && attempt_.scopes.IsInStatement()) {
+    attempt_.scopes.RecordMissedLockHolder();  // The next execution keeps the locks.
   } else if (!status.IsOk() && HasExplicitLocks() &&
-             explicit_->any_change_version > attempt_.snapshot.GetVersion()) {
-    // A reservation would end at the same ROLLBACK TO.
-    const bool reserves_locks = attempt_.snapshot.WasWhole() && !explicit_->has_rolled_back_lock;
-    if (reserves_locks && missed_holder_count_ > 0 && !has_any_rolled_back_lock_)
-      ExtendReservations();
-    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(reserves_locks, {}));
+             explicit_->any_change_version > attempt_.scopes.GetVersion()) {
+    CO_RETURN_IF_ERROR(co_await HandleMissedHolder());
   }
   co_return status;
 }
@@ -183,7 +166,7 @@ std::list<GlobalLockClient::Request> TransactionLocks::ReportImplicitLocks(uint3
 
 Task<Status> TransactionLocks::WaitForTablesInQueue(const TableAccessSet& accesses,
                                                     uint32_t client_id) {
-  CO_RETURN_IF_ERROR(attempt_.fatal_status);
+  CO_RETURN_IF_ERROR(attempt_.GetStatus());
   const std::vector<GlobalLockRequest> awaited_locks = ListImplicitLocks(accesses, client_id);
   std::list<Request> requests = ReportImplicitLocks(client_id);
   for (const GlobalLockRequest& lock : awaited_locks) {
@@ -203,66 +186,23 @@ Task<Status> TransactionLocks::WaitForTablesInQueue(const TableAccessSet& access
       [&] { return !implicit_locks_.IsBlocked(holder_, accesses) || is_deadlocked(); },
       WaitKind::kExplicitLock);
   if (status.IsOk() && is_deadlocked()) {
-    deadlocked_request_ =
-        std::make_unique<GlobalLockRequest>(find_deadlocked_request()->GetLock().request);
-    status = attempt_.fatal_status = MakePossibleDeadlockError();
+    attempt_.GetFailedWait().deadlocked_request = find_deadlocked_request()->GetLock().request;
+    status = attempt_.Fail(AbortCause::kOther, MakePossibleDeadlockError());
   }
-  if (!attempt_.fatal_status.IsOk()) blocked_accesses_ = std::make_unique<TableAccessSet>(accesses);
+  RecordBlockedAccesses(accesses);
   co_return status;
 }
 
-Task<Status> TransactionLocks::WaitForBlockingTableLocks() {
-  const std::unique_ptr<TableAccessSet> accesses = std::move(blocked_accesses_);
-  // A retry keeps its age, and would take its rows back from the transactions for which it was
-  // aborted, or abort those that request the same table. So it waits until both have finished.
-  const TimePoint deadline = cluster_.loop.GetTime() + kMaxTotalBackoff;
-  const auto row_waiter_ids = std::exchange(row_waiter_ids_, {});
-  const auto has_finished = [&](TransactionId id) {
-    return cluster_.snapshots.GetLatest().IsVisible(id);
-  };
-  for (const auto request = std::move(aborted_request_); request != nullptr;) {
-    co_await Sleep(cluster_.loop, Duration(cluster_.loop.GenerateRandom() % kMaxBackoff.count()));
-    const auto is_done = [&] {
-      return cluster_.loop.GetTime() >= deadline ||
-             (!implicit_locks_.HasConflictingLock(*request) &&
-              std::ranges::all_of(row_waiter_ids, has_finished));
-    };
-    if (is_done() || session_lock_client_id_) break;
-    CO_RETURN_IF_ERROR(co_await PollUntil({*request}, is_done));
-  }
-  // The table's holder may wait for a session-level lock, and the manager does not see this wait.
-  if (session_lock_client_id_) co_return Status();
+void TransactionLocks::RecordBlockedAccesses(const TableAccessSet& accesses) {
+  if (!attempt_.HasFailed()) return;
+  attempt_.RecordAbortCause(AbortCause::kBlockedByTableLock);
+  attempt_.GetFailedWait().accesses = accesses;
+}
+
+Task<Status> TransactionLocks::WaitForTablesAfterAbort(const TableAccessSet& accesses) {
   co_return co_await WaitUntil(
-      ListImplicitLocks(*accesses, 0),
-      [&] { return !implicit_locks_.IsBlocked(holder_, *accesses); }, WaitKind::kAfterAbort);
-}
-
-Task<> TransactionLocks::WaitForRowWaiters() {
-  was_aborted_by_advisory_lock_ = false;
-  std::vector<TransactionId> waiter_ids = std::exchange(row_waiter_ids_, {});
-  // They may need a session-level or reserved lock, and the manager does not see this wait.
-  if (session_lock_client_id_) co_return;
-  ReleaseReservedLocks();
-  const auto has_finished = [&](TransactionId id) {
-    return cluster_.snapshots.GetLatest().IsVisible(id);
-  };
-  TimePoint progress_time = cluster_.loop.GetTime();
-  const auto is_done = [&] {
-    if (std::erase_if(waiter_ids, has_finished) > 0) progress_time = cluster_.loop.GetTime();
-    return waiter_ids.empty() || cluster_.loop.GetTime() - progress_time >= kMaxTotalBackoff;
-  };
-  // The advisory lock may be free by then, so the lock timeout only ends this wait.
-  has_spent_lock_timeout_ = (co_await PollUntil({}, is_done)).HasCode(sql_state::kLockNotAvailable);
-}
-
-Task<Status> TransactionLocks::PollUntil(std::vector<GlobalLockRequest> awaited_locks,
-                                         absl::FunctionRef<bool()> is_done) {
-  const std::unique_ptr<Timer> poll_timer = cluster_.loop.CreateTimer([&] {
-    poll_timer->Start(kBackoffPollInterval);
-    context_.progress.NotifyAll();
-  });
-  poll_timer->Start(kBackoffPollInterval);
-  co_return co_await WaitUntil(std::move(awaited_locks), is_done, WaitKind::kAfterAbort);
+      ListImplicitLocks(accesses, 0), [&] { return !implicit_locks_.IsBlocked(holder_, accesses); },
+      WaitKind::kAfterAbort);
 }
 
 bool TransactionLocks::IsHeld(const GlobalLockKey& key, const GlobalLockRequest& request) const {
@@ -308,7 +248,7 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
   std::erase_if(request.keys, [&](const GlobalLockKey& key) { return IsHeld(key, request); });
   // The client may rely on its lock for work that no commit validates.
   if (request.keys.empty() && !request.protects_all_reads) co_return CheckLocksAreHeld();
-  auto result = co_await Acquire(request, attempt_.id);
+  auto result = co_await Acquire(request, attempt_.id, command_id);
   // The query fails. After a deadlock or a timeout, other sessions need the locks of its fetch.
   if (!result.IsOk() && !request.is_nowait && HasExplicitLocks()) {
     for (HeldLock& lock : explicit_->locks) {
@@ -327,11 +267,10 @@ Task<Status> TransactionLocks::AcquireTransactionLock(GlobalLockRequest request,
   const uint32_t client_id = request.client_id;
   explicit_->locks.push_back({command_id, std::move(request), std::move(granted_request),
                               context_.lock_timeout, attempt_.participants.empty()});
-  if (!is_ddl_lock) co_return Status();
-  const std::optional<Duration> timeout = catalog_conflicts_.RecordLock(
-      attempt_.id, cluster_.snapshots.GetCatalog()->version, cluster_.loop.GetTime());
-  if (!timeout) co_return Status();
-  co_return co_await ReserveCatalog(client_id, *timeout);
+  if (!is_ddl_lock || first_ddl_lock_) co_return Status();
+  first_ddl_lock_ = {cluster_.loop.GetTime(), attempt_.scopes.GetCatalogVersion()};
+  if (!attempt_.plan.catalog_lock_timeout) co_return Status();
+  co_return co_await ReserveCatalog(client_id, *attempt_.plan.catalog_lock_timeout);
 }
 
 Task<Status> TransactionLocks::ReserveCatalog(uint32_t client_id, Duration timeout) {
@@ -343,9 +282,8 @@ Task<Status> TransactionLocks::ReserveCatalog(uint32_t client_id, Duration timeo
   Result<std::unique_ptr<Request>> request = co_await SendRequest(std::move(lock));
   // The attempt may still commit without the reservation.
   if (request.GetStatus().HasCode(sql_state::kLockNotAvailable)) co_return Status();
-  CO_ASSIGN_OR_RETURN(catalog_reservation_, std::move(request));
-  catalog_reservation_timer_ = cluster_.loop.CreateTimer([this] { catalog_reservation_.reset(); });
-  catalog_reservation_timer_->Start(timeout);
+  CO_RETURN_IF_ERROR(request.GetStatus());
+  retained_locks_.RetainCatalogLock(*std::move(request), timeout);
   co_return CheckLocksAreHeld();
 }
 
@@ -359,42 +297,50 @@ Status TransactionLocks::CheckCatalogIsUnreserved() {
 }
 
 Task<Result<std::unique_ptr<SessionLock>>> TransactionLocks::AcquireSessionLock(
-    GlobalLockRequest request, Function<void()> on_loss) {
-  CO_ASSIGN_OR_RETURN(auto lock, co_await Acquire(std::move(request), kInvalidTransactionId));
+    GlobalLockRequest request, CommandId command_id, Function<void()> on_loss) {
+  CO_ASSIGN_OR_RETURN(auto lock,
+                      co_await Acquire(std::move(request), kInvalidTransactionId, command_id));
   if (lock != nullptr) lock->on_loss = std::move(on_loss);
   co_return std::move(lock);
 }
 
-void TransactionLocks::UndoSessionLocks(std::vector<std::unique_ptr<SessionLock>> locks,
-                                        bool has_other_session_locks) {
+void TransactionLocks::UndoSessionLock(std::unique_ptr<SessionLock> lock,
+                                       bool has_other_session_locks) {
   if (!has_other_session_locks) session_lock_client_id_.reset();
-  // The victim of a deadlock must release its locks. So must an attempt whose commit has failed: it
-  // has released its other locks and its rows, and the next one would reverse the lock order.
-  const bool reserves_locks = !locks.empty() && explicit_ != nullptr &&
-                              deadlocked_request_ == nullptr && !WasAbortedByTableLock() &&
-                              !WasAbortedByAdvisoryLock();
-  for (std::unique_ptr<SessionLock>& lock : locks) {
-    std::unique_ptr<Request> request(static_cast<Request*>(lock.release()));
-    request->is_used = false;  // Its release must not fail the next holder.
-    request->on_loss = nullptr;
-    const GlobalLockRequest& parameters = request->GetLock().request;
-    if (reserves_locks) reserved_locks_[{parameters.keys[0], parameters.mode}] = std::move(request);
-  }
-  if (!reserves_locks) return;
-  // The next attempt's request for an unreserved lock would end the reservations.
+  std::unique_ptr<Request> request(static_cast<Request*>(lock.release()));
+  request->is_used = false;  // Its release must not fail the next holder.
+  request->on_loss = nullptr;
+  // After a failed commit the other locks and the rows are gone, and the next attempt would reverse
+  // the order of its locks if it retained this one.
+  if (explicit_ != nullptr) explicit_->undone_session_locks.push_back(std::move(request));
+}
+
+std::vector<std::unique_ptr<GlobalLockClient::Request>> TransactionLocks::TakeSessionLocks() {
+  if (explicit_ == nullptr) return {};
+  return std::exchange(explicit_->undone_session_locks, {});
+}
+
+GlobalLockUse TransactionLocks::DescribeUse() const {
+  GlobalLockUse use;
+  if (first_ddl_lock_ &&
+      first_ddl_lock_->catalog_version != cluster_.snapshots.GetCatalog()->version)
+    use.ddl_conflict_duration = cluster_.loop.GetTime() - first_ddl_lock_->time;
+  if (explicit_ == nullptr || holder_.has_lost_locks) return use;
   for (const HeldLock& lock : explicit_->locks) {
-    if (!IsTableLock(lock.parameters)) ReserveLock(lock.parameters);
+    ++(IsTableLock(lock.parameters) ? use.table_lock_count : use.advisory_lock_count);
+    use.early_lock_count += lock.precedes_row_locks ? 1 : 0;
   }
-  if (!explicit_->has_lock_after_rows) return;
-  // It may wait for a row whose holder waits for a reserved lock.
-  explicit_->needs_reserved_rows = explicit_->any_change_version > attempt_.snapshot.GetVersion();
-  StartReservationTimer(GetReservationTimeout());
+  use.session_lock_count = explicit_->undone_session_locks.size();
+  use.late_lock_count = explicit_->late_lock_count;
+  use.rolled_back_lock_count = explicit_->rolled_back_lock_count;
+  use.time_to_last_request = explicit_->time_to_last_request;
+  return use;
 }
 
 Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acquire(
-    GlobalLockRequest parameters, TransactionId transaction_id) {
+    GlobalLockRequest parameters, TransactionId transaction_id, CommandId command_id) {
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
-  CO_RETURN_IF_ERROR(attempt_.fatal_status);
+  CO_RETURN_IF_ERROR(attempt_.GetStatus());
   if (!parameters.keys.empty() &&
       cluster_.locks.GetRequestCount() >= GlobalLockClient::kMaxRequestCount) {
     co_return MakeError(
@@ -414,30 +360,24 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
     co_return nullptr;
   }
   if (!parameters.keys.empty() &&
-      timed_out_reservation_ == LockName(parameters.keys[0], parameters.mode)) {
-    timed_out_reservation_.reset();
+      timed_out_lock_ == LockName(parameters.keys[0], parameters.mode)) {
+    timed_out_lock_.reset();
     co_return MakeLockTimeoutError();
   }
-  // Waiting with them could close a cycle with clients that lock in the same order.
-  const bool is_unreserved =
-      !parameters.keys.empty() && !reserved_locks_.contains({parameters.keys[0], parameters.mode});
-  // Locks that are reserved with rows have a timeout, and end with those rows in SendRequest().
-  const bool shares_row_reservation =
-      is_unreserved && IsTableLock(parameters) && are_locks_reserved_with_rows_;
-  if (is_unreserved && !shares_row_reservation) reserved_locks_.clear();
+  retained_locks_.HandleLockRequest(parameters);
   std::list<Request> reported_locks;
   if (!parameters.is_nowait && !parameters.keys.empty())
     reported_locks = ReportImplicitLocks(parameters.client_id);
   AcquireLock lock{.request = parameters,
                    .transaction_id = transaction_id,
-                   .snapshot_version = attempt_.snapshot.GetVersion(),
+                   .snapshot_version = attempt_.scopes.GetVersion(),
                    .obeys_queue_order = true};
   Result<std::unique_ptr<Request>> result = co_await SendRequest(std::move(lock));
-  if (!attempt_.fatal_status.IsOk() && IsTableLock(parameters)) {
-    blocked_accesses_ = std::make_unique<TableAccessSet>(holder_.accesses);
-    aborted_request_ = std::make_unique<GlobalLockRequest>(parameters);
-  } else if (!attempt_.fatal_status.IsOk()) {
-    was_aborted_by_advisory_lock_ = !row_waiter_ids_.empty();
+  if (attempt_.HasFailed() && IsTableLock(parameters)) {
+    RecordBlockedAccesses(holder_.accesses);
+    attempt_.GetFailedWait().table_request = parameters;
+  } else if (attempt_.HasFailed() && !attempt_.GetFailedWait().row_waiter_ids.empty()) {
+    attempt_.RecordAbortCause(AbortCause::kBlockedByAdvisoryLock);
   }
   CO_ASSIGN_OR_RETURN(auto request, std::move(result));
 
@@ -447,7 +387,8 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
                             cluster_.snapshots.GetLatest().IsVisible(transaction_id);
   CO_RETURN_IF_ERROR(CheckLocksAreHeld());
   if (status.state == LockState::kDeadlocked) {
-    deadlocked_request_ = std::make_unique<GlobalLockRequest>(parameters);
+    attempt_.RecordAbortCause(AbortCause::kGlobalDeadlock);
+    attempt_.GetFailedWait().deadlocked_request = parameters;
     co_return MakeError(sql_state::kDeadlockDetected, "deadlock detected");
   }
   if (status.state == LockState::kRefused) {
@@ -455,19 +396,22 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::Acqui
   }
   if (explicit_ == nullptr) explicit_ = std::make_unique<ExplicitLocks>();
   explicit_->confirmation_time = start_time;
-  explicit_->has_lock_after_rows |= !parameters.keys.empty() && !attempt_.participants.empty();
+  if (!parameters.keys.empty() && !attempt_.participants.empty()) ++explicit_->late_lock_count;
   const Duration row_wait_time = context_.wait_times.lock - earlier_row_wait_time_;
   explicit_->time_to_last_request =
-      std::max(start_time - retry_start_time_ - row_wait_time, Duration::zero());
+      std::max(start_time - start_time_ - row_wait_time, Duration::zero());
   if (parameters.requires_current_snapshot && !status.changed_keys.empty()) {
-    CO_RETURN_IF_ERROR(co_await HandleMissedHolder(
-        /*reserves_locks=*/true, {.parameters = parameters, .request = std::move(request)}));
+    // The rollback or the retry that follows treats it like the other locks.
+    parameters.owner_command_id = 0;
+    explicit_->locks.push_back({command_id, std::move(parameters), std::move(request),
+                                context_.lock_timeout, attempt_.participants.empty()});
+    CO_RETURN_IF_ERROR(co_await HandleMissedHolder());
     co_return MakeOutdatedSnapshotError();
   }
   RecordChanges(parameters, status.changed_keys);
   request->is_used = true;
   has_spent_lock_timeout_ &= parameters.keys.empty();
-  for (const GlobalLockKey& key : parameters.keys) reserved_locks_.erase({key, parameters.mode});
+  retained_locks_.HandleLockGrant(parameters);
   co_return request;
 }
 
@@ -487,7 +431,7 @@ void TransactionLocks::RecordChanges(const GlobalLockRequest& parameters,
   const CatalogImage& catalog = *cluster_.snapshots.GetCatalog();
   for (const GlobalLockKey& key : parameters.keys) {
     if (catalog.GetDefinitionVersion(key.value) !=
-        attempt_.snapshot.GetShared().catalog->GetDefinitionVersion(key.value)) {
+        attempt_.scopes.GetShared().catalog->GetDefinitionVersion(key.value)) {
       any_change_version = std::max(any_change_version, catalog.version);
     }
   }
@@ -512,10 +456,7 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
     drain_timeout *= 2;
     replace_request();
   });
-  const auto release_rows = [&] {
-    row_reservations_.Release();
-    if (IsTableLock(lock.request) && are_locks_reserved_with_rows_) ReleaseReservedLocks();
-  };
+  const auto release_rows = [&] { retained_locks_.HandleLockWait(lock.request); };
   const auto row_release_timer = cluster_.loop.CreateTimer(release_rows);
   if (IsTableLock(lock.request)) row_release_timer->Start(kRowReservationTimeout);
   const auto is_done = [&] {
@@ -534,128 +475,10 @@ Task<Result<std::unique_ptr<GlobalLockClient::Request>>> TransactionLocks::SendR
   co_return request;
 }
 
-bool TransactionLocks::HasTableLock() const {
-  return std::ranges::any_of(explicit_->locks, IsTableLock, &HeldLock::parameters);
-}
-
-void TransactionLocks::ReserveLock(const GlobalLockRequest& parameters) {
-  std::unique_ptr<Request>& request = reserved_locks_[{parameters.keys[0], parameters.mode}];
-  if (request == nullptr)
-    request = std::make_unique<Request>(cluster_.locks, AcquireLock{parameters});
-}
-
-void TransactionLocks::ReserveLocksThatPrecedeRows() {
-  if (!HasExplicitLocks() || !explicit_->locks[0].precedes_row_locks || HasTableLock() ||
-      explicit_->has_rolled_back_lock || holder_.has_lost_locks) {
-    return;
-  }
-  for (const HeldLock& lock : explicit_->locks) {
-    if (lock.precedes_row_locks) ReserveLock(lock.parameters);
-  }
-}
-
-Task<> TransactionLocks::ConfirmReservedLocks() {
-  const auto is_answered = [](const auto& entry) { return entry.second->IsAnswered(); };
-  if (std::ranges::all_of(reserved_locks_, is_answered)) co_return;
-  const Request barrier(cluster_.locks, {});
-  co_await WaitForAnswer(barrier);
-}
-
-Task<> TransactionLocks::DetectSessionLockDeadlock() {
-  const std::unique_ptr<GlobalLockRequest> parameters = std::move(deadlocked_request_);
-  has_session_lock_deadlock_ = false;
-  if (parameters == nullptr || !session_lock_client_id_ || HasReservedLocks()) co_return;
-  parameters->protects_all_reads = false;  // Its release must not outdate any snapshot.
-  const Request probe(
-      cluster_.locks,
-      {.request = *parameters, .transaction_id = attempt_.id, .obeys_queue_order = true});
-  co_await WaitForAnswer(probe);
-  has_session_lock_deadlock_ = probe.GetStatus().state == LockState::kDeadlocked;
-}
-
-Task<> TransactionLocks::WaitForAnswer(const Request& request) {
-  bool is_timed_out = false;
-  const auto timer = cluster_.loop.CreateTimer([&] {
-    is_timed_out = true;
-    context_.progress.NotifyAll();
-  });
-  timer->Start(kMaxBackoff);
-  std::ignore = co_await WaitUntil(
-      {}, [&] { return request.IsAnswered() || is_timed_out; }, WaitKind::kAfterAbort);
-}
-
-void TransactionLocks::ExtendReservations() {
-  const bool has_row_locks = !attempt_.participants.empty();
-  // The next attempt may wait for another row, whose holder waits for a reserved lock.
-  const Duration timeout = GetReservationTimeout();
-  if (HasTableLock() && (!has_row_locks || missed_holder_count_ >= kMaxMissedHolderCountWithRows)) {
-    pending_reservations_.clear();
-    for (const HeldLock& lock : explicit_->locks)
-      pending_reservations_.push_back(
-          {.parameters = lock.parameters, .lock_timeout = lock.lock_timeout});
-    pending_reservation_timeout_ = has_row_locks ? std::optional(timeout) : std::nullopt;
-  } else if (has_row_locks &&
-             !std::ranges::all_of(explicit_->locks, IsTableLock, &HeldLock::parameters)) {
-    explicit_->needs_reserved_rows = are_locks_reserved_with_rows_ = true;
-    StartReservationTimer(timeout);
-  }
-}
-
-Duration TransactionLocks::GetReservationTimeout() const {
-  return kMinLockReservationTimeout + 2 * explicit_->time_to_last_request;
-}
-
-void TransactionLocks::StartReservationTimer(Duration timeout) {
-  reservation_timer_ = cluster_.loop.CreateTimer([this] { ReleaseReservedLocks(); });
-  reservation_timer_->Start(timeout);
-}
-
-Task<Status> TransactionLocks::AcquirePendingReservations() {
-  ReleaseReservedLocks();
-  reservation_timer_.reset();
-  std::vector<HeldLock> locks = std::exchange(pending_reservations_, {});
-  for (HeldLock& lock : locks) {
-    lock.parameters.protects_all_reads = false;  // Its release must not outdate any snapshot.
-    const ScopedValue lock_timeout(context_.lock_timeout, lock.lock_timeout);
-    AcquireLock message{.request = lock.parameters,
-                        .transaction_id = attempt_.id,
-                        .snapshot_version = attempt_.snapshot.GetVersion(),
-                        .obeys_queue_order = true};
-    const LockName name(lock.parameters.keys[0], lock.parameters.mode);
-    Result<std::unique_ptr<Request>> request = co_await SendRequest(std::move(message));
-    if (request.GetStatus().HasCode(sql_state::kLockNotAvailable)) {
-      timed_out_reservation_ = name;
-    } else {
-      CO_RETURN_IF_ERROR(request.GetStatus());
-    }
-    // The attempt's own request reports a timeout, a refusal or a deadlock.
-    if (!request.IsOk() || (*request)->GetStatus().state != LockState::kGranted) {
-      reserved_locks_.clear();
-      break;
-    }
-    reserved_locks_[name] = *std::move(request);
-  }
-  if (pending_reservation_timeout_) {
-    RecordRetryStart();  // The wait for these locks must not extend the next timeout.
-    StartReservationTimer(*pending_reservation_timeout_);
-  }
-  co_return Status();
-}
-
-Task<Status> TransactionLocks::HandleMissedHolder(bool reserves_locks, HeldLock last_lock) {
-  // An attempt that waits for rows while it holds later locks can abort the rows' holders, so that
-  // is only the remedy for a repeated failure.
-  const bool is_repeated = missed_holder_count_++ > 0;
-  if (reserves_locks && (attempt_.participants.empty() || is_repeated) &&
-      (!HasTableLock() || explicit_->needs_reserved_rows)) {
-    for (const HeldLock& lock : explicit_->locks) {
-      if (!IsTableLock(lock.parameters)) ReserveLock(lock.parameters);
-    }
-    if (last_lock.request != nullptr) ReserveLock(last_lock.parameters);
-  }
+Task<Status> TransactionLocks::HandleMissedHolder() {
+  attempt_.RecordAbortCause(AbortCause::kMissedLockHolder);
   // These must precede the abort, which would record the attempt as a holder.
   for (const HeldLock& lock : explicit_->locks) lock.request->MarkUnused();
-  last_lock.request.reset();
   co_return (co_await SendRequest({})).GetStatus();
 }
 
@@ -670,7 +493,7 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
   if (is_active) waiter.attempt = &attempt_;
   // The table's holder may need a row on which many writers queue, which are aborted one by one.
   // A READ COMMITTED client does not retry, so it first waits for longer than most DDL takes.
-  if (kind == WaitKind::kImplicitLock && !attempt_.snapshot.HasEndedStatement())
+  if (kind == WaitKind::kImplicitLock && !attempt_.scopes.UsesStatementSnapshots())
     waiter.check_interval = GlobalLockClient::kMinCheckInterval;
   cluster_.locks.AddWaiter(waiter);
   bool is_timed_out = false;
@@ -684,11 +507,11 @@ Task<Status> TransactionLocks::WaitUntil(std::vector<GlobalLockRequest> awaited_
     CO_RETURN_IF_ERROR(context_.interrupt);
     if (is_timed_out) co_return MakeLockTimeoutError();
     if (is_active && waiter.is_blocking_row) {
-      row_waiter_ids_ = std::move(waiter.row_waiter_ids);
-      co_return attempt_.fatal_status = MakePossibleDeadlockError();
+      attempt_.GetFailedWait().row_waiter_ids = std::move(waiter.row_waiter_ids);
+      co_return attempt_.Fail(AbortCause::kOther, MakePossibleDeadlockError());
     }
     co_await context_.progress.Wait();
-    if (is_active) CO_RETURN_IF_ERROR(attempt_.fatal_status);
+    if (is_active) CO_RETURN_IF_ERROR(attempt_.GetStatus());
   } while (!is_done());
   wait_histogram.Record(cluster_.loop.GetTime() - start_time);
   co_return Status();
@@ -723,12 +546,12 @@ void TransactionLocks::RollBackToCommand(CommandId command_id) {
   }
 }
 
-std::vector<TransactionLocks::HeldLock>::iterator TransactionLocks::ReleaseLock(
+std::vector<HeldLock>::iterator TransactionLocks::ReleaseLock(
     std::vector<HeldLock>::iterator lock) {
   const GlobalLockRequest& parameters = lock->parameters;
   for (const GlobalLockKey& key : parameters.keys)
     explicit_->held_keys.erase({{key, parameters.mode}, parameters.protects_all_reads});
-  explicit_->has_rolled_back_lock = has_any_rolled_back_lock_ = true;
+  ++explicit_->rolled_back_lock_count;
   explicit_->rolled_back_client_id = parameters.client_id;
   return explicit_->locks.erase(lock);
 }
@@ -758,11 +581,8 @@ Task<Status> TransactionLocks::ReleaseUndoneLocks(CommandId command_id) {
 void TransactionLocks::ReleaseAll() {
   implicit_locks_.Release(holder_);
   explicit_.reset();
-  catalog_reservation_.reset();
-  std::erase_if(reserved_locks_, [](const auto& entry) {
-    return entry.second->GetLock().transaction_id != kInvalidTransactionId;
-  });
-  timed_out_reservation_.reset();
+  retained_locks_.HandleAttemptEnd();
+  timed_out_lock_.reset();
   excluding_release_version_ = 0;
 }
 

@@ -38,14 +38,13 @@ SnapshotVersion FindNewestCatalogVersion(const TableAccessSet& accesses) {
 void TwoPhaseCommit::StartAttempt() {
   CHECK(state_ == State::kFinished);
   early_prepares_.Clear();
-  are_prepares_due_ = false;
   state_ = State::kActive;
 }
 
 void TwoPhaseCommit::PrepareEarly(GroupClient& client, uint64_t fragment_id) {
   const Participant* participant = attempt_.FindParticipant(client);
   if (participant == nullptr) return early_prepares_.HandleQueuedRequest(client);
-  if (participant->HasLostState() || !attempt_.fatal_status.IsOk()) return;
+  if (participant->HasLostState() || attempt_.HasFailed()) return;
   if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
   if (early_prepare_timer_ != nullptr) return;
   early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
@@ -67,36 +66,38 @@ void TwoPhaseCommit::HandleEarlyPrepareTimeout() {
 }
 
 void TwoPhaseCommit::PrepareAfterFinalRequest() {
-  if (!attempt_.has_sent_final_request &&
-      std::ranges::any_of(attempt_.participants, &Participant::is_prepare_requested)) {
-    attempt_.has_sent_final_request = true;
+  FinalRequestState& state = attempt_.final_request_state;
+  if (!attempt_.HasSentFinalRequest() &&
+      std::ranges::any_of(attempt_.participants, &Participant::IsPrepareRequested)) {
+    state = FinalRequestState::kSent;
     early_prepare_timer_.reset();
-    are_prepares_due_ = true;
   }
   // A request that is queued for a new primary needs its prepare too. Without one it would hold its
   // row for a round trip, and so would each one of the backlog behind it.
-  if (attempt_.unsent_request_count > 0 || !std::exchange(are_prepares_due_, false)) return;
+  if (attempt_.unsent_request_count > 0 || state != FinalRequestState::kSent) return;
+  state = FinalRequestState::kOthersPrepared;
   early_prepares_.PrepareAll();
   RequestEarlyProposals(attempt_);
 }
 
 Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog_change) {
   if (state_ != State::kActive) {
-    CHECK(!attempt_.fatal_status.IsOk());
-    co_return attempt_.fatal_status;
+    CHECK(attempt_.HasFailed());
+    co_return attempt_.GetStatus();
   }
-  CHECK(!attempt_.snapshot.IsProvisional() ||
-        (attempt_.snapshot.IsWhole() && !attempt_.participants.empty()));
-  if (attempt_.is_dry_run) co_return attempt_.FailOnError(MakeDryRunError());
-  CO_RETURN_IF_ERROR(attempt_.FailOnError(attempt_.snapshot.CheckReads()));
-  if (catalog_change != nullptr && attempt_.snapshot.IsWhole())
-    CO_RETURN_IF_ERROR(attempt_.FailOnError(locks_.CheckCatalogIsUnreserved()));
+  CHECK(!attempt_.scopes.IsProvisional() ||
+        (attempt_.scopes.IsOneShot() && !attempt_.participants.empty()));
+  if (attempt_.mode == AttemptMode::kDryRun)
+    co_return attempt_.Fail(AbortCause::kOther, MakeDryRunError());
+  CO_RETURN_IF_ERROR(attempt_.Fail(AbortCause::kOutdatedRead,
+                                   attempt_.scopes.CheckReads(cluster_.GetLatestState())));
+  if (catalog_change != nullptr && attempt_.scopes.IsOneShot())
+    CO_RETURN_IF_ERROR(attempt_.Fail(AbortCause::kOther, locks_.CheckCatalogIsUnreserved()));
   // The manager's reply to a commit also confirms the release of the locks that were rolled back.
-  if (attempt_.participants.empty() && catalog_change == nullptr &&
-      !context_.retry_policy.IsIdExposed() && !locks_.HasExplicitLocks() &&
-      !locks_.HasUnconfirmedRollback() && attempt_.fatal_status.IsOk()) {
+  if (attempt_.participants.empty() && catalog_change == nullptr && !attempt_.is_id_exposed &&
+      !locks_.HasExplicitLocks() && !locks_.HasUnconfirmedRollback() && !attempt_.HasFailed()) {
     state_ = State::kFinished;
-    reservations_.Release();
+    retained_locks_.ReleaseRows();
     locks_.ReleaseAll();
     cluster_.proxy.CommitReadOnly(attempt_.id);
     commit_counter.Increment();
@@ -115,7 +116,7 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
   const TimePoint decision_start_time = cluster_.loop.GetTime();
   Status status = co_await cluster_.proxy.Commit(
       StartDecision(catalog_change.get()), context_.lock_timeout, attempt_.is_urgent,
-      {attempt_.id, attempt_.snapshot.GetVersion(), attempt_.key_accesses.TakeAccesses()});
+      {attempt_.id, attempt_.scopes.GetVersion(), attempt_.key_accesses.TakeAccesses()});
   context_.wait_times.decision += cluster_.loop.GetTime() - decision_start_time;
   commit_histogram.Record(cluster_.loop.GetTime() - start_time);
   HandleOutcome(status);
@@ -131,19 +132,19 @@ Task<Status> TwoPhaseCommit::Commit(std::shared_ptr<const CatalogChange> catalog
 session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* catalog_change) {
   state_ = State::kDeciding;
   attempt_.RequestPolling(cluster_.loop);
-  reservations_.Release();
+  retained_locks_.ReleaseRows();
   const TableAccessSet& accesses = locks_.GetTableAccesses();
   session_protocol::Commit request =
-      BuildCommitRequest(attempt_.id, attempt_.snapshot.GetShared(), accesses, catalog_change);
+      BuildCommitRequest(attempt_.id, attempt_.scopes.GetShared(), accesses, catalog_change);
   // At READ COMMITTED, a routine's queries can use a later catalog than the last statement does.
   if (const SnapshotVersion version = FindNewestCatalogVersion(accesses);
-      attempt_.snapshot.HasEndedStatement() && catalog_change == nullptr &&
-      version > attempt_.snapshot.GetVersion()) {
+      attempt_.scopes.UsesStatementSnapshots() && catalog_change == nullptr &&
+      version > attempt_.scopes.GetVersion()) {
     const auto latest = cluster_.proxy.ShareCachedSnapshot();
     request = BuildCommitRequest(attempt_.id, *latest, accesses, /*change=*/nullptr);
     request.base_version = std::min(request.base_version, version);
   }
-  attempt_.snapshot.AddCommitConditions(request);
+  attempt_.scopes.AddCommitConditions(request);
   request.map_version = attempt_.map_version;
   // After DDL, the writers of a row that it has read may use other keys.
   request.is_provisional |= attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead);
@@ -152,7 +153,8 @@ session_protocol::Commit TwoPhaseCommit::StartDecision(const CatalogChange* cata
     return (access.kinds & TableAccess::kPlainRead) != 0;
   };
   request.is_provisional |=
-      context_.is_serializable && !attempt_.participants.empty() &&
+      attempt_.scopes.GetIsolation() == Isolation::kSerializable &&
+      !attempt_.participants.empty() &&
       (attempt_.key_accesses.HasLockedOrWritten() || catalog_change != nullptr) &&
       std::ranges::any_of(accesses.GetAccesses(), is_scanned);
   for (Participant& participant : attempt_.participants) {
@@ -167,13 +169,17 @@ void TwoPhaseCommit::HandleOutcome(const Status& outcome) {
   const SnapshotVersion catalog_version = cluster_.snapshots.GetCatalog()->version;
   if (outcome.HasCode(sql_state::kTransactionResolutionUnknown)) {
     unknown_outcome_counter.Increment();
-    return attempt_.snapshot.RecordUnknownOutcome(catalog_version);
+    return attempt_.scopes.RecordUnknownOutcome(catalog_version);
   }
+  if (outcome.IsOk()) return SendDecision({.is_committed = true});
   const bool has_outdated_catalog =
-      IsConflict(outcome) && catalog_version != attempt_.snapshot.GetCatalogVersion();
-  if (has_outdated_catalog) context_.retry_policy.RecordOutdatedCatalog();
-  SendDecision({.is_committed = outcome.IsOk(),
-                .reserves_rows = has_outdated_catalog && attempt_.snapshot.IsWhole()});
+      IsConflict(outcome) && catalog_version != attempt_.scopes.GetCatalogVersion();
+  std::ignore = attempt_.Fail(
+      has_outdated_catalog ? AbortCause::kOutdatedCatalog : AbortCause::kRejectedCommit, outcome);
+  // The participants cannot wait for the retry. Only that of a one-shot attempt is certain.
+  SendDecision(
+      {.reserves_rows = attempt_.scopes.IsOneShot() &&
+                        PlanRetry(attempt_, {}, 0, cluster_.proxy.GetTableUses()).InheritsRows()});
 }
 
 Task<Status> TwoPhaseCommit::PrepareParticipants() {
@@ -193,7 +199,9 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
     return {};
   };
   for (const Participant& participant : attempt_.participants) {
-    if (participant.is_prepared || early_prepares_.FindPrepare(*participant.client)) continue;
+    if (participant.vote_state == VoteState::kReceived ||
+        early_prepares_.FindPrepare(*participant.client))
+      continue;
     CO_RETURN_IF_ERROR(send_prepare(participant));
   }
   for (const Participant& participant : attempt_.participants) {
@@ -205,11 +213,11 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
   for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
   for (ControlCall& call : calls) call.RecordVote(attempt_);
   // Abort() may have been called while the votes were awaited.
-  co_return attempt_.fatal_status;
+  co_return attempt_.GetStatus();
 }
 
 void TwoPhaseCommit::Abort() {
-  reservations_.Release();
+  retained_locks_.ReleaseRows();
   AbortAttempt(/*reserves_rows=*/false);
 }
 
@@ -226,9 +234,8 @@ std::unique_ptr<RowLockRelease> TwoPhaseCommit::TrackRowLockRelease() const {
 void TwoPhaseCommit::AbortAttempt(bool reserves_rows) {
   if (state_ != State::kActive) return;
   early_prepare_timer_.reset();
-  if (attempt_.fatal_status.IsOk()) {
-    attempt_.fatal_status = MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted");
-  }
+  std::ignore = attempt_.Fail(
+      AbortCause::kOther, MakeError(sql_state::kInFailedSqlTransaction, "transaction is aborted"));
   context_.progress.NotifyAll();
   // No commit was sent, so none can be recorded, and the participants need not wait for the
   // manager.
@@ -251,7 +258,7 @@ void TwoPhaseCommit::SendDecision(data_protocol::Decide decision) {
   for (const Participant& participant : attempt_.participants) {
     participant.client->SendDecision(decision);
     if (!decision.is_committed) aborted_ids_[participant.client->GetRoute().group] = attempt_.id;
-    if (decision.reserves_rows) reservations_.AddGroup(attempt_.age, *participant.client);
+    if (decision.reserves_rows) retained_locks_.AddGroup(*participant.client);
   }
 }
 

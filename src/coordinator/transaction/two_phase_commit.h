@@ -5,7 +5,7 @@
 
 #include "coordinator/transaction/attempt.h"
 #include "coordinator/transaction/early_prepares.h"
-#include "coordinator/transaction/row_reservations.h"
+#include "coordinator/transaction/retained_locks.h"
 #include "coordinator/transaction/transaction_locks.h"
 
 namespace snapshard::coordinator {
@@ -16,11 +16,11 @@ class TwoPhaseCommit {
  public:
   // The arguments outlive this object.
   TwoPhaseCommit(const ClusterAccess& cluster, Attempt& attempt, WaitContext& context,
-                 RowReservations& reservations, TransactionLocks& locks)
+                 RetainedLocks& retained_locks, TransactionLocks& locks)
       : cluster_(cluster),
         attempt_(attempt),
         context_(context),
-        reservations_(reservations),
+        retained_locks_(retained_locks),
         locks_(locks) {}
 
   // Requires: the previous attempt, if there is one, has aborted.
@@ -64,11 +64,11 @@ class TwoPhaseCommit {
   const ClusterAccess& cluster_;
   Attempt& attempt_;
   WaitContext& context_;
-  RowReservations& reservations_;
+  RetainedLocks& retained_locks_;
   TransactionLocks& locks_;
   State state_ = State::kFinished;
   EarlyPrepares early_prepares_{cluster_.predictor, attempt_, context_};
-  bool are_prepares_due_ = false;                 // Those that follow the final request.
+
   std::unique_ptr<Timer> early_prepare_timer_;    // From the first early prepare until the commit.
   std::map<GroupId, TransactionId> aborted_ids_;  // The last aborted attempt on each group.
 };

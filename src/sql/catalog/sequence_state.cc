@@ -222,8 +222,8 @@ Task<Status> SequenceState::SetValue(const SequenceDefinition& sequence, int64_t
 }
 
 std::optional<int64_t> SequenceState::GetCurrentValue(ObjectId sequence_id) const {
-  const auto entry = current_values_.values.find(sequence_id);
-  if (entry == current_values_.values.end()) return std::nullopt;
+  const auto entry = current_values_->values.find(sequence_id);
+  if (entry == current_values_->values.end()) return std::nullopt;
   return entry->second;
 }
 
@@ -250,12 +250,9 @@ void SequenceState::Discard() {
 }
 
 SequenceState::CurrentValues& SequenceState::GetMutableCurrentValues() {
-  if (!checkpoint_values_) checkpoint_values_ = current_values_;
-  return current_values_;
-}
-
-void SequenceState::RewindToCheckpoint() {
-  if (checkpoint_values_) current_values_ = *checkpoint_values_;
+  if (current_values_.use_count() > 1)
+    current_values_ = std::make_shared<CurrentValues>(*current_values_);
+  return *current_values_;
 }
 
 }  // namespace snapshard::sql

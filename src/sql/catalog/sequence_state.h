@@ -54,7 +54,7 @@ class SequenceState {
                                                         const Status& status);
   std::optional<int64_t> GetCurrentValue(ObjectId sequence_id) const;
   // The sequence from which a value was drawn last, or 0.
-  ObjectId GetLastSequenceId() const { return current_values_.last_sequence_id; }
+  ObjectId GetLastSequenceId() const { return current_values_->last_sequence_id; }
 
   // The session awaits FinishStatement() after any statement for which this is true.
   bool NeedsFinishStatement() const { return has_drawn_value_; }
@@ -62,12 +62,12 @@ class SequenceState {
   // DISCARD SEQUENCES.
   void Discard();
 
-  // A retry restores the results of currval() and lastval(). The values that were drawn stay used.
-  void SetCheckpoint() { checkpoint_values_.reset(); }
-  void RewindToCheckpoint();
-  // The same for the repetition of one statement.
-  const CurrentValues& GetCurrentValues() const { return current_values_; }
-  void RestoreCurrentValues(const CurrentValues& values) { GetMutableCurrentValues() = values; }
+  // The results of currval() and lastval(), which a retry or a restart restores. The values that
+  // were drawn stay used. Later changes do not affect the returned object.
+  std::shared_ptr<const CurrentValues> GetCurrentValues() const { return current_values_; }
+  void RestoreCurrentValues(std::shared_ptr<const CurrentValues> values) {
+    current_values_ = std::const_pointer_cast<CurrentValues>(std::move(values));
+  }
 
  private:
   struct Block {
@@ -89,8 +89,7 @@ class SequenceState {
   Function<Transaction&()> get_transaction_;
   Function<bool()> can_use_newer_definition_;
   std::map<ObjectId, Block> blocks_;  // By counter ID.
-  CurrentValues current_values_;
-  std::optional<CurrentValues> checkpoint_values_;  // Empty until the first change.
+  std::shared_ptr<CurrentValues> current_values_ = std::make_shared<CurrentValues>();
   bool has_drawn_value_ = false;
 };
 

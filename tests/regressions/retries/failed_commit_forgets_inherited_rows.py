@@ -1,6 +1,5 @@
 """After a failed SERIALIZABLE commit, a batch of function calls conflicts again on each row on which it has already conflicted.
 
-Open: see the known issues in README.md.
 Severity: needless failure
 Trigger: plain use
 Promise: G16, G18; docs/clients.md: a retry reserves the last 1,024 rows on which the transaction has conflicted.

@@ -1,6 +1,5 @@
 """An update of many busy rows takes one attempt for each, with a function call per row, after pg_advisory_lock(), or in a deferred trigger.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use
 Promise: G21; docs/architecture.md: "An UPDATE of a whole table therefore finishes beside traffic"

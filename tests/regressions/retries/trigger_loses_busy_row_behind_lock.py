@@ -1,6 +1,5 @@
 """A whole transaction never commits beside traffic, if it takes a busy advisory lock, and its BEFORE trigger then updates a busy row.
 
-Open: see the known issues in README.md.
 Severity: promise (starvation)
 Trigger: plain use, with a busy lock and a busy row
 Promise: G16; docs/clients.md: in a whole transaction, "a conflict is then a wait and not a retry"

@@ -39,7 +39,7 @@ Task<Status> TransferFromHotRow(RecordedTransaction& transaction, ClientKind kin
   const Operation debit{OperationType::kAdd, kHotRow, -1};
   const Operation credit{OperationType::kAdd, target, 1};
   if (kind == ClientKind::kOneShot) {
-    transaction.GetTransaction().MarkWhole();
+    transaction.GetTransaction().MarkOneShot();
     transaction.GetRecord().is_whole = true;
     CO_RETURN_IF_ERROR(co_await transaction.Execute({debit, credit}, /*is_final=*/true));
   } else {

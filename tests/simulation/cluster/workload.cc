@@ -217,7 +217,7 @@ Task<Status> Workload::TransferInOneStatement(Client /*client*/, RecordedTransac
 }
 
 Task<Status> Workload::TransferAsWhole(Client /*client*/, RecordedTransaction& transaction) {
-  transaction.GetTransaction().MarkWhole();
+  transaction.GetTransaction().MarkOneShot();
   transaction.GetRecord().is_whole = true;
   if (random_.IsOneIn(10)) CO_RETURN_IF_ERROR(co_await transaction.Execute(GenerateTransfer()));
   co_return co_await transaction.Execute(GenerateTransfer(), /*is_final=*/!random_.IsOneIn(10));

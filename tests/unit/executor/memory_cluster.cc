@@ -217,10 +217,10 @@ class MemoryTransaction final : public Transaction {
   Task<Status> WaitForTables(const TableAccessSet&) override { co_return {}; }
   Task<Status> AcquireTransactionLock(GlobalLockRequest) override { co_return {}; }
   void RecordTableAccess(const TableAccess&) override {}
-  void MarkWhole() override {}
-  Status EndWhole() override { return {}; }
+  void MarkOneShot() override {}
+  Status EndOneShot() override { return {}; }
   Task<Status> WaitForLockingRequests() override { Panic("unexpected call"); }
-  std::unique_ptr<RepeatableStatement> StartRepeatableStatement() override { return nullptr; }
+  std::unique_ptr<RestartableStatement> StartRestartableStatement() override { return nullptr; }
   std::shared_ptr<const RetainedSnapshot> RetainSnapshot() const override { return nullptr; }
   void EndStatement() override {}
   void RecordCatalogRead() override {}

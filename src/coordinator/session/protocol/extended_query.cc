@@ -423,7 +423,7 @@ Task<Status> Session::CommitImplicitTransaction() {
 
 Task<Status> Session::HandleFlush() {
   // A driver may prepare a statement with Flush, and execute it much later. That execution begins
-  // its own transaction, which can be whole.
+  // its own transaction, which can be one-shot.
   if (state_.block.GetState() == TransactionBlock::State::kImplicit &&
       executed_statement_count_ == 0 && !state_.portals.HasUnheldPortals()) {
     CO_RETURN_IF_ERROR(co_await CommitImplicitTransaction());

@@ -55,7 +55,7 @@ Session::Session(SessionHost& host, int32_t process_id, std::unique_ptr<ByteStre
   state_.block.SetChannelCommandHandler(
       [this](bool is_outcome_known) { ApplyChannelCommands(is_outcome_known); },
       [this] { return PrepareChannelCommands(); });
-  state_.block.SetWholeTransactionTest([this] {
+  state_.block.SetOneShotTest([this] {
     const bool is_last_attempt = retry_deadline_ && state_.block.IsReadCommitted() &&
                                  state_.host.GetLoop().GetTime() >= *retry_deadline_;
     return !is_last_attempt && state_.connection.CanRewindAllInput() &&
@@ -144,7 +144,7 @@ Task<Status> Session::ServeMessages() {
     const bool must_drain = connection.IsOutputFull() || connection.IsCongested();
     const bool is_sync = message->type == frontend::kSync;
     // Lookahead does not recognize a BEGIN in a large text, so Sync can precede the end.
-    if (state_.block.IsWhole() && (must_drain || (is_sync && state_.block.IsInBlock()))) {
+    if (state_.block.IsOneShot() && (must_drain || (is_sync && state_.block.IsInBlock()))) {
       if (Status status = co_await state_.PreventRetry(); !status.IsOk()) {
         if (co_await RecoverFromError(std::move(status))) continue;
         is_skipping_to_sync_ = !is_sync;
@@ -246,14 +246,10 @@ void Session::IdentifyRequest(const ClientMessage& message) {
 void Session::BeginStatement(size_t statement_index) {
   if (state_.block.GetState() == BlockState::kIdle) {
     if (!std::exchange(is_rewound_, false)) retry_deadline_.reset();
-    state_.connection.SetCheckpoint(message_position_);
-    state_.prepared_statements.SetCheckpoint();
-    state_.GetSequenceState().SetCheckpoint();
+    state_.block.GetUndoLog().StartAttempt(message_position_);
     checkpoint_statement_index_ = statement_index;
     checkpoint_statement_position_ = state_.connection.GetInputPosition();
     executed_statement_count_ = 0;
-  } else if (!state_.connection.HasCheckpoint()) {
-    state_.prepared_statements.RemoveCheckpoint();
   }
   // Any statement can resume a portal that requests further locks.
   if (state_.block.HasSnapshot())
@@ -268,16 +264,9 @@ bool Session::IsRestOfTransactionReceived() {
 }
 
 // The statement is not ended, so its timeout keeps running.
-void Session::RewindToCheckpoint() {
-  UndoToCheckpoint();
+void Session::RewindInput() {
   state_.connection.RewindInput();
   is_rewound_ = true;
-}
-
-void Session::UndoToCheckpoint() {
-  state_.connection.RewindOutput();
-  state_.prepared_statements.RewindToCheckpoint();
-  state_.GetSequenceState().RewindToCheckpoint();
 }
 
 bool Session::ShouldRetry(const Status& error) {
@@ -285,14 +274,14 @@ bool Session::ShouldRetry(const Status& error) {
   if (transaction == nullptr || !transaction->CanRetry(error)) return false;
   state_.connection.ExtendInput();
   if (!state_.connection.HasCheckpoint()) return false;
-  if (!state_.block.IsWhole() && !state_.block.IsCommitRequested() &&
+  if (!state_.block.IsOneShot() && !state_.block.IsCommitRequested() &&
       !IsRestOfTransactionReceived())
     return false;
   if (transaction->NeedsSequentialAttempt()) return true;
   const TimePoint now = state_.host.GetLoop().GetTime();
   if (!retry_deadline_) retry_deadline_ = now + kMaxRetryDuration;
-  // The last attempt of a READ COMMITTED transaction is not whole, so no row can fail it.
-  return now < *retry_deadline_ || (state_.block.IsReadCommitted() && state_.block.IsWhole());
+  // The last attempt of a READ COMMITTED transaction is not one-shot, so no row can fail it.
+  return now < *retry_deadline_ || (state_.block.IsReadCommitted() && state_.block.IsOneShot());
 }
 
 Task<bool> Session::RecoverFromError(Status error) {
@@ -311,7 +300,7 @@ Task<bool> Session::RecoverFromError(Status error) {
   if (ShouldRetry(error)) {
     if (state_.interrupter.GetReason().IsOk()) {
       state_.block.Rewind();
-      RewindToCheckpoint();
+      RewindInput();
       co_return true;
     }
     error = state_.interrupter.GetReason();
@@ -322,24 +311,24 @@ Task<bool> Session::RecoverFromError(Status error) {
              transaction != nullptr && error.HasCode(sql_state::kSerializationFailure)) {
     state_.block.RecordConflict();
   }
-  if (state_.block.IsWhole() && state_.connection.IsOpen()) {
+  Error reported_error = state_.RevealRowDetail(error.GetError());
+  reported_error.row_detail.clear();  // The rollback can change the role.
+  const std::string schema_name = state_.FindSchemaName(reported_error);
+  if (state_.block.IsOneShot() && state_.connection.IsOpen()) {
     if (!state_.block.HasUnconfirmedSnapshot()) {
-      CHECK_OK(state_.block.EndWhole());
+      CHECK_OK(state_.block.EndOneShot());
     } else if (state_.block.IsCommitRequested()) {
       // The transaction has ended, and may have committed. The error replaces all its results.
-      UndoToCheckpoint();
+      state_.block.GetUndoLog().UndoAttempt();
     } else {
       // The first statement reports the error, so that the client sees none of the results.
       state_.block.RewindToFail(std::move(error));
       state_.EndRequest();
-      RewindToCheckpoint();
+      RewindInput();
       co_return true;
     }
   }
   is_rewound_ = false;  // A retry can fail before its first statement.
-  Error reported_error = state_.RevealRowDetail(error.GetError());
-  reported_error.row_detail.clear();  // The rollback can change the role.
-  const std::string schema_name = state_.FindSchemaName(reported_error);
   state_.block.HandleError();
   // A transaction with an unknown outcome may keep its locks.
   if (error.HasCode(sql_state::kTransactionResolutionUnknown) ||

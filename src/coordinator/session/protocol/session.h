@@ -51,9 +51,7 @@ class Session final : private NotificationHub::Listener::Handler {
   Task<bool> RecoverFromError(Status error);
   bool ShouldRetry(const Status& error);
   bool IsRestOfTransactionReceived();
-  void RewindToCheckpoint();
-  // Undoes what the transaction has done to the session, and discards its output.
-  void UndoToCheckpoint();
+  void RewindInput();
   // Passes the statement of a Query, a Parse or a Bind to TransactionBlock::RecordRequest().
   void IdentifyRequest(const ClientMessage& message);
   void SendReadyForQuery();

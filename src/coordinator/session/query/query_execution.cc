@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/stoppable_job.h"
-#include "coordinator/session/query/repeatable_execution.h"
+#include "coordinator/session/query/restartable_execution.h"
 #include "coordinator/session/query/value_formats.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/computation_scheduler.h"
@@ -244,13 +244,13 @@ bool WritesRows(const sql::ExecutablePlan& plan) {
 }
 
 // A first statement under a provisional snapshot is instead started again by its caller.
-bool IsRepeatable(const TransactionBlock& block, const PlannedStatement& plan) {
+bool IsRestartable(const TransactionBlock& block, const PlannedStatement& plan) {
   return plan.acquires_locks && block.UsesStatementSnapshots() && !block.HasUnconfirmedSnapshot();
 }
 
-std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedStatement& plan,
-                                         const ExecutionOptions& options,
-                                         bool has_current_snapshot) {
+std::unique_ptr<sql::Execution> StartPlan(SessionState& session, const PlannedStatement& plan,
+                                          const ExecutionOptions& options,
+                                          bool has_current_snapshot) {
   Transaction& transaction = session.block.GetTransaction();
   // Such a statement may be undone, so it cannot prepare, and its cursor may outlast it.
   const bool uses_statement_snapshot = session.block.UsesStatementSnapshots();
@@ -273,12 +273,12 @@ std::unique_ptr<sql::Execution> StartRun(SessionState& session, const PlannedSta
        .read_command_id = options.read_command_id,
        .retained_snapshot = std::move(retained_snapshot),
        .is_shared_write =
-           plan.acquires_locks && session.block.IsInRun() && !uses_statement_snapshot,
-       .locks_in_order = plan.has_ordered_locks && IsRepeatable(session.block, plan),
+           plan.acquires_locks && transaction.IsInStatementScope() && !uses_statement_snapshot,
+       .locks_in_order = plan.has_ordered_locks && IsRestartable(session.block, plan),
        .catalog = plan.catalog.lock()});
 }
 
-// DDL can rename the label of an enum between two runs.
+// DDL can rename the label of an enum between two executions.
 sql::Row UpdateParameters(const sql::Catalog& catalog, const PlannedStatement& first_plan,
                           sql::RowView parameters) {
   sql::Row updated(parameters.begin(), parameters.end());
@@ -288,8 +288,8 @@ sql::Row UpdateParameters(const sql::Catalog& catalog, const PlannedStatement& f
   return updated;
 }
 
-// `prepared` keeps its plan, since the result of the next run may have other columns.
-Task<Result<std::shared_ptr<const PlannedStatement>>> PlanNextRun(
+// `prepared` keeps its plan, since the result of the next execution may have other columns.
+Task<Result<std::shared_ptr<const PlannedStatement>>> PlanRestart(
     SessionState& session, const PreparedStatement& prepared) {
   PreparedStatement next{.statement = prepared.statement,
                          .parameter_types = prepared.parameter_types,
@@ -499,9 +499,9 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
   const bool has_current_snapshot =
       session.block.UsesStatementSnapshots() || !session.block.HasRunQueryOrDdl();
   session.block.RecordQuery(!sql::GetTableAccesses(*plan.plan).GetAccesses().empty());
-  if (!IsRepeatable(session.block, plan))
-    co_return StartRun(session, plan, options, has_current_snapshot);
-  co_return StartRepeatableExecution(
+  if (!IsRestartable(session.block, plan))
+    co_return StartPlan(session, plan, options, has_current_snapshot);
+  co_return StartRestartableExecution(
       session, prepared.plan,
       [&session, options, first_plan = &plan](const PlannedStatement& run_plan) {
         if (options.row_source != nullptr) options.row_source->Rewind();
@@ -511,9 +511,9 @@ Task<Result<std::unique_ptr<sql::Execution>>> StartExecution(SessionState& sessi
           parameters = UpdateParameters(session.GetCatalog(), *first_plan, options.parameters);
           run_options.parameters = parameters;
         }
-        return StartRun(session, run_plan, run_options, /*has_current_snapshot=*/true);
+        return StartPlan(session, run_plan, run_options, /*has_current_snapshot=*/true);
       },
-      [&session, &prepared] { return PlanNextRun(session, prepared); });
+      [&session, &prepared] { return PlanRestart(session, prepared); });
 }
 
 Task<Status> WaitBeforeFirstQuery(SessionState& session, PreparedStatement& prepared) {
@@ -545,9 +545,9 @@ Task<Status> StartQuery(SessionState& session, Portal& portal, PreparedStatement
   CO_RETURN_IF_ERROR(co_await RefreshPlan(session, prepared));
   if (!HasCurrentRowCounts(session, *prepared.plan)) [[unlikely]]
     CO_RETURN_IF_ERROR(co_await ReplacePlan(session, prepared));
-  // Each run of a repeatable statement reads the catalogs of its own snapshot.
-  const bool is_repeatable = IsRepeatable(session.block, *prepared.plan);
-  auto virtual_tables = prepared.plan->plan->reads_system_tables && !is_repeatable
+  // Each execution of a restartable statement reads the catalogs of its own snapshot.
+  const bool is_restartable = IsRestartable(session.block, *prepared.plan);
+  auto virtual_tables = prepared.plan->plan->reads_system_tables && !is_restartable
                             ? session.PinSystemCatalogs()
                             : nullptr;
   options.virtual_tables = virtual_tables.get();

@@ -21,6 +21,8 @@ namespace ast = sql::ast;
 // A loop could otherwise make the IDs wrap around.
 constexpr CommandId kMaxCommandId = std::numeric_limits<CommandId>::max() / 2;
 
+// An attempt that only collects locks has inconsistent values, with which a loop may never end.
+constexpr uint64_t kMaxOutdatedQueryCount = 16;
 // Of a call with the portal, the execution and the coroutines of its running query.
 constexpr int64_t kEstimatedFrameSize = int64_t{12} << 10;
 
@@ -30,6 +32,10 @@ bool HasRowLimit(const Portal& portal, const sql::program::QueryRequest& request
   return request.max_row_count != sql::program::QueryRequest::kAllRows && plan != nullptr &&
          plan->command == sql::CommandKind::kSelect &&
          (!plan->acquires_locks || sql::HasOnDemandVariant(*plan->plan));
+}
+
+bool LocksAllRows(const PlannedStatement& plan) {
+  return plan.acquires_locks && plan.locks_all_reads;
 }
 
 // Whether a statement that has not run yet could have another outcome if it were bound again.
@@ -70,26 +76,21 @@ RoutineFrame::RoutineFrame(SessionState& session, CompiledRoutine& routine,
     enclosing_accesses_ = parent_->enclosing_accesses_;
     is_within_ddl_ = parent_->is_within_ddl_;
     has_queued_insertions_ = parent_->has_queued_insertions_;
-    is_within_run_ = parent_->is_within_run_;
-    parent_->SuspendRun();
-    shares_run_ = parent_->shares_run_;
+    is_within_locking_statement_ = parent_->is_within_locking_statement_;
+    parent_->scope_->Separate();
   }
-  if (caller != nullptr) {
-    is_within_ddl_ |= caller->IsPartOfDdl();
-    shares_run_ |=
-        block_.IsReadCommitted() && (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
-  }
+  is_within_ddl_ |= caller != nullptr && caller->IsPartOfDdl();
   if (caller != nullptr && !caller->HasFinishedRequests()) {
     for (const TableAccess& access : sql::GetTableAccesses(caller->GetPlan()).GetAccesses())
       enclosing_accesses_.Add(access);
     has_queued_insertions_ |= !caller->GetPlan().insertion_steps.empty();
     own_read_view_ = caller->GetReadView();
   }
-  is_within_run_ |= shares_run_;
+  const bool joins_caller = caller != nullptr && block_.IsReadCommitted() &&
+                            (is_within_ddl_ || sql::AcquiresLocks(caller->GetPlan()));
+  is_within_locking_statement_ |= joins_caller;
   const bool is_volatile = routine.GetDefinition().volatility == sql::Volatility::kVolatile;
-  may_suspend_run_ = is_volatile && !is_within_ddl_ && block_.IsInRun();
-  block_.SetSnapshotShared(shares_run_);
-  if (block_.IsInResumedRun()) SuspendRun();
+  scope_.emplace(block_, joins_caller, /*may_separate=*/is_volatile && !is_within_ddl_);
   if (caller != nullptr) {
     caller_catalog_ = caller->GetReadView().catalog;
   } else if (parent_ != nullptr) {
@@ -110,9 +111,8 @@ RoutineFrame::~RoutineFrame() {
   for (RoutineFrame* frame = session_.routine_frame; frame != parent_; frame = frame->parent_)
     frame->task_ = {};
   portals_.clear();
-  run_suspension_.reset();
+  scope_.reset();
   session_.routine_frame = parent_;
-  block_.SetSnapshotShared(parent_ != nullptr && parent_->shares_run_);
 }
 
 Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType result_type) {
@@ -214,14 +214,7 @@ sql::ExpressionPtr RoutineFrame::FindExpression(sql::program::QueryIndex index,
   return expression;
 }
 
-void RoutineFrame::SuspendRun() {
-  if (!std::exchange(may_suspend_run_, false)) return;
-  run_suspension_.emplace(block_);
-  shares_run_ = false;
-  block_.SetSnapshotShared(false);
-}
-
-Task<Status> RoutineFrame::SuspendEnclosingStatements() {
+Task<Status> RoutineFrame::SuspendEnclosingStatements(bool allows_outdated_read) {
   if (block_.GetTransaction().StartCommand() > kMaxCommandId)
     co_return MakeError(sql_state::kConfigurationLimitExceeded,
                         "a transaction can have at most {} commands", kMaxCommandId);
@@ -229,15 +222,18 @@ Task<Status> RoutineFrame::SuspendEnclosingStatements() {
   for (const RoutineFrame* frame = this; frame != nullptr; frame = frame->parent_) {
     if (frame->caller_ != nullptr) CO_RETURN_IF_ERROR(co_await frame->caller_->AwaitWrites());
   }
+  if (allows_outdated_read && block_.IsCollectingLocks()) co_return Status();
   // Their reads may be outstanding, so the snapshot must not move.
-  co_return co_await block_.FixSnapshot();
+  co_return co_await block_.FreezeSnapshot();
 }
 
 Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
     std::span<QueryRequest> requests, absl::FunctionRef<bool()> update_inputs) {
   expression_catalog_ = nullptr;
   QueryRequest& request = requests[0];
-  if (portals_.empty()) CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
+  const bool allows_outdated_read = ++query_count_ <= kMaxOutdatedQueryCount;
+  if (portals_.empty())
+    CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements(allows_outdated_read));
   const bool may_wait =
       block_.IsReadCommitted() && read_view_ == nullptr &&
       (request.dynamic_text || routine_.FindExpression(request.index, request.inputs, GetCatalog(),
@@ -304,16 +300,16 @@ Task<Result<bool>> RoutineFrame::StartStatement(std::shared_ptr<ParsedStatement>
   if (dynamic_statement != nullptr)
     update_inputs();  // An earlier statement of its text may be DDL.
   auto catalog = GetCatalog();
-  if (may_suspend_run_ && (!(co_await AddPortal(get_statement(), request)).IsOk() ||
-                           !CanDeferWrite(portals_.front(), request))) {
+  if (scope_->CanSeparate() && (!(co_await AddPortal(get_statement(), request)).IsOk() ||
+                                !CanDeferWrite(portals_.front(), request))) {
     portals_.clear();
-    SuspendRun();
+    scope_->Separate();
   }
   if (portals_.empty()) {
     // Its snapshot must show the holders for which they wait.
     if (block_.UsesStatementSnapshots()) CO_RETURN_IF_ERROR(co_await AwaitDeferredWrites());
     const bool needs_own_snapshot = read_view_ == nullptr || read_view_->command_id == 0;
-    if (needs_own_snapshot && !shares_run_) block_.ExpireStatementSnapshot();
+    if (needs_own_snapshot && !block_.IsSnapshotShared()) block_.ExpireStatementSnapshot();
     if (enclosing_accesses_.GetAccesses().empty()) block_.ForgetQueryWithoutTables();
   }
   for (;; portals_.clear()) {
@@ -329,6 +325,9 @@ Task<Result<bool>> RoutineFrame::StartStatement(std::shared_ptr<ParsedStatement>
     CO_ASSIGN_OR_RETURN(const bool may_defer, co_await AwaitEarlierWrites(request));
     const bool is_query =
         portals_.front().prepared->statement->GetNode().GetIf<ast::Query>() != nullptr;
+    // Only a query that locks all its rows is of use to the next attempt. This fails any other.
+    if (block_.IsCollectingLocks() && !(is_query && LocksAllRows(*portals_.front().prepared->plan)))
+      CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());
     // A query sends no request yet, but it may wait for DDL. Any other statement runs to its end.
     status = co_await StartFirstPortal(request);
     if (is_query && has_new_catalog(status) && (update_inputs() || !status.IsOk())) continue;
@@ -381,8 +380,9 @@ Status RoutineFrame::CheckUtilityStatement(const ParsedStatement& statement) con
     context = "a function";
   } else if (read_view_ != nullptr) {
     context = "a non-volatile function";
-  } else if (needs_idle_tables && (is_within_ddl_ || is_within_run_ || block_.IsCommitRequested() ||
-                                   !enclosing_accesses_.GetAccesses().empty())) {
+  } else if (needs_idle_tables &&
+             (is_within_ddl_ || is_within_locking_statement_ || block_.IsCommitRequested() ||
+              !enclosing_accesses_.GetAccesses().empty())) {
     context = "a function whose calling statement uses a table";
   }
   if (context.empty()) return {};
@@ -434,10 +434,10 @@ Task<Status> RoutineFrame::StartFirstPortal(const QueryRequest& request) {
 Task<Status> RoutineFrame::StartStableQuery(Portal& portal) {
   sql::CallingStatement::ReadView& view = *read_view_;
   Transaction& transaction = block_.GetTransaction();
-  if (block_.HasUnconfirmedSnapshot() && !shares_run_)
+  if (block_.HasUnconfirmedSnapshot() && !block_.IsSnapshotShared())
     CO_RETURN_IF_ERROR(co_await block_.ConfirmSnapshot());
   if (view.command_id == 0) view.command_id = transaction.StartCommand();
-  if (block_.IsReadCommitted() && !shares_run_ && view.snapshot == nullptr) {
+  if (block_.IsReadCommitted() && !block_.IsSnapshotShared() && view.snapshot == nullptr) {
     CO_RETURN_IF_ERROR(co_await block_.EnsureStatementSnapshot());
     view = {view.command_id, transaction.RetainSnapshot(), block_.GetCatalog()};
   }
@@ -570,8 +570,8 @@ Task<Result<std::optional<Error>>> RoutineFrame::RunProtected(
   if (sql::MayStemFromUnfinishedBuild(session_.GetCatalog(), status.GetError(),
                                       std::exchange(outermost_->failed_accesses_, {})))
     co_return MakeConcurrentSchemaChangeError();
-  // The validation of the enclosing run covers the error.
-  if (!shares_run_) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
+  // The validation of the enclosing statement covers the error.
+  if (!block_.IsSnapshotShared()) CO_RETURN_IF_ERROR(co_await block_.ConfirmError(status));
   CO_RETURN_IF_ERROR(block_.UndoToLastSavepoint());
   ConfigureLockWaits(session_);  // The rollback has restored lock_timeout.
   co_return std::optional(session_.RevealRowDetail(status.GetError()));
@@ -592,7 +592,7 @@ Task<Status> RoutineFrame::SendNotice(std::string_view level, const Error& notic
 Task<Status> RoutineFrame::DrainNotices() {
   constexpr int64_t kReserveFactor = 4;  // The buffer doubles, and the statement needs memory too.
   if (!session_.connection.IsOutputFull() ||
-      (block_.MayRepeatStatement() &&
+      (block_.MayRestartStatement() &&
        !ExceedsQueryMemoryShare(kReserveFactor * std::ssize(session_.connection.GetOutput()))))
     co_return Status();
   CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements());

@@ -53,10 +53,9 @@ class RoutineFrame final : private sql::program::ProgramHost {
   Status CheckDomainIsCurrent(ObjectId domain_id);
   // Whether the grants of these schemas and routines are known to be those of the latest catalog.
   bool HasLatestGrants(std::span<const ObjectId> grant_ids);
-  // Gives each later query its own snapshot, if `may_suspend_run_`.
-  void SuspendRun();
-  Task<Status> SuspendEnclosingStatements();
-  // Sends the notices if they fill the output, unless a repetition may still discard them.
+  // With `allows_outdated_read`, it succeeds while TransactionBlock::IsCollectingLocks().
+  Task<Status> SuspendEnclosingStatements(bool allows_outdated_read = false);
+  // Sends the notices if they fill the output, unless a restart may still discard them.
   Task<Status> DrainNotices();
   // Returns null unless the routine reads under a snapshot of which that is the catalog.
   const std::shared_ptr<const sql::Catalog>* FindPinnedCatalog() const;
@@ -106,14 +105,12 @@ class RoutineFrame final : private sql::program::ProgramHost {
   TableAccessSet enclosing_accesses_;
   bool has_queued_insertions_ = false;  // A row whose key changes can be missing meanwhile.
   bool is_within_ddl_ = false;
-  bool is_within_run_ = false;  // Of a READ COMMITTED statement that locks.
+  bool is_within_locking_statement_ = false;  // At READ COMMITTED.
 
-  bool shares_run_ = false;  // Its queries are parts of that run.
-  // A volatile routine shares it only for writes that can be deferred, and only until any other
-  // query of the run's routines.
-  bool may_suspend_run_ = false;
-  std::optional<TransactionBlock::RunSuspension> run_suspension_;
-
+  // A volatile routine joins its caller only for writes that can be deferred, and only until any
+  // other query of that statement's routines.
+  std::optional<TransactionBlock::RoutineScope> scope_;
+  uint64_t query_count_ = 0;
   // What the queries of a stable or immutable routine see. Null for a volatile one.
   sql::CallingStatement::ReadView* read_view_ = nullptr;
   sql::CallingStatement::ReadView own_read_view_;

@@ -104,11 +104,6 @@ void ClientConnection::RewindInput() {
   read_offset_ = checkpoint_read_offset_;
 }
 
-void ClientConnection::RewindOutput() {
-  CHECK(has_checkpoint_);
-  output_.resize(checkpoint_output_size_);
-}
-
 void ClientConnection::RetractOutput(std::string_view suffix) {
   const size_t kept_size = std::max(flushed_size_, has_checkpoint_ ? checkpoint_output_size_ : 0);
   if (output_.ends_with(suffix) && output_.size() - suffix.size() >= kept_size)

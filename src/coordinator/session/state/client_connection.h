@@ -81,10 +81,8 @@ class ClientConnection final : private ByteStreamHandler {
   }
   void RemoveCheckpoint() { has_checkpoint_ = false; }
   bool HasCheckpoint() const { return has_checkpoint_; }
-  // These restore the input, and discard the output, since the checkpoint. Requires:
-  // HasCheckpoint().
+  // Restores the input since the checkpoint. Requires: HasCheckpoint().
   void RewindInput();
-  void RewindOutput();
 
  private:
   void HandleInput(std::string_view bytes) override;

@@ -19,7 +19,7 @@ class PostponedAbort {
   PostponedAbort(EventLoop& loop, const TransactionBlock& block) : loop_(loop), block_(block) {}
 
   bool MayHaveDependents() const {
-    return block_.IsWhole() && block_.FindTransaction() != nullptr &&
+    return block_.IsOneShot() && block_.FindTransaction() != nullptr &&
            block_.FindTransaction()->MayHaveDependents();
   }
   // Calls `abort` once !MayHaveDependents(), possibly at once, or after `timeout`. A call that is

@@ -1,5 +1,7 @@
 #include "coordinator/session/state/prepared_statements.h"
 
+#include "coordinator/session/state/undo_log.h"
+
 namespace snapshard {
 
 const std::shared_ptr<PreparedStatement>* PreparedStatements::Find(std::string_view name) const {
@@ -50,23 +52,6 @@ void PreparedStatements::RemoveNamedStatements() {
   for (const std::string& name : names) Remove(name);
 }
 
-void PreparedStatements::SetCheckpoint() {
-  undo_log_.clear();
-  has_checkpoint_ = true;
-}
-
-void PreparedStatements::RemoveCheckpoint() {
-  undo_log_.clear();
-  has_checkpoint_ = false;
-}
-
-void PreparedStatements::RewindToCheckpoint() {
-  CHECK(has_checkpoint_);
-  for (; !undo_log_.empty(); undo_log_.pop_back()) {
-    Exchange(undo_log_.back().first, std::move(undo_log_.back().second));
-  }
-}
-
 std::shared_ptr<PreparedStatement> PreparedStatements::Exchange(
     std::string_view name, std::shared_ptr<PreparedStatement> statement) {
   const auto entry = statements_.find(name);
@@ -82,7 +67,8 @@ std::shared_ptr<PreparedStatement> PreparedStatements::Exchange(
 void PreparedStatements::Replace(std::string_view name,
                                  std::shared_ptr<PreparedStatement> statement) {
   std::shared_ptr<PreparedStatement> previous = Exchange(name, std::move(statement));
-  if (has_checkpoint_) undo_log_.emplace_back(name, std::move(previous));
+  undo_log_->RecordChange(
+      [this, key = std::string(name), previous = std::move(previous)] { Exchange(key, previous); });
 }
 
 }  // namespace snapshard

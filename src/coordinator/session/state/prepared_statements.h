@@ -13,6 +13,8 @@
 
 namespace snapshard {
 
+class UndoLog;
+
 // A statement whose parameter and result types are fixed, because the client may have seen them.
 struct PreparedStatement {
   std::shared_ptr<ParsedStatement> statement;  // Null for an empty query.
@@ -48,10 +50,8 @@ class PreparedStatements {
   void Remove(std::string_view name);
   void RemoveNamedStatements();
 
-  // A retry replays Parse and Close messages, so it first undoes those since the checkpoint.
-  void SetCheckpoint();
-  void RemoveCheckpoint();
-  void RewindToCheckpoint();
+  // A retry replays Parse and Close messages, so `undo_log` records each change. Precedes them all.
+  void SetUndoLog(UndoLog& undo_log) { undo_log_ = &undo_log; }
 
  private:
   // The size is that of the names and texts.
@@ -67,8 +67,7 @@ class PreparedStatements {
   Quota quota_{kLimits};
   Quota memory_quota_{kMemoryLimits};
   StringMap<std::shared_ptr<PreparedStatement>> statements_;
-  std::vector<std::pair<std::string, std::shared_ptr<PreparedStatement>>> undo_log_;
-  bool has_checkpoint_ = false;
+  UndoLog* undo_log_ = nullptr;
 };
 
 }  // namespace snapshard

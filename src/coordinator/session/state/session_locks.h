@@ -11,9 +11,8 @@ namespace snapshard {
 struct CountedSessionLock {
   std::unique_ptr<SessionLock> lock;
   uint64_t count = 0;
-  // The last attempt of a transaction that has locked it, and the count before that attempt.
+  // The last attempt of a transaction that has locked it.
   TransactionId attempt_id = kInvalidTransactionId;
-  uint64_t earlier_count = 0;
 };
 
 using SessionLocks = std::map<std::pair<GlobalLockKey, GlobalLockMode>, CountedSessionLock>;

@@ -48,7 +48,7 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
       interrupter(host.GetLoop()),
       admission(host.GetAdmissionControl()),
       variables(VariableValues::GetDefaults()),
-      block(host, connection, variables, roles, portals, interrupter, admission),
+      block(host, connection, variables, roles, portals, sequences_, interrupter, admission),
       read_view_(read_view),
       run_routine_(run_routine),
       on_close_(std::move(on_close)),
@@ -64,6 +64,7 @@ SessionState::SessionState(SessionHost& host, int32_t process_id,
                                          "canceling statement due to statement timeout"));
           }),
       client_deadline_(host.GetLoop(), [this] { HandleClientTimeout(); }) {
+  prepared_statements.SetUndoLog(block.GetUndoLog());
   client_deadline_.Set(kStartupTimeout);
 }
 
@@ -157,7 +158,7 @@ void SessionState::BeginStatement() {
 void SessionState::EndStatement() {
   if (!std::exchange(is_in_statement_, false)) return;
   statement_deadline_.Clear();
-  if (!block.IsWhole()) postponed_interrupt_.Clear();
+  if (!block.IsOneShot()) postponed_interrupt_.Clear();
   block.ExpireStatementSnapshot();
   admission.Release();
   if (!interrupter.GetReason().IsOk()) [[unlikely]] {
@@ -290,17 +291,17 @@ Task<Status> SessionState::WaitForClient(Task<> wait) {
 
 Task<Status> SessionState::PreventRetry() {
   // The wait for the statements that were started early is subject to timeouts and cancellation.
-  if (block.IsWhole()) BeginStatement();
+  if (block.IsOneShot()) BeginStatement();
   while (IsStatementSending()) co_await refill_progress.Wait();
   sending_statement.reset();
   CO_RETURN_IF_ERROR(co_await block.MakeInteractive());
-  block.PreventRepetition();
+  block.GetUndoLog().RecordIrreversibleEffect();
   connection.RemoveCheckpoint();
   co_return Status();
 }
 
 Task<Status> SessionState::DrainOutput() {
-  if (block.IsWhole()) CO_RETURN_IF_ERROR(co_await PreventRetry());
+  if (block.IsOneShot()) CO_RETURN_IF_ERROR(co_await PreventRetry());
   co_return co_await WaitForClient(connection.DrainOutput());
 }
 

@@ -160,7 +160,7 @@ class SessionState final : public sql::FunctionHost,
   std::vector<ObjectId> running_routine_ids;  // The outermost call first.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
   bool is_in_restricted_operation = false;    // See RunAsOwner().
-  // In a whole transaction, the statement whose last request lets the next one start early.
+  // In a one-shot transaction, the statement whose last request lets the next one start early.
   std::weak_ptr<PortalRows> sending_statement;
 
  private:

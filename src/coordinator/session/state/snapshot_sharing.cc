@@ -58,7 +58,7 @@ Task<Result<std::optional<SessionSnapshot>>> FindSnapshot(SessionState& session,
 
 Result<std::string> ExportSnapshot(SessionState& session) {
   RETURN_IF_ERROR(CheckHasOneSnapshot(session.block));
-  RETURN_IF_ERROR(session.block.EndWhole());
+  RETURN_IF_ERROR(session.block.EndOneShot());
   FixSharedSnapshot(session);
   return FormatIdentifier(session.identity.process_id, session.block.GetTransaction().GetId());
 }
@@ -88,7 +88,7 @@ Task<Status> ImportSnapshot(SessionState& session, std::string identifier) {
   CO_RETURN_IF_ERROR(block.SetModes({.is_read_only = true}));
   // The own snapshot is newer, so this loop knows every primary that the imported one needs.
   if (block.NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await block.TakeSnapshot());
-  CO_RETURN_IF_ERROR(block.EndWhole());
+  CO_RETURN_IF_ERROR(block.EndOneShot());
   CO_ASSIGN_OR_RETURN(const auto exported, co_await FindSnapshot(session, identifier));
   if (!exported) {
     co_return MakeError(sql_state::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")",

@@ -26,13 +26,14 @@ void TransactionBlock::StartImplicit(int64_t timestamp) {
   const VariableValues& values = variables_.GetValues();
   state_ = State::kImplicit;
   if (pending_error_.IsOk()) row_lock_release_.reset();
-  modes_ = initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
+  effects_.modes =
+      initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
   start_timestamp_ = timestamp;
 }
 
 void TransactionBlock::StartChained(int64_t timestamp, Modes modes) {
   state_ = State::kExplicit;
-  modes_ = initial_modes_ = modes;
+  effects_.modes = initial_modes_ = modes;
   start_timestamp_ = timestamp;
 }
 
@@ -40,26 +41,28 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
   const bool is_fixed = AreModesFixed();
   if (modes.isolation_level) {
     ASSIGN_OR_RETURN(const IsolationLevel level, ParseIsolationLevel(*modes.isolation_level));
-    if (is_fixed && level != modes_.isolation_level) {
+    if (is_fixed && level != effects_.modes.isolation_level) {
       return MakeError(sql_state::kActiveSqlTransaction,
                        "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
-    modes_.isolation_level = level;
+    effects_.modes.isolation_level = level;
     if (transaction_ != nullptr) ApplyIsolationLevel();
   }
   if (modes.is_read_only) {
-    if (is_fixed && modes_.is_read_only && !*modes.is_read_only) {
+    if (is_fixed && effects_.modes.is_read_only && !*modes.is_read_only) {
       return MakeError(sql_state::kActiveSqlTransaction,
                        "transaction read-write mode must be set before any query");
     }
-    modes_.is_read_only = *modes.is_read_only;
+    effects_.modes.is_read_only = *modes.is_read_only;
   }
   return {};
 }
 
 void TransactionBlock::ApplyIsolationLevel() {
-  transaction_->SetSerializable(modes_.isolation_level == IsolationLevel::kSerializable);
-  transaction_->SetReadCommitted(IsReadCommitted());
+  transaction_->SetIsolation(IsReadCommitted() ? Isolation::kReadCommitted
+                             : effects_.modes.isolation_level == IsolationLevel::kSerializable
+                                 ? Isolation::kSerializable
+                                 : Isolation::kSnapshot);
 }
 
 void TransactionBlock::RecordConflict() {
@@ -92,9 +95,8 @@ Task<Status> TransactionBlock::LoadCatalog() {
   co_return Status();
 }
 
-void TransactionBlock::MarkWhole() {
-  is_whole_ = true;
-  transaction_->MarkWhole();
+void TransactionBlock::MarkOneShot() {
+  transaction_->MarkOneShot();
   // The queue of an overloaded row must not keep other transactions out.
   transaction_->SetContentionHandler([this] { admission_.Release(); });
 }
@@ -117,10 +119,10 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
   if (HasSnapshot()) co_return co_await ConfirmSnapshot();
   CO_RETURN_IF_ERROR(pending_error_);
   snapshot_input_position_ = connection_.GetInputEndPosition();
-  const bool is_whole = test_is_whole_();
+  const bool is_one_shot = test_is_one_shot_();
   if (!TryAcquireAdmission()) CO_RETURN_IF_ERROR(co_await WaitForAdmission());
-  if (is_whole && allows_provisional && BeginProvisionally()) {
-    MarkWhole();
+  if (is_one_shot && allows_provisional && BeginProvisionally()) {
+    MarkOneShot();
     co_return interrupter_.GetReason();
   }
   Status status;
@@ -137,8 +139,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
     DestroyTransaction();
     co_return status;
   }
-  is_whole_ = false;
-  if (is_whole && !transaction_->NeedsStatementSnapshots()) MarkWhole();
+  if (is_one_shot) MarkOneShot();
   for (Savepoint& savepoint : savepoints_) {
     savepoint.command_id = transaction_->StartCommand();
     savepoint.catalog = catalog_;
@@ -148,7 +149,7 @@ Task<Status> TransactionBlock::TakeSnapshot(bool allows_provisional) {
 }
 
 bool TransactionBlock::TakeProvisionalSnapshot() {
-  return !HasSnapshot() && pending_error_.IsOk() && !test_is_whole_() && BeginProvisionally();
+  return !HasSnapshot() && pending_error_.IsOk() && !test_is_one_shot_() && BeginProvisionally();
 }
 
 bool TransactionBlock::BeginProvisionally() {
@@ -178,7 +179,7 @@ void TransactionBlock::DiscardProvisionalTransaction() {
 Task<Status> TransactionBlock::ConfirmSnapshot() {
   const auto measurement = stage_clock_.MeasureStage(kSnapshotStage);
   const bool keeps_catalog =
-      catalog_->HasUncommittedChange() || (is_whole_ && HasUnconfirmedSnapshot());
+      catalog_->HasUncommittedChange() || (IsOneShot() && HasUnconfirmedSnapshot());
   // Savepoints survive an interrupt, so the snapshot must not move until its catalog is decoded.
   std::shared_ptr<const sql::Catalog> new_catalog;  // Keeps it in the cache.
   Transaction::CatalogLoader load_catalog;
@@ -187,7 +188,6 @@ Task<Status> TransactionBlock::ConfirmSnapshot() {
   CO_RETURN_IF_ERROR(co_await interrupter_.RunInterruptibly(
       keeps_catalog ? transaction_->ConfirmSnapshotAndCatalog()
                     : transaction_->ConfirmSnapshot(std::move(load_catalog))));
-  is_snapshot_expired_ = false;
   snapshot_input_position_ = connection_.GetInputEndPosition();
   if (transaction_->GetCatalog()->version != catalog_->GetVersion()) {
     if (Status status = co_await LoadCatalog(); !status.IsOk()) {
@@ -208,42 +208,23 @@ Task<Status> TransactionBlock::ConfirmError(const Status& error) {
 }
 
 Task<Status> TransactionBlock::MakeInteractive() {
-  if (!is_whole_) co_return Status();
+  if (!IsOneShot()) co_return Status();
   CO_RETURN_IF_ERROR(
       co_await interrupter_.RunInterruptibly(transaction_->WaitForLockingRequests()));
   if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-  co_return EndWhole();
+  co_return EndOneShot();
 }
 
-Task<Status> TransactionBlock::FixSnapshot() {
-  if (!is_whole_) co_return Status();
-  if (IsReadCommitted() || !transaction_->HasConflictedOnSeveralRows())
-    co_return co_await MakeInteractive();
+Task<Status> TransactionBlock::FreezeSnapshot() {
+  if (!MustStayOneShot()) co_return co_await MakeInteractive();
   // Once the snapshot is fixed, this fails the attempt, and its retry inherits the locked rows.
   while (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-  transaction_->FixSnapshot();
+  transaction_->FreezeSnapshot();
   co_return Status();
 }
 
-Status TransactionBlock::EndWhole() {
-  if (is_whole_) RETURN_IF_ERROR(transaction_->EndWhole());
-  is_whole_ = false;
-  return {};
-}
-
-TransactionBlock::UndoState TransactionBlock::SaveUndoState() const {
-  return {.variables = variables_.GetState(),
-          .modes = modes_,
-          .pending_checks =
-              pending_checks_ ? pending_checks_->SaveState() : sql::PendingChecks::State(),
-          .channel_commands = channel_commands_.SaveState()};
-}
-
-void TransactionBlock::RestoreUndoState(const UndoState& state) {
-  variables_.RestoreState(state.variables);
-  modes_ = state.modes;
-  if (pending_checks_ != nullptr) pending_checks_->RestoreState(state.pending_checks);
-  channel_commands_.RestoreState(state.channel_commands);
+Status TransactionBlock::EndOneShot() {
+  return IsOneShot() ? transaction_->EndOneShot() : Status();
 }
 
 Status TransactionBlock::AddSavepoint(std::string name) {
@@ -263,8 +244,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
       {.name = std::move(name),
        .command_id = HasSnapshot() ? std::optional(transaction_->StartCommand()) : std::nullopt,
        .catalog = catalog_,
-       .portal_serial_number = portals_.RecordSavepoint(),
-       .state = SaveUndoState(),
+       .mark = undo_log_.CreateMark(UndoLog::Extent::kSavepoint),
        .charge = std::move(charge),
        .catalog_charge = std::move(catalog_charge),
        .total_catalog_size = total_catalog_size});
@@ -272,7 +252,7 @@ Status TransactionBlock::AddSavepoint(std::string name) {
 }
 
 bool TransactionBlock::NeedsLatestPrivileges(const TableAccessSet& accesses) const {
-  return !is_whole_ && !IsReadCommitted() && !HasUnconfirmedSnapshot() &&
+  return !IsOneShot() && !IsReadCommitted() && !HasUnconfirmedSnapshot() &&
          connection_.GetInputPosition() > snapshot_input_position_ &&
          std::ranges::any_of(accesses.GetAccesses(), [&](const TableAccess& access) {
            return !checked_table_ids_.contains(access.table_id);
@@ -328,7 +308,7 @@ Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
 }
 
 void TransactionBlock::RemoveLastSavepoint() {
-  modes_ = savepoints_.back().state.modes;
+  effects_.modes = savepoints_.back().mark.modes;
   savepoints_.pop_back();
 }
 
@@ -341,8 +321,7 @@ Status TransactionBlock::RollBackToSavepoint(std::string_view name) {
 
 Status TransactionBlock::UndoToLastSavepoint() {
   const Savepoint& savepoint = savepoints_.back();
-  portals_.RollBackTo(savepoint.portal_serial_number);
-  RestoreUndoState(savepoint.state);
+  undo_log_.UndoTo(savepoint.mark);
   catalog_ = savepoint.catalog;
   if (!savepoint.command_id) return {};
   RETURN_IF_ERROR(transaction_->RollBackToCommand(*savepoint.command_id));
@@ -352,34 +331,38 @@ Status TransactionBlock::UndoToLastSavepoint() {
 }
 
 Task<Status> TransactionBlock::RunPendingChecks(bool is_commit) {
-  if (pending_checks_->GetEventCount() > 0) {
+  if (effects_.pending_checks->GetEventCount() > 0) {
     CO_RETURN_IF_ERROR(co_await transaction_->RunComputation(sql::FirePendingTriggers(
-        *pending_checks_, is_commit, catalog_, [this] { return UpdateCatalog(); },
+        *effects_.pending_checks, is_commit, catalog_, [this] { return UpdateCatalog(); },
         get_context_())));
   }
   const sql::SessionSettings settings{variables_.GetValues().time_zone};
   transaction_->SetLockTimeout(variables_.GetValues().lock_timeout);
   const auto run = [&] {
-    return sql::RunPendingChecks(*pending_checks_, is_commit, *transaction_, *catalog_, settings);
+    return sql::RunPendingChecks(*effects_.pending_checks, is_commit, *transaction_, *catalog_,
+                                 settings);
   };
   if (!IsReadCommitted()) co_return co_await run();
   if (is_commit) ExpireStatementSnapshot();
   CO_RETURN_IF_ERROR(co_await EnsureStatementSnapshot());
-  co_return co_await RunRepeatably(StartRepeatableStatement(), run, nullptr);
+  co_return co_await ExecuteWithRestarts(StartRestartableStatement(), run, nullptr);
 }
 
 Task<Status> TransactionBlock::Commit() {
   is_commit_requested_ = true;
-  if (pending_checks_ != nullptr) {
-    CO_RETURN_IF_ERROR(co_await MakeInteractive());
-    CO_RETURN_IF_ERROR(co_await RunPendingChecks(/*is_commit=*/true));
+  if (effects_.pending_checks != nullptr) {
+    CO_RETURN_IF_ERROR(co_await FreezeSnapshot());
+    const Status status = co_await RunPendingChecks(/*is_commit=*/true);
+    // The outcome of a check counts only under a current snapshot.
+    if (HasUnconfirmedSnapshot()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
+    CO_RETURN_IF_ERROR(status);
   }
   if (portals_.HasNamedPortals()) {
     CO_RETURN_IF_ERROR(
         co_await portals_.MaterializeCursors(variables_.GetValues().work_memory_bytes));
   }
   portals_.CloseUnlessWithHold();
-  if (!channel_commands_.GetCommands().empty()) co_await prepare_channel_commands_();
+  if (!effects_.channel_commands.GetCommands().empty()) co_await prepare_channel_commands_();
   if (HasSnapshot()) {
     CO_RETURN_IF_ERROR(AddDefinitionsToCommit());
     if (catalog_->HasUncommittedChange()) {
@@ -390,12 +373,13 @@ Task<Status> TransactionBlock::Commit() {
     Status status = co_await transaction_->Commit();
     is_committing_ = false;
     if (status.HasCode(sql_state::kTransactionResolutionUnknown) &&
-        !channel_commands_.GetCommands().empty())
+        !effects_.channel_commands.GetCommands().empty())
       apply_channel_commands_(/*is_outcome_known=*/false);
     if (!status.IsOk()) co_return status;
   }
   portals_.HoldCursors();
-  if (!channel_commands_.GetCommands().empty()) apply_channel_commands_(/*is_outcome_known=*/true);
+  if (!effects_.channel_commands.GetCommands().empty())
+    apply_channel_commands_(/*is_outcome_known=*/true);
   End(/*is_committed=*/true);
   co_return Status();
 }
@@ -404,11 +388,11 @@ void TransactionBlock::HandleError() {
   if (!IsInBlock() || is_commit_requested_) return End(/*is_committed=*/false);
   if (state_ == State::kFailed) return;
   if (HasSavepoints()) {
-    // If the whole transaction was aborted, ROLLBACK TO gets the same error and reports it.
+    // If the one-shot transaction was aborted, ROLLBACK TO gets the same error and reports it.
     std::ignore = UndoToLastSavepoint();
   } else {
     End(/*is_committed=*/false);
-    modes_ = initial_modes_;
+    effects_.modes = initial_modes_;
   }
   state_ = State::kFailed;
 }
@@ -438,17 +422,17 @@ void TransactionBlock::ResetState(bool is_committed) {
   portals_.RollBackTo(0);
   variables_.EndTransaction(is_committed);
   savepoints_.clear();
-  pending_checks_.reset();
-  channel_commands_ = {};
+  effects_.pending_checks.reset();
+  effects_.channel_commands = {};
   checked_table_ids_.clear();
   relation_uses_.clear();
   used_definitions_.clear();
-  undo_session_locks_ = nullptr;
+
   catalog_.reset();
   state_ = State::kIdle;
   snapshot_use_ = SnapshotUse::kNone;
-  is_whole_ = has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
-  is_commit_requested_ = is_snapshot_expired_ = has_locking_statement_ = false;
+  has_run_query_or_ddl_ = has_run_ddl_ = starts_with_non_waiting_lock_ = false;
+  is_commit_requested_ = has_locking_statement_ = false;
   has_unconfirmed_undo_ = false;
 }
 

@@ -10,17 +10,17 @@
 #include <vector>
 
 #include "common/query_memory.h"
+#include "common/scoped_value.h"
 #include "coordinator/session/host/admission_control.h"
 #include "coordinator/session/host/session_host.h"
-#include "coordinator/session/state/channel_commands.h"
 #include "coordinator/session/state/client_connection.h"
 #include "coordinator/session/state/interrupter.h"
 #include "coordinator/session/state/portal.h"
 #include "coordinator/session/state/stage_clock.h"
+#include "coordinator/session/state/undo_log.h"
 #include "coordinator/session/variables/session_roles.h"
 #include "coordinator/session/variables/variables.h"
 #include "sql/catalog/row_policies.h"
-#include "sql/executor/pending_checks.h"
 #include "sql/parser/ast.h"
 #include "txn/transaction.h"
 
@@ -37,10 +37,7 @@ class TransactionBlock {
     kFailed,    // Until ROLLBACK, COMMIT or ROLLBACK TO.
   };
 
-  struct Modes {
-    IsolationLevel isolation_level = IsolationLevel::kRepeatableRead;
-    bool is_read_only = false;
-  };
+  using Modes = TransactionEffects::Modes;
 
   // Identifies a transaction by its first statement.
   struct RequestIdentity {
@@ -53,10 +50,10 @@ class TransactionBlock {
     std::optional<uint64_t> parameter_hash;  // Empty until the Bind has arrived.
   };
 
-  class RunSuspension;
+  class RoutineScope;
 
-  TransactionBlock(SessionHost& host, const ClientConnection& connection,
-                   SessionVariables& variables, const SessionRoles& roles, Portals& portals,
+  TransactionBlock(SessionHost& host, ClientConnection& connection, SessionVariables& variables,
+                   const SessionRoles& roles, Portals& portals, sql::SequenceState& sequences,
                    Interrupter& interrupter, AdmissionControl::Ticket& admission)
       : host_(host),
         connection_(connection),
@@ -64,14 +61,15 @@ class TransactionBlock {
         roles_(roles),
         portals_(portals),
         interrupter_(interrupter),
-        admission_(admission) {}
+        admission_(admission),
+        undo_log_(connection, variables, portals, sequences, effects_) {}
   ~TransactionBlock() { portals_.RollBackTo(0); }
 
   State GetState() const { return state_; }
   bool IsInBlock() const { return state_ >= State::kExplicit; }
   bool HasSavepoints() const { return !savepoints_.empty(); }
   StageClock& GetStageClock() { return stage_clock_; }
-  const Modes& GetModes() const { return modes_; }
+  const Modes& GetModes() const { return effects_.modes; }
   int64_t GetStartTimestamp() const { return start_timestamp_; }
   // Whether Commit() was called and has not succeeded.
   bool IsCommitRequested() const { return is_commit_requested_; }
@@ -98,24 +96,25 @@ class TransactionBlock {
   void RecordNonWaitingLock() {
     starts_with_non_waiting_lock_ |= connection_.GetInputPosition() <= snapshot_input_position_;
   }
-  // `is_whole` tells TakeSnapshot() whether the whole transaction has arrived and can be retried.
-  void SetWholeTransactionTest(Function<bool()> is_whole) { test_is_whole_ = std::move(is_whole); }
+  // `is_one_shot` tells TakeSnapshot() whether the one-shot transaction has arrived and can be
+  // retried.
+  void SetOneShotTest(Function<bool()> is_one_shot) { test_is_one_shot_ = std::move(is_one_shot); }
   // Whether there is no snapshot, or an unused one that may lack commits which were acknowledged
   // before the client sent the current statement.
   bool NeedsSnapshotForDdlOrLock() const {
-    return !HasSnapshot() || is_snapshot_expired_ ||
+    return !HasSnapshot() || IsSnapshotExpired() ||
            (IsSnapshotUnused() && connection_.GetInputPosition() > snapshot_input_position_);
   }
   // The same for other statements. As in PostgreSQL, they keep the snapshot of earlier DDL.
   bool NeedsSnapshot() const {
-    return !HasSnapshot() || is_snapshot_expired_ || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
+    return !HasSnapshot() || IsSnapshotExpired() || (!has_run_ddl_ && NeedsSnapshotForDdlOrLock());
   }
   // After false, the caller calls WaitForAdmission(). Both precede the choice of a provisional
   // snapshot, or a transaction that has queued would need a further round trip and prolong the
   // overload.
   bool TryAcquireAdmission();
   Task<Status> WaitForAdmission();
-  // With `allows_provisional`, the snapshot of a whole transaction may be unconfirmed.
+  // With `allows_provisional`, the snapshot of a one-shot transaction may be unconfirmed.
   // Requires: NeedsSnapshotForDdlOrLock(), and kImplicit or kExplicit.
   Task<Status> TakeSnapshot(bool allows_provisional = false);
   // As TakeSnapshot(), for the first statement of an interactive transaction. If it returns true,
@@ -123,8 +122,15 @@ class TransactionBlock {
   bool TakeProvisionalSnapshot();
   // Aborts that transaction, so that TakeSnapshot() begins another one.
   void DiscardProvisionalTransaction();
-  // As Transaction::MarkWhole(). The session must not send any output of a whole transaction.
-  bool IsWhole() const { return is_whole_; }
+  // As Transaction::MarkOneShot(). The session must not send any output of a one-shot transaction.
+  bool IsOneShot() const { return HasSnapshot() && transaction_->IsOneShot(); }
+  // Whether this is a retry at snapshot isolation or above after conflicts on several rows. If it
+  // became interactive, it would find its remaining rows one attempt at a time.
+  bool MustStayOneShot() const {
+    return IsOneShot() && !IsReadCommitted() && transaction_->HasConflictedOnSeveralRows();
+  }
+  // Whether such a retry has an outdated read, and runs on only to lock the rows for the next one.
+  bool IsCollectingLocks() const { return MustStayOneShot() && transaction_->HasOutdatedRead(); }
   bool HasUnconfirmedSnapshot() const {
     return HasSnapshot() && !is_snapshot_shared_ && !transaction_->IsSnapshotConfirmed();
   }
@@ -142,8 +148,9 @@ class TransactionBlock {
   // Whether this is an explicit READ ONLY transaction that has not written, and whose next
   // statement cannot.
   bool IsReadOnlyThroughout() const {
-    return state_ == State::kExplicit && modes_.is_read_only && HasSnapshot() && AreModesFixed() &&
-           !has_run_ddl_ && !is_commit_requested_ && transaction_->TrackRowLockRelease() == nullptr;
+    return state_ == State::kExplicit && effects_.modes.is_read_only && HasSnapshot() &&
+           AreModesFixed() && !has_run_ddl_ && !is_commit_requested_ &&
+           transaction_->TrackRowLockRelease() == nullptr;
   }
   // Whether `accesses` has a table that is new to the transaction, and the catalog may lack a
   // REVOKE that was acknowledged before the client sent the current statement.
@@ -177,14 +184,14 @@ class TransactionBlock {
   Task<Status> RefreshUnusedSnapshot();
   // For a query that has taken an advisory lock. It counts as a query only if it accesses a table.
   Task<Status> RefreshSnapshotWithinQuery();
-  // Awaits the locks of a whole transaction, confirms its snapshot and calls EndWhole().
+  // Awaits the locks of a one-shot transaction, confirms its snapshot and calls EndOneShot().
   Task<Status> MakeInteractive();
-  // Confirms the snapshot and keeps it from moving. Calls MakeInteractive(), except for a retry at
-  // snapshot isolation or above after conflicts on several rows, which must still lock first.
-  Task<Status> FixSnapshot();
-  // Fixes the snapshot of a whole transaction for good, so that output can be sent. If it is
-  // unconfirmed, the transaction stays whole, and fails with 40001.
-  Status EndWhole();
+  // Confirms the snapshot and keeps it from moving. Calls MakeInteractive() unless
+  // MustStayOneShot().
+  Task<Status> FreezeSnapshot();
+  // Fixes the snapshot of a one-shot transaction for good, so that output can be sent. If it is
+  // unconfirmed, the transaction stays one-shot, and fails with 40001.
+  Status EndOneShot();
   Transaction& GetTransaction() { return *transaction_; }
   void SelectDatabase(ObjectId id) { catalog_cache_ = host_.ShareCatalogCache(id); }
   ObjectId GetDatabaseId() const { return catalog_cache_->GetDatabaseId(); }
@@ -192,8 +199,9 @@ class TransactionBlock {
   // Includes the transaction's own DDL.
   std::shared_ptr<const sql::Catalog>& GetCatalog() { return catalog_; }
   // Null unless the transaction has used a deferrable constraint.
-  std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return pending_checks_; }
-  ChannelCommands& GetChannelCommands() { return channel_commands_; }
+  std::unique_ptr<sql::PendingChecks>& GetPendingChecks() { return effects_.pending_checks; }
+  ChannelCommands& GetChannelCommands() { return effects_.channel_commands; }
+  UndoLog& GetUndoLog() { return undo_log_; }
   // It is called after a transaction with such commands has committed, or may have.
   // `prepare` is awaited before that commit.
   void SetChannelCommandHandler(Function<void(bool is_outcome_known)> handler,
@@ -210,38 +218,37 @@ class TransactionBlock {
   // Null before the first snapshot and after the end.
   Transaction* FindTransaction() const { return transaction_.get(); }
 
-  // A READ COMMITTED transaction stays whole while its queries lock all that they read. Afterwards
-  // each statement has its own snapshot, and is treated like the transaction's first query.
-  bool IsReadCommitted() const { return modes_.isolation_level < IsolationLevel::kRepeatableRead; }
-  bool UsesStatementSnapshots() const {
-    return IsReadCommitted() && HasSnapshot() && !is_whole_ && !is_snapshot_shared_;
+  // A READ COMMITTED transaction stays one-shot while its queries lock all that they read.
+  // Afterwards each statement has its own snapshot, and is treated like the transaction's first
+  // query.
+  bool IsReadCommitted() const {
+    return effects_.modes.isolation_level < IsolationLevel::kRepeatableRead;
   }
-  // While this is set, statements are parts of an enclosing one, which validates their snapshot.
-  void SetSnapshotShared(bool is_shared) { is_snapshot_shared_ = is_shared; }
+  bool UsesStatementSnapshots() const {
+    return IsReadCommitted() && HasSnapshot() && !IsOneShot() && !is_snapshot_shared_;
+  }
+  // Whether the queries of a routine are parts of an enclosing statement, which validates them.
+  bool IsSnapshotShared() const { return is_snapshot_shared_; }
   // Precedes a query that may read without a lock, at any level.
   Task<Status> EnsureStatementSnapshot();
   // Follows each statement. If UsesStatementSnapshots(), NeedsSnapshot() is then true.
   void ExpireStatementSnapshot();
-  bool IsSnapshotExpired() const { return is_snapshot_expired_; }
+  bool IsSnapshotExpired() const { return HasSnapshot() && transaction_->IsSnapshotExpired(); }
   // Whether this is a READ COMMITTED transaction without DDL of its own, and the loop has received
   // a newer catalog than that of its snapshot. Requires: HasSnapshot().
   bool HasOutdatedCatalog() const;
   // Whether a query that locks all that it reads can start although the snapshot has expired.
   bool CanUseCachedSnapshot(const TableAccessSet& accesses) const;
   // Precedes the first execution of a statement that acquires locks.
-  std::unique_ptr<RepeatableStatement> StartRepeatableStatement();
-  // Calls `run` until its result counts. `prepare_next_run` may be null.
-  Task<Status> RunRepeatably(std::unique_ptr<RepeatableStatement> statement,
-                             Function<Task<Status>()> run,
-                             Function<Task<Status>()> prepare_next_run);
-  // The current statement has an effect that cannot be undone.
-  void PreventRepetition() { repeatable_run_count_ = 0; }
-  // Whether the current statement, or one that encloses it, may run again.
-  bool MayRepeatStatement() const { return repeatable_run_count_ > 0; }
-  // Whether a run of RunRepeatably() is in progress, and is not suspended.
-  bool IsInRun() const { return run_state_ != RunState::kNone; }
-  // Whether no further write of a routine may share that run.
-  bool IsInResumedRun() const { return run_state_ == RunState::kResumed; }
+  std::unique_ptr<RestartableStatement> StartRestartableStatement();
+  // Calls `execute` until its result counts. `prepare_restart` may be null.
+  Task<Status> ExecuteWithRestarts(std::unique_ptr<RestartableStatement> statement,
+                                   Function<Task<Status>()> execute,
+                                   Function<Task<Status>()> prepare_restart);
+  // Whether the current statement, or one that encloses it, may restart.
+  bool MayRestartStatement() const {
+    return statement_mark_ != nullptr && undo_log_.CanRestart(*statement_mark_);
+  }
 
   // Fails with 54000 beyond kSavepointLimits.
   Status AddSavepoint(std::string name);
@@ -270,13 +277,12 @@ class TransactionBlock {
   // Undoes the session's state and becomes kIdle. The next TakeSnapshot() aborts the attempt and
   // waits for another. Requires: FindTransaction()->CanRetry().
   void Rewind() {
-    if (undo_session_locks_) undo_session_locks_();
+    undo_log_.UndoAttempt();
     ResetState(/*is_committed=*/false);
   }
-  // Rewind() calls `undo` if it ends the current attempt.
-  void SetSessionLockUndo(Function<void()> undo) { undo_session_locks_ = std::move(undo); }
   // As Rewind(), but ends the transaction, and the next TakeSnapshot() fails with `error`.
   void RewindToFail(Status error) {
+    undo_log_.UndoAttempt();
     RollBack();
     pending_error_ = std::move(error);
   }
@@ -287,23 +293,13 @@ class TransactionBlock {
   // JDBC's autosave adds one for each statement, and releases none. The size is that of the names.
   static constexpr Quota::Limits kSavepointLimits{"savepoints", 1'000'000, size_t{64} << 20};
 
-  enum class RunState : uint8_t { kNone, kStarted, kResumed };
   enum class SnapshotUse : uint8_t { kNone, kFirstQueryWithoutTables, kFixed };
-
-  // What a savepoint and the repetition of a statement both restore.
-  struct UndoState {
-    SessionVariables::State variables;
-    Modes modes;
-    sql::PendingChecks::State pending_checks;
-    ChannelCommands::State channel_commands;
-  };
 
   struct Savepoint {
     std::string name;
     std::optional<CommandId> command_id;  // Empty, as is `catalog`, until the snapshot is taken.
     std::shared_ptr<const sql::Catalog> catalog;
-    uint64_t portal_serial_number = 0;
-    UndoState state;
+    UndoLog::Mark mark;
     Quota::Charge charge;
     MemoryCharge catalog_charge;  // For the definitions that the previous savepoint does not have.
     int64_t total_catalog_size = 0;  // Of the charges up to this savepoint.
@@ -317,15 +313,13 @@ class TransactionBlock {
   Task<Result<std::unique_ptr<Transaction>>> BeginTransaction();
   void ForgetUnrelatedConflict();
   bool BeginProvisionally();
-  void MarkWhole();
+  void MarkOneShot();
   Status AddDefinitionsToCommit();
   void ApplyIsolationLevel();
   // Sets `catalog_` to the snapshot's catalog, unless that lacks a role of the session.
   Task<Status> LoadCatalog();
   // Takes a new statement snapshot if HasOutdatedCatalog().
   Task<Status> UpdateCatalog();
-  UndoState SaveUndoState() const;
-  void RestoreUndoState(const UndoState& state);
   // Removes the later savepoints.
   Status MakeSavepointLast(std::string_view name);
   void ResetState(bool is_committed);
@@ -345,14 +339,16 @@ class TransactionBlock {
   std::shared_ptr<const sql::Catalog> catalog_;
   Quota savepoint_quota_{kSavepointLimits};
   std::vector<Savepoint> savepoints_;
-  std::unique_ptr<sql::PendingChecks> pending_checks_;
+  TransactionEffects effects_;
+  UndoLog undo_log_;
+  const UndoLog::Mark* statement_mark_ = nullptr;     // Of the innermost ExecuteWithRestarts().
   std::unique_ptr<Conflict> conflict_;                // Of the previous transaction.
   std::unique_ptr<RowLockRelease> row_lock_release_;  // Of the last rollback.
   bool has_unconfirmed_undo_ = false;
-  Function<bool()> test_is_whole_;
-  Function<void()> undo_session_locks_;
+  Function<bool()> test_is_one_shot_;
+
   Function<sql::EvaluationContext()> get_context_;
-  ChannelCommands channel_commands_;
+
   Function<void(bool)> apply_channel_commands_;
   Function<Task<>()> prepare_channel_commands_;
   Status pending_error_;
@@ -361,18 +357,14 @@ class TransactionBlock {
   int64_t start_timestamp_ = 0;
   std::set<ObjectId> checked_table_ids_;  // Of RecordPrivilegeCheck().
   std::set<sql::RelationUse> relation_uses_;
-  // Of RecordDefinitionUse(), each with the version of the catalog at its first use.
-  std::map<ObjectId, SnapshotVersion> used_definitions_;
+  // Of RecordDefinitionUse().
+  DefinitionVersions used_definitions_;
   State state_ = State::kIdle;
-  Modes modes_;
+
   SnapshotUse snapshot_use_ = SnapshotUse::kNone;
   Modes initial_modes_;  // What AND CHAIN inherits from a failed block.
-  bool is_whole_ = false;
-  bool is_snapshot_expired_ = false;
+
   bool is_snapshot_shared_ = false;
-  RunState run_state_ = RunState::kNone;
-  uint32_t run_depth_ = 0;             // The calls of RunRepeatably() that are in progress.
-  uint32_t repeatable_run_count_ = 0;  // The innermost runs that have no irreversible effect.
   bool has_run_query_or_ddl_ = false;
   bool has_run_ddl_ = false;
   bool has_locking_statement_ = false;
@@ -381,19 +373,27 @@ class TransactionBlock {
   bool is_committing_ = false;
 };
 
-// While it exists, statements have their own snapshots and runs; see Transaction::SuspendRun().
-// Requires: `block`.IsInRun(), and none of those statements is DDL.
-class TransactionBlock::RunSuspension {
+// Decides, for the duration of one call, under which snapshot the routine's queries run.
+class TransactionBlock::RoutineScope {
  public:
-  explicit RunSuspension(TransactionBlock& block);
-  RunSuspension(const RunSuspension&) = delete;
-  ~RunSuspension();
+  // With `joins_caller`, or within a call that has joined its own, they are parts of the calling
+  // statement. With `may_separate` that ends at Separate(), if that statement has a scope.
+  RoutineScope(TransactionBlock& block, bool joins_caller, bool may_separate);
+  RoutineScope(const RoutineScope&) = delete;
+  ~RoutineScope();
+
+  bool CanSeparate() const { return can_separate_; }
+  // If it can, gives each later query its own snapshot; see Transaction::PushRoutineScope(). None
+  // of them may be DDL.
+  void Separate();
 
  private:
   TransactionBlock& block_;
-  const std::shared_ptr<const sql::Catalog> catalog_;
-  const SnapshotUse snapshot_use_;
-  const bool is_snapshot_expired_;
+  const ScopedValue<bool> sharing_;
+  bool can_separate_;
+  // Those of the calling statement. The first is null until Separate().
+  std::shared_ptr<const sql::Catalog> catalog_;
+  SnapshotUse snapshot_use_ = SnapshotUse::kNone;
 };
 
 }  // namespace snapshard

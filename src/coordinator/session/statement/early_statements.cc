@@ -10,7 +10,7 @@ bool CanOverlap(const SessionState& session, const PreparedStatement& prepared) 
   const PlannedStatement& plan = *prepared.plan;
   // A statement with its own snapshot may run again, before any later one.
   if (session.block.IsReadCommitted() &&
-      (!session.block.IsWhole() || !plan.locks_all_reads || plan.has_ordered_locks))
+      (!session.block.IsOneShot() || !plan.locks_all_reads || plan.has_ordered_locks))
     return false;
   return plan.request_pattern.allows_early_successor;
 }
@@ -30,7 +30,7 @@ bool StartRequests(SessionState& session, Portal& portal) {
   portal.rows->StartRefill(session.refill_progress);
   if (portal.rows->HasSentLastRequest()) return true;
   // Otherwise the next statement could arrive after the timestamp with which it would start.
-  if (session.block.IsWhole()) session.sending_statement = portal.rows;
+  if (session.block.IsOneShot()) session.sending_statement = portal.rows;
   return false;
 }
 

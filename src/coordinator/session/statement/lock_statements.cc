@@ -84,23 +84,22 @@ Task<Status> AcquireTransactionLock(SessionState& session, GlobalLockRequest req
   co_return co_await session.block.RefreshSnapshotWithinQuery();
 }
 
-// Restores the counts from before the attempt. It has unlocked nothing, which prevents its retry.
-void UndoAttemptLocks(SessionState& session) {
-  Transaction& transaction = session.block.GetTransaction();
-  std::vector<std::unique_ptr<SessionLock>> undone_locks;
-  for (auto& [name, entry] : session.advisory_locks) {
-    if (entry.attempt_id != transaction.GetId()) continue;
-    entry.count = entry.earlier_count;
-    if (entry.count == 0) undone_locks.push_back(std::move(entry.lock));
-  }
-  std::erase_if(session.advisory_locks, [](const auto& entry) { return entry.second.count == 0; });
-  session.statement_lock_counts.clear();
-  transaction.UndoSessionLocks(std::move(undone_locks), !session.advisory_locks.empty());
+// Restores the count from before the attempt. It has unlocked nothing, which prevents its retry.
+void UndoAttemptLock(SessionState& session, const SessionLocks::key_type& name, uint64_t count) {
+  session.statement_lock_counts.erase(name);
+  const auto entry = session.advisory_locks.find(name);
+  if (entry == session.advisory_locks.end()) return;
+  entry->second.count = count;
+  if (count > 0) return;
+  auto node = session.advisory_locks.extract(entry);
+  session.block.GetTransaction().UndoSessionLock(std::move(node.mapped().lock),
+                                                 !session.advisory_locks.empty());
 }
 
 // The lock counts only once nothing can fail any more.
 Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request) {
-  CO_RETURN_IF_ERROR(co_await session.block.MakeInteractive());
+  if (!session.block.MustStayOneShot())
+    CO_RETURN_IF_ERROR(co_await session.block.MakeInteractive());
   const std::pair name(request.keys[0], request.mode);
   std::unique_ptr<SessionLock> lock;
   if (session.advisory_locks.contains(name)) {
@@ -117,12 +116,14 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
                                   std::move(request), terminate));
   }
   CO_RETURN_IF_ERROR(co_await session.block.RefreshSnapshotWithinQuery());
-  session.block.PreventRepetition();  // Another run would count it twice.
-  session.block.SetSessionLockUndo([&session] { UndoAttemptLocks(session); });
+  UndoLog& undo_log = session.block.GetUndoLog();
+  undo_log.RecordIrreversibleEffect();  // Another execution would count it twice.
   CountedSessionLock& entry =
       session.advisory_locks.try_emplace(name, std::move(lock)).first->second;
   const TransactionId attempt_id = session.block.GetTransaction().GetId();
-  if (std::exchange(entry.attempt_id, attempt_id) != attempt_id) entry.earlier_count = entry.count;
+  if (std::exchange(entry.attempt_id, attempt_id) != attempt_id)
+    undo_log.RecordChange(
+        [&session, name, count = entry.count] { UndoAttemptLock(session, name, count); });
   ++entry.count;
   ++session.statement_lock_counts[name];
   co_return Status();
@@ -131,7 +132,8 @@ Task<Status> AcquireSessionLock(SessionState& session, GlobalLockRequest request
 // A client repeats a statement after 40001, and has not learned which keys it has locked.
 // Their release can fail the next holders, and automatic retries would keep failing each other.
 void UndoStatementLocks(SessionState& session) {
-  if (!session.statement_lock_counts.empty()) session.connection.RemoveCheckpoint();
+  if (!session.statement_lock_counts.empty() && !session.block.IsOneShot())
+    session.connection.RemoveCheckpoint();
   for (const auto& [name, count] : std::exchange(session.statement_lock_counts, {})) {
     CountedSessionLock& entry = session.advisory_locks.at(name);
     entry.count -= count;

@@ -53,6 +53,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
     return plan->IsValidFor(block.GetCatalog(), session.GetAccessContext());
   };
   const CommandId command_id = block.GetTransaction().StartCommand();
+  const UndoLog::Mark mark = block.GetUndoLog().CreateMark(UndoLog::Extent::kStatement);
   bool is_started =
       is_plan_valid() && block.GetTransaction().CanAccessTables(sql::GetTableAccesses(*plan->plan));
   if (is_started)
@@ -61,6 +62,7 @@ Task<Result<bool>> RunProvisionally(SessionState& session, Portal& portal) {
   CO_RETURN_IF_ERROR(co_await block.ConfirmSnapshot());
   if (is_started && is_plan_valid() && (co_await portal.rows->Refill()).IsOk()) co_return true;
   portal.rows.reset();
+  block.GetUndoLog().UndoTo(mark);
   repeated_statement_counter.Increment();
   if (is_started && !is_plan_valid()) {
     block.DiscardProvisionalTransaction();  // Its commit would depend on the outdated definitions.
@@ -80,7 +82,7 @@ Task<Status> ChooseReadCommittedSnapshot(SessionState& session, Portal& portal,
     CO_RETURN_IF_ERROR(co_await block.TakeSnapshot(prepared.plan->locks_all_reads));
   // An error counts only under a current catalog, and recurs there.
   if (!portal.bind_visibility && (co_await RefreshPlan(session, prepared)).IsOk()) {
-    if (block.IsWhole() && prepared.plan->locks_all_reads && !prepared.plan->has_ordered_locks &&
+    if (block.IsOneShot() && prepared.plan->locks_all_reads && !prepared.plan->has_ordered_locks &&
         !has_row_limit)
       co_return Status();
     if (portal.enum_inputs.empty() && CanUseCachedSnapshot(session, *prepared.plan))

@@ -26,7 +26,7 @@ using sql::Value;
 SessionState& GetSession(const FunctionCall& call) { return call.GetHost<SessionState>(); }
 
 Result<Value> GetCurrentTransactionId(const FunctionCall& call) {
-  RETURN_IF_ERROR(GetSession(call).block.EndWhole());
+  RETURN_IF_ERROR(GetSession(call).block.EndOneShot());
   Transaction& transaction = GetSession(call).block.GetTransaction();
   transaction.ExposeId();
   return Value::FromInteger(static_cast<int64_t>(transaction.GetId()));
@@ -61,7 +61,7 @@ Result<Value> QueueNotification(const FunctionCall& call) {
 
 Result<Value> GetCurrentSnapshot(const FunctionCall& call) {
   TransactionBlock& block = GetSession(call).block;
-  RETURN_IF_ERROR(block.EndWhole());  // Later statements must keep this snapshot.
+  RETURN_IF_ERROR(block.EndOneShot());  // Later statements must keep this snapshot.
   block.RecordQuery(/*accesses_tables=*/true);
   const Snapshot& snapshot = block.GetTransaction().GetSnapshot();
   return Value::FromString(fmt::format("{}:{}:{}", snapshot.GetXmin(), snapshot.GetXmax(),

@@ -1,7 +1,5 @@
 // The members of TransactionBlock that implement READ COMMITTED.
 
-#include <absl/cleanup/cleanup.h>
-
 #include "coordinator/session/state/transaction_block.h"
 
 namespace snapshard {
@@ -16,8 +14,8 @@ bool MayNameRemovedConstraint(const Error& error, const sql::Catalog& catalog,
   });
 }
 
-Status ReportUnrepeatableRun(const Status& outcome, const sql::Catalog& catalog,
-                             const CatalogImage& latest_catalog) {
+Status ReportImpossibleRestart(const Status& outcome, const sql::Catalog& catalog,
+                               const CatalogImage& latest_catalog) {
   // These errors do not depend on the snapshot.
   if (outcome.HasCode(sql_state::kDeadlockDetected) ||
       ((outcome.HasCode(sql_state::kUniqueViolation) ||
@@ -33,7 +31,7 @@ Status ReportUnrepeatableRun(const Status& outcome, const sql::Catalog& catalog,
 
 Task<Status> TransactionBlock::EnsureStatementSnapshot() {
   if (NeedsSnapshot()) CO_RETURN_IF_ERROR(co_await TakeSnapshot());
-  if (!IsReadCommitted() || !is_whole_) co_return Status();
+  if (!IsReadCommitted() || !IsOneShot()) co_return Status();
   const bool renews_snapshot = HasUnconfirmedSnapshot();
   CO_RETURN_IF_ERROR(co_await MakeInteractive());
   if (renews_snapshot) snapshot_use_ = SnapshotUse::kNone;
@@ -45,7 +43,7 @@ Task<Status> TransactionBlock::EnsureStatementSnapshot() {
 void TransactionBlock::ExpireStatementSnapshot() {
   if (!UsesStatementSnapshots()) return;
   transaction_->EndStatement();
-  is_snapshot_expired_ = true;
+
   snapshot_use_ = SnapshotUse::kNone;
 }
 
@@ -62,70 +60,70 @@ Task<Status> TransactionBlock::UpdateCatalog() {
 }
 
 bool TransactionBlock::CanUseCachedSnapshot(const TableAccessSet& accesses) const {
-  return is_snapshot_expired_ && UsesStatementSnapshots() &&
+  return IsSnapshotExpired() && UsesStatementSnapshots() &&
          host_.GetTransactionService().GetCachedCatalog()->version == catalog_->GetVersion() &&
          transaction_->CanAccessTables(accesses);
 }
 
-std::unique_ptr<RepeatableStatement> TransactionBlock::StartRepeatableStatement() {
+std::unique_ptr<RestartableStatement> TransactionBlock::StartRestartableStatement() {
   CHECK(UsesStatementSnapshots());
-  return transaction_->StartRepeatableStatement();
+  return transaction_->StartRestartableStatement();
 }
 
-Task<Status> TransactionBlock::RunRepeatably(std::unique_ptr<RepeatableStatement> statement,
-                                             Function<Task<Status>()> run,
-                                             Function<Task<Status>()> prepare_next_run) {
-  using enum RepeatableStatement::SnapshotSource;
-  const UndoState initial_state = SaveUndoState();
-  const ScopedValue run_depth(run_depth_, run_depth_ + 1);
-  ++repeatable_run_count_;
-  const absl::Cleanup end_runs = [this] {
-    if (MayRepeatStatement()) --repeatable_run_count_;
-  };
+Task<Status> TransactionBlock::ExecuteWithRestarts(std::unique_ptr<RestartableStatement> statement,
+                                                   Function<Task<Status>()> execute,
+                                                   Function<Task<Status>()> prepare_restart) {
+  const UndoLog::Mark mark = undo_log_.CreateMark(UndoLog::Extent::kStatement);
+  const bool is_outermost = statement_mark_ == nullptr;
+  const ScopedValue statement_mark(statement_mark_, &mark);
   while (true) {
-    const bool is_input_newer = connection_.GetInputPosition() > snapshot_input_position_;
-    const auto source = !is_snapshot_expired_ ? kTransaction
-                        : is_input_newer      ? kUnconfirmedCache
-                                              : kCache;
     // The statements of its routines add to those of the outermost one.
-    if (run_depth_ == 1) used_definitions_.clear();
-    statement->StartRun(source);
-    const ScopedValue run_state(run_state_,
-                                statement->MayShareRun() ? RunState::kStarted : RunState::kResumed);
-    const Status outcome = co_await run();
-    if (!MayRepeatStatement()) statement->RecordIrreversibleEffect(used_definitions_);
-    CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishRun(outcome));
+    if (is_outermost) used_definitions_.clear();
+    const bool needs_confirmation =
+        IsSnapshotExpired() && connection_.GetInputPosition() > snapshot_input_position_;
+    statement->StartExecution(needs_confirmation);
+    const Status outcome = co_await execute();
+    std::optional<DefinitionVersions> irreversible_definitions;
+    if (!MayRestartStatement()) irreversible_definitions = used_definitions_;
+    CO_ASSIGN_OR_RETURN(const bool is_valid, co_await statement->FinishExecution(
+                                                 outcome, std::move(irreversible_definitions)));
     if (is_valid) {
-      if (source == kUnconfirmedCache) snapshot_input_position_ = connection_.GetInputEndPosition();
+      if (needs_confirmation) snapshot_input_position_ = connection_.GetInputEndPosition();
       co_return outcome;
     }
-    if (!MayRepeatStatement()) {
+    if (!MayRestartStatement()) {
       const auto latest_catalog = host_.GetTransactionService().GetCachedCatalog();
-      co_return ReportUnrepeatableRun(outcome, *catalog_, *latest_catalog);
+      co_return ReportImpossibleRestart(outcome, *catalog_, *latest_catalog);
     }
-    RestoreUndoState(initial_state);
+    undo_log_.UndoTo(mark);
     snapshot_use_ = SnapshotUse::kNone;
     CO_RETURN_IF_ERROR(co_await ConfirmSnapshot());
-    if (prepare_next_run) CO_RETURN_IF_ERROR(co_await prepare_next_run());
+    if (prepare_restart) CO_RETURN_IF_ERROR(co_await prepare_restart());
     snapshot_use_ = SnapshotUse::kFixed;
   }
 }
 
-TransactionBlock::RunSuspension::RunSuspension(TransactionBlock& block)
+TransactionBlock::RoutineScope::RoutineScope(TransactionBlock& block, bool joins_caller,
+                                             bool may_separate)
     : block_(block),
-      catalog_(block.catalog_),
-      snapshot_use_(block.snapshot_use_),
-      is_snapshot_expired_(block.is_snapshot_expired_) {
-  CHECK(block_.IsInRun());
-  block_.run_state_ = RunState::kNone;
-  block_.transaction_->SuspendRun();
+      sharing_(block.is_snapshot_shared_, block.is_snapshot_shared_ || joins_caller),
+      can_separate_(may_separate && block.HasSnapshot() &&
+                    block.transaction_->IsInStatementScope()) {
+  if (can_separate_ && !block.transaction_->AcceptsRoutineWrites()) Separate();
 }
 
-TransactionBlock::RunSuspension::~RunSuspension() {
-  block_.transaction_->ResumeRun();
-  block_.run_state_ = RunState::kResumed;
+void TransactionBlock::RoutineScope::Separate() {
+  if (!std::exchange(can_separate_, false)) return;
+  catalog_ = block_.catalog_;
+  snapshot_use_ = block_.snapshot_use_;
+  block_.transaction_->PushRoutineScope();
+  block_.is_snapshot_shared_ = false;
+}
+
+TransactionBlock::RoutineScope::~RoutineScope() {
+  if (catalog_ == nullptr) return;
+  block_.transaction_->PopRoutineScope();
   block_.snapshot_use_ = snapshot_use_;
-  block_.is_snapshot_expired_ = is_snapshot_expired_;
   if (std::exchange(block_.catalog_, catalog_) == catalog_) return;
   // The snapshot has moved to another catalog, so the transaction has no DDL of its own.
   for (Savepoint& savepoint : block_.savepoints_) savepoint.catalog = catalog_;

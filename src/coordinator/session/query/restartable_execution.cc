@@ -1,4 +1,4 @@
-#include "coordinator/session/query/repeatable_execution.h"
+#include "coordinator/session/query/restartable_execution.h"
 
 #include <algorithm>
 #include <utility>
@@ -25,42 +25,44 @@ Result<std::vector<size_t>> FindColumns(const ResultDescription& expected,
   return indexes;
 }
 
-class RepeatableExecution final : public sql::Execution {
+class RestartableExecution final : public sql::Execution {
  public:
-  RepeatableExecution(SessionState& session, std::shared_ptr<const PlannedStatement> plan,
-                      RunStarter start_run, RunPlanner plan_next_run)
+  RestartableExecution(SessionState& session, std::shared_ptr<const PlannedStatement> plan,
+                       ExecutionStarter start_execution, RestartPlanner plan_restart)
       : session_(session),
         first_plan_(std::move(plan)),
-        start_run_(std::move(start_run)),
-        plan_next_run_(std::move(plan_next_run)),
-        sequence_values_(session.GetSequenceState().GetCurrentValues()),
-        statement_(session.block.StartRepeatableStatement()),
-        run_(start_run_(*first_plan_)) {}
+        start_execution_(std::move(start_execution)),
+        plan_restart_(std::move(plan_restart)),
+
+        statement_(session.block.StartRestartableStatement()),
+        execution_(start_execution_(*first_plan_)) {}
 
   Task<Status> ReadRows(sql::RowBatch& batch, uint64_t needed_row_count) override {
-    if (statement_ == nullptr) return ReadRun(batch);
+    if (statement_ == nullptr) return ReadExecution(batch);
     // A routine has no cursors, so it reads no further row.
     reads_one_row_ = needed_row_count == 1 && session_.routine_frame != nullptr;
-    output_size_ = session_.connection.GetOutput().size();
-    return session_.block.RunRepeatably(
+
+    return session_.block.ExecuteWithRestarts(
         std::move(statement_), [this, &batch] { return ReadFirstBatch(batch); },
-        [this] { return StartNextRun(); });
+        [this] { return Restart(); });
   }
-  bool IsFinished() const override { return reads_one_row_ || run_->IsFinished(); }
-  bool HasLockedRowsAhead() const override { return !reads_one_row_ && run_->HasLockedRowsAhead(); }
+  bool IsFinished() const override { return reads_one_row_ || execution_->IsFinished(); }
+  bool HasLockedRowsAhead() const override {
+    return !reads_one_row_ && execution_->HasLockedRowsAhead();
+  }
   uint64_t GetAffectedRowCount() const override {
-    return reads_one_row_ ? 0 : run_->GetAffectedRowCount();
+    return reads_one_row_ ? 0 : execution_->GetAffectedRowCount();
   }
   std::optional<uint64_t> GetFailedRowIndex() const override { return failed_row_index_; }
-  std::vector<std::string> Explain() override { return run_->Explain(); }
+  std::vector<std::string> Explain() override { return execution_->Explain(); }
 
  private:
-  Task<Status> ReadRun(sql::RowBatch& batch) {
+  Task<Status> ReadExecution(sql::RowBatch& batch) {
     return column_indexes_ ? ReadSelectedColumns(batch) : ReadAllColumns(batch);
   }
 
   Task<Status> ReadAllColumns(sql::RowBatch& batch) {
-    return reads_one_row_ ? run_->ReadRows(batch, 1) : run_->ReadBatch(batch);
+    return reads_one_row_ ? execution_->ReadRows(batch, 1) : execution_->ReadBatch(batch);
   }
 
   Task<Status> ReadSelectedColumns(sql::RowBatch& batch) {
@@ -79,47 +81,45 @@ class RepeatableExecution final : public sql::Execution {
          {&first_plan_->view_ids, &first_plan_->domain_ids, &first_plan_->function_grant_ids}) {
       for (const ObjectId id : *ids) session_.block.RecordDefinitionUse(id);
     }
-    Status outcome = co_await ReadRun(batch);
-    failed_row_index_ = run_->GetFailedRowIndex();
-    if (!outcome.IsOk() || reads_one_row_) run_.reset();  // Cancels its other requests.
+    Status outcome = co_await ReadExecution(batch);
+    failed_row_index_ = execution_->GetFailedRowIndex();
+    if (!outcome.IsOk() || reads_one_row_) execution_.reset();  // Cancels its other requests.
     co_return outcome;
   }
 
-  Task<Status> StartNextRun() {
-    run_.reset();
-    session_.connection.GetOutput().resize(output_size_);  // Discards the notices of the run.
-    session_.GetSequenceState().RestoreCurrentValues(sequence_values_);
-    CO_ASSIGN_OR_RETURN(const auto plan, co_await plan_next_run_());
+  Task<Status> Restart() {
+    execution_.reset();
+    CO_ASSIGN_OR_RETURN(const auto plan, co_await plan_restart_());
     column_indexes_.reset();
     if (plan->result != nullptr && !plan->result->HasSameNamesAndTypes(*first_plan_->result)) {
       CO_ASSIGN_OR_RETURN(column_indexes_, FindColumns(*first_plan_->result, *plan->result));
     }
-    run_ = start_run_(*plan);
+    execution_ = start_execution_(*plan);
     co_return Status();
   }
 
   SessionState& session_;
   // The caller may refer to its result description until the execution ends.
   const std::shared_ptr<const PlannedStatement> first_plan_;
-  RunStarter start_run_;
-  RunPlanner plan_next_run_;
-  // Set if the run has other columns than `first_plan_`: where it has those.
+  ExecutionStarter start_execution_;
+  RestartPlanner plan_restart_;
+  // Set if the execution has other columns than `first_plan_`: where it has those.
   std::optional<std::vector<size_t>> column_indexes_;
-  const sql::SequenceState::CurrentValues sequence_values_;
-  std::unique_ptr<RepeatableStatement> statement_;  // Null from the first read on.
-  std::unique_ptr<sql::Execution> run_;
+
+  std::unique_ptr<RestartableStatement> statement_;  // Null from the first read on.
+  std::unique_ptr<sql::Execution> execution_;
   std::optional<uint64_t> failed_row_index_;
-  size_t output_size_ = 0;
+
   bool reads_one_row_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<sql::Execution> StartRepeatableExecution(
-    SessionState& session, std::shared_ptr<const PlannedStatement> plan, RunStarter start_run,
-    RunPlanner plan_next_run) {
-  return std::make_unique<RepeatableExecution>(session, std::move(plan), std::move(start_run),
-                                               std::move(plan_next_run));
+std::unique_ptr<sql::Execution> StartRestartableExecution(
+    SessionState& session, std::shared_ptr<const PlannedStatement> plan,
+    ExecutionStarter start_execution, RestartPlanner plan_restart) {
+  return std::make_unique<RestartableExecution>(
+      session, std::move(plan), std::move(start_execution), std::move(plan_restart));
 }
 
 }  // namespace snapshard

@@ -1,0 +1,189 @@
+#include "coordinator/transaction/retained_locks.h"
+
+#include <algorithm>
+
+#include "common/scoped_value.h"
+
+namespace snapshard::coordinator {
+namespace {
+
+constexpr Duration kManagerCheckInterval = std::chrono::milliseconds(500);
+
+LockName GetName(const GlobalLockRequest& request) { return {request.keys[0], request.mode}; }
+
+}  // namespace
+
+void RetainedLocks::AddContendedRow(ContendedRow row) {
+  std::erase_if(contended_rows_, [&](const ContendedRow& other) {
+    return other.group == row.group && other.key == row.key;
+  });
+  if (contended_rows_.size() == kMaxRowCount) contended_rows_.pop_back();
+  contended_rows_.insert(contended_rows_.begin(), std::move(row));
+}
+
+void RetainedLocks::AddGroup(GroupClient& client) {
+  if (std::ranges::count(clients_, &client) == 0) clients_.push_back(&client);
+  if (manager_check_timer_ != nullptr) return;
+  manager_check_timer_ = cluster_.loop.CreateTimer([this] { ReleaseIfManagerIsUnreachable(); });
+  manager_check_timer_->Start(kManagerCheckInterval);
+}
+
+void RetainedLocks::ReleaseIfManagerIsUnreachable() {
+  if (cluster_.proxy.IsConnected()) return manager_check_timer_->Start(kManagerCheckInterval);
+  if (pending_call_ != nullptr) {
+    pending_call_->Complete(
+        MakeError(sql_state::kSerializationFailure, "the transaction manager is unreachable"));
+  }
+  ReleaseRows();
+}
+
+Task<Status> RetainedLocks::ReserveContendedRows(bool is_revocable) {
+  std::erase_if(contended_rows_, [&](const ContendedRow& row) {
+    return row.group >= cluster_.snapshots.GetBucketMap().group_count;
+  });
+  for (size_t index = 0; index < contended_rows_.size();) {
+    GroupClient& client = *cluster_.groups.at(contended_rows_[index].group);
+    // Added first, so that a reservation that crosses a cancellation is released too.
+    AddGroup(client);
+    const LockMode mode =
+        contended_rows_[index].excludes_key_share ? LockMode::kUpdate : LockMode::kNoKeyUpdate;
+    const Status status = co_await ReserveRow(client, {.age = age_,
+                                                       .key = contended_rows_[index].key,
+                                                       .is_revocable = is_revocable,
+                                                       .may_wait = contended_rows_[index].may_wait,
+                                                       .mode = mode});
+    if (status.IsOk()) {
+      ++index;
+      continue;
+    }
+    ReleaseRows();
+    if (status.HasCode(sql_state::kDeadlockDetected)) {
+      AddContendedRow(
+          contended_rows_[index]);  // The wait for the first row cannot be part of a cycle.
+      index = 0;
+    } else if (status.HasCode(sql_state::kSerializationFailure)) {
+      break;  // A peer is unreachable. The next attempt finds out what holds the rows.
+    } else {
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> RetainedLocks::WaitForRow(const AwaitedLock& lock, std::chrono::milliseconds timeout) {
+  if (context_.lock_timeout.count() > 0) timeout = std::min(timeout, context_.lock_timeout);
+  const ScopedValue lock_timeout(context_.lock_timeout, timeout);
+  GroupClient& client = *cluster_.groups.at(lock.row.group);
+  AddGroup(client);
+  Status status = co_await ReserveRow(
+      client, {.age = age_, .key = lock.row.key, .is_revocable = true, .mode = lock.mode});
+  ReleaseRows();
+  co_return status;
+}
+
+void RetainedLocks::ReleaseRows() {
+  for (GroupClient* client : clients_) {
+    client->Send(data_protocol::ReleaseRows{age_});
+  }
+  clients_.clear();
+  row_timer_.reset();
+  manager_check_timer_.reset();
+}
+
+void RetainedLocks::ReleaseRowsAfter(Duration delay) {
+  row_timer_ = cluster_.loop.CreateTimer([this] { ReleaseRows(); });
+  row_timer_->Start(delay);
+}
+
+Task<Status> RetainedLocks::ReserveRow(GroupClient& client, data_protocol::ReserveRow message) {
+  ControlCall call(client, message, context_);
+  const ScopedValue pending_call(pending_call_, &call);
+  const ScopedValue reserving_client(context_.reserving_client, &client);
+  const auto timer = cluster_.loop.CreateTimer([&] {
+    call.Complete(
+        MakeError(sql_state::kLockNotAvailable, "canceling statement due to lock timeout"));
+  });
+  if (context_.lock_timeout.count() > 0) timer->Start(context_.lock_timeout);
+  const TimePoint start_time = cluster_.loop.GetTime();
+  Status status = co_await call.Wait();
+  context_.wait_times.lock += cluster_.loop.GetTime() - start_time;
+  co_return status;
+}
+
+std::vector<HeldLock> RetainedLocks::RetainGlobalLocks(
+    const RetryPlan& plan, std::span<const HeldLock> locks,
+    std::vector<std::unique_ptr<Request>> session_locks) {
+  using enum GlobalLockRetention;
+  std::vector<HeldLock> missing_locks;
+  if (plan.global_locks == kNone) return missing_locks;
+  const bool includes_late_locks =
+      plan.global_locks == kAdvisoryLocks || plan.global_locks == kAllLocks;
+  for (const HeldLock& lock : locks) {
+    if (!includes_late_locks && !lock.precedes_row_locks) continue;
+    if (plan.global_locks >= kLocksBeforeRows) {
+      missing_locks.push_back({.parameters = lock.parameters, .lock_timeout = lock.lock_timeout});
+    } else if (!IsTableLock(lock.parameters) && !global_locks_.contains(GetName(lock.parameters))) {
+      AddGlobalLock(std::make_unique<Request>(cluster_.locks,
+                                              session_protocol::AcquireLock{lock.parameters}));
+    }
+  }
+  for (std::unique_ptr<Request>& request : session_locks) AddGlobalLock(std::move(request));
+  global_lock_timer_.reset();
+  if (plan.global_lock_timeout && missing_locks.empty())
+    ReleaseGlobalLocksAfter(*plan.global_lock_timeout);
+  return missing_locks;
+}
+
+void RetainedLocks::AddGlobalLock(std::unique_ptr<Request> request) {
+  const LockName name = GetName(request->GetLock().request);
+  global_locks_[name] = std::move(request);
+}
+
+bool RetainedLocks::AreGlobalLocksAnswered() const {
+  return std::ranges::all_of(global_locks_,
+                             [](const auto& entry) { return entry.second->IsAnswered(); });
+}
+
+void RetainedLocks::ReleaseGlobalLocks() {
+  global_locks_.clear();
+  global_lock_timer_.reset();
+}
+
+void RetainedLocks::ReleaseGlobalLocksAfter(Duration delay) {
+  global_lock_timer_ = cluster_.loop.CreateTimer([this] { ReleaseGlobalLocks(); });
+  global_lock_timer_->Start(delay);
+}
+
+void RetainedLocks::RetainCatalogLock(std::unique_ptr<Request> request, Duration timeout) {
+  catalog_lock_ = std::move(request);
+  catalog_lock_timer_ = cluster_.loop.CreateTimer([this] { catalog_lock_.reset(); });
+  catalog_lock_timer_->Start(timeout);
+}
+
+bool RetainedLocks::MayOutlastRequest(const GlobalLockRequest& request) const {
+  return IsTableLock(request) && global_lock_timer_ != nullptr;
+}
+
+void RetainedLocks::HandleLockRequest(const GlobalLockRequest& request) {
+  if (!request.keys.empty() && !global_locks_.contains(GetName(request)) &&
+      !MayOutlastRequest(request))
+    ReleaseGlobalLocks();
+}
+
+void RetainedLocks::HandleLockWait(const GlobalLockRequest& request) {
+  ReleaseRows();
+  if (MayOutlastRequest(request)) ReleaseGlobalLocks();
+}
+
+void RetainedLocks::HandleLockGrant(const GlobalLockRequest& request) {
+  for (const GlobalLockKey& key : request.keys) global_locks_.erase({key, request.mode});
+}
+
+void RetainedLocks::HandleAttemptEnd() {
+  catalog_lock_.reset();
+  std::erase_if(global_locks_, [](const auto& entry) {
+    return entry.second->GetLock().transaction_id != kInvalidTransactionId;
+  });
+}
+
+}  // namespace snapshard::coordinator
