@@ -1,5 +1,6 @@
 #include "backup/backup.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include "backup/archive.h"
@@ -57,9 +58,6 @@ Result<std::vector<Step>> ReadSteps(Client& client) {
   // A server of an earlier release lacks the last three columns.
   ASSIGN_OR_RETURN(auto rows,
                    client.ReadRows("TABLE pg_catalog.snapshard_backup_steps ORDER BY step", 7));
-  ASSIGN_OR_RETURN(const auto other_databases, client.ListOtherDatabases());
-  for (const auto& row : other_databases)
-    fmt::print(stderr, "backup: database \"{}\" is not included\n", row[0]);
   std::vector<Step> steps;
   steps.reserve(rows.size());
   for (auto& row : rows)
@@ -179,6 +177,44 @@ Status CopyPart(Client& client, const Part& part, ArchiveWriter& writer,
   return write_status;
 }
 
+// Percent-encodes `name`, which can contain "/" or be "..".
+std::string EscapeFileName(std::string_view name) {
+  std::string file_name;
+  for (const char character : name) {
+    const bool is_plain = absl::ascii_isalnum(character) || character == '_' || character == '-';
+    file_name += is_plain ? std::string(1, character)
+                          : fmt::format("%{:02X}", static_cast<unsigned char>(character));
+  }
+  return file_name;
+}
+
+// Sets `omission` if one of the backups is complete, but a restore would omit a part of it.
+Status BackUpOtherDatabases(const Options& options,
+                            const std::vector<std::vector<std::string>>& names, Status& omission) {
+  for (const auto& row : names) {
+    const std::string& name = row[0];
+    if (options.is_single_database) {
+      if (!options.database) fmt::print(stderr, "backup: database \"{}\" is not included\n", name);
+      continue;
+    }
+    Options other = options;
+    other.directory /= Path(kDatabasesDirectoryName) / EscapeFileName(name);
+    other.is_single_database = true;
+    other.database = name;
+    fmt::print(stderr, "backup: database \"{}\" goes to {}\n", name, other.directory.string());
+    const Status status = AddContext(BackUp(other), fmt::format("database \"{}\"", name));
+    if (status.HasCode(sql_state::kInvalidCatalogName)) {
+      fmt::print(stderr, "backup: database \"{}\" has been dropped\n", name);
+    } else if (status.HasCode(sql_state::kInvalidObjectDefinition) &&
+               ArchiveReader::Open(other.directory).IsOk()) {
+      omission = status;
+    } else {
+      RETURN_IF_ERROR(status);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status BackUp(const Options& options) {
@@ -186,6 +222,7 @@ Status BackUp(const Options& options) {
   Manifest manifest;
   ASSIGN_OR_RETURN(std::vector<Step> steps, OpenSnapshot(clients, manifest));
   ASSIGN_OR_RETURN(manifest.has_legacy_nullif, HasLegacyNullIf(clients.front()));
+  ASSIGN_OR_RETURN(const auto other_databases, clients.front().ListOtherDatabases());
   const std::vector<Part> parts = ListParts(steps);
   ArchiveWriter writer(cluster::MakeAbsolute(options.directory));
   RETURN_IF_ERROR(writer.CreateDirectory());
@@ -201,10 +238,15 @@ Status BackUp(const Options& options) {
     if (step.phase == "after") manifest.statements_after_data.push_back(step.sql);
     if (step.backup_target.size() > step.sql.size()) manifest.format_version = kBackupFormatVersion;
   }
+  Status other_omission;
+  RETURN_IF_ERROR(BackUpOtherDatabases(options, other_databases, other_omission));
   RETURN_IF_ERROR(writer.Finish(manifest));
-  fmt::print("Backed up {} rows as of {}\n", row_count.load(), manifest.start_time);
+  // The standard output describes only the database of the URLs.
+  fmt::print(options.database ? stderr : stdout, "Backed up {} rows as of {}\n", row_count.load(),
+             manifest.start_time);
   RETURN_IF_ERROR(CheckSteps(clients, steps, row_count));
-  return ReportErrors(steps, rejected_row_count);
+  RETURN_IF_ERROR(ReportErrors(steps, rejected_row_count));
+  return other_omission;
 }
 
 }  // namespace snapshard::backup

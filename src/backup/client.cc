@@ -71,7 +71,8 @@ Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout
   pgclient::ClusterIdentity identity;
   while (clients.size() < std::max(options.job_count, urls.size())) {
     const std::string url = urls[clients.size() % urls.size()];
-    ASSIGN_OR_RETURN(const auto parsed_url, pgclient::ConnectionUrl::Parse(url));
+    ASSIGN_OR_RETURN(auto parsed_url, pgclient::ConnectionUrl::Parse(url));
+    parsed_url.database = options.database.value_or(parsed_url.database);
     Result<Client> client = Client::Connect(parsed_url, timeout, identity);
     if (client.IsOk()) {
       clients.push_back(*std::move(client));
@@ -83,6 +84,13 @@ Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout
   }
   clients.resize(options.job_count);
   return clients;
+}
+
+Status AddContext(const Status& status, std::string_view context) {
+  if (status.IsOk()) return {};
+  Error error = status.GetError();
+  error.message = fmt::format("{}: {}", context, error.message);
+  return error;
 }
 
 Status RunWithRetries(const std::function<Status()>& run) {

@@ -37,6 +37,9 @@ class Client {
 // Fails unless all URLs that answer lead to one cluster, even those that no job needs.
 Result<std::vector<Client>> ConnectJobs(const Options& options, Duration timeout);
 
+// Prefixes the message of an error with `context`.
+Status AddContext(const Status& status, std::string_view context);
+
 // Repeats `run` after the errors of a failover or a deadlock that prove that it has not committed.
 Status RunWithRetries(const std::function<Status()>& run);
 

@@ -12,6 +12,7 @@
 #include "backup/rejected_definitions.h"
 #include "backup/schema_access.h"
 #include "backup/transaction_ids.h"
+#include "files/system_file_system.h"
 
 namespace snapshard::backup {
 namespace {
@@ -19,13 +20,6 @@ namespace {
 // The server is silent while it validates a foreign key.
 constexpr Duration kTimeout = std::chrono::hours(24);
 constexpr size_t kCopyMessageSize = size_t{64} << 10;
-
-Status AddContext(const Status& status, std::string_view context) {
-  if (status.IsOk()) return {};
-  Error error = status.GetError();
-  error.message = fmt::format("{}: {}", context, error.message);
-  return error;
-}
 
 // Whether a COPY has had no effect, and may succeed for a part of its rows.
 bool IsRowFailure(const Status& status) {
@@ -282,6 +276,15 @@ Status Restore(const Options& options) {
   RETURN_IF_ERROR(
       AddContext(LoadBackup(clients, reader, initial_statements, has_other_data, rejected),
                  "the restore is incomplete; repeat it on a new cluster"));
+  const Path databases_directory = options.directory / kDatabasesDirectoryName;
+  if (const auto names = GetSystemFileSystem().ListDirectory(databases_directory); names.IsOk()) {
+    for (const std::string& name : *names) {
+      fmt::print(
+          stderr,
+          "restore: {} has another database; create it, and restore that directory into it\n",
+          (databases_directory / name).string());
+    }
+  }
   RETURN_IF_ERROR(rejected.GetStatus());
   fmt::print("Restored the backup as of {}\n", reader.GetManifest().start_time);
   return {};

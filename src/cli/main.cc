@@ -236,6 +236,9 @@ void AddBackupCommand(CLI::App& parent, const std::string& name, const std::stri
       ->delimiter('\n');
   app.add_option("--jobs", options->job_count, "Parallel connections (default 8)")
       ->check(CLI::Range(1, 256));
+  if (run == backup::BackUp)
+    app.add_flag("--single-database", options->is_single_database,
+                 "Omit the databases that the URL does not name");
   app.add_option("DIRECTORY", options->directory, "The backup's directory")->required();
   app.callback([run, options] { ExitOnError(run(*options)); });
 }

@@ -89,7 +89,8 @@ def test_a_database_survives_a_restart_a_resize_and_a_copy(start_cluster, tmp_pa
     target_url = cluster.get_urls()[0]
     source_url = get_database_url(cluster, "source")
     if tool == "backup":
-        result = run_snapshard("backup", "--url", source_url, tmp_path / "backup")
+        result = run_snapshard("backup", "--single-database", "--url", source_url,
+                               tmp_path / "backup")
         assert 'database "snapshard" is not included' in result.stderr
         run_snapshard("restore", "--url", target_url, tmp_path / "backup")
     else:
@@ -101,6 +102,23 @@ def test_a_database_survives_a_restart_a_resize_and_a_copy(start_cluster, tmp_pa
         ("A@source",), ("Another",)][:1 if tool == "backup" else 2]
     assert get_outcome(target, "TABLE empty") == "55000"
     assert get_outcome(target, "INSERT INTO users (email) VALUES ('ANOTHER')") == "23505"
+
+
+def test_a_backup_has_every_database(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, event_loops=1)
+    directory_names = {"second": "second", "../third": "%2E%2E%2Fthird"}
+    for name in directory_names:
+        cluster.connect().execute(f'CREATE DATABASE "{name}"')
+        cluster.connect(dbname=name).execute(SCHEMA)
+    run_snapshard("backup", "--url", cluster.get_urls()[0], tmp_path / "backup")
+    result = run_snapshard("restore", "--url", cluster.get_urls()[0], tmp_path / "backup")
+    for index, (name, directory_name) in enumerate(directory_names.items()):
+        directory = tmp_path / "backup/databases" / directory_name
+        assert f"{directory} has another database" in result.stderr
+        cluster.connect().execute(f"CREATE DATABASE copy_{index}")
+        run_snapshard("restore", "--url", get_database_url(cluster, f"copy_{index}"), directory)
+        assert get_outcome(cluster.connect(dbname=f"copy_{index}"),
+                           "SELECT email::text FROM emails") == [(f"A@{name}",)]
 
 
 def test_an_archive_restores_every_database_after_an_erasure(start_cluster, tmp_path):
