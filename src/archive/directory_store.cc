@@ -1,5 +1,6 @@
 #include "archive/directory_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,10 +12,12 @@ namespace {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  explicit DirectoryStore(Path root) : root_(std::move(root)) {}
+  DirectoryStore(Path root, std::function<void(const Path&)> revalidate_directory)
+      : root_(std::move(root)), revalidate_directory_(std::move(revalidate_directory)) {}
 
   Result<std::string> Read(const std::string& key) override {
     RETURN_IF_ERROR(CheckRoot());
+    RevalidateParentDirectories(key);
     Result<std::string> bytes = ReadFile(root_ / key);
     RETURN_IF_ERROR(CheckRoot());
     return bytes;
@@ -32,13 +35,17 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Result<std::vector<std::string>> List(const std::string& prefix) override {
+    RevalidateParentDirectories(prefix);
     Result<std::vector<std::string>> names = file_system_.ListDirectory(root_ / prefix);
     RETURN_IF_ERROR(CheckRoot());
     if (names.GetStatus().HasCode(sql_state::kUndefinedFile)) return std::vector<std::string>();
     return names;
   }
 
-  Status Remove(const std::string& key) override { return file_system_.Remove(root_ / key); }
+  Status Remove(const std::string& key) override {
+    RevalidateParentDirectories(key);
+    return file_system_.Remove(root_ / key);
+  }
 
  private:
   Status CheckRoot() const {
@@ -46,6 +53,13 @@ class DirectoryStore final : public ObjectStore {
     Error error = MakeFileError("access the archive", root_);
     error.code = sql_state::kIoError;
     return error;
+  }
+
+  // NFS otherwise hides the files of other hosts for up to `acdirmax`, by default 60 s.
+  void RevalidateParentDirectories(const Path& key) const {
+    Path directory = root_;
+    revalidate_directory_(directory);
+    for (const Path& component : key.parent_path()) revalidate_directory_(directory /= component);
   }
 
   // Unlike FileSystem::CreateDirectories(), it never creates the root.
@@ -82,13 +96,21 @@ class DirectoryStore final : public ObjectStore {
   }
 
   const Path root_;
+  const std::function<void(const Path&)> revalidate_directory_;
   FileSystem& file_system_ = GetSystemFileSystem();
 };
 
 }  // namespace
 
-std::unique_ptr<ObjectStore> CreateDirectoryStore(const Path& root) {
-  return std::make_unique<DirectoryStore>(root);
+void RevalidateDirectory(const Path& directory) {
+  // The caller's own access reports an error.
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor >= 0) close(descriptor);
+}
+
+std::unique_ptr<ObjectStore> CreateDirectoryStore(
+    const Path& root, std::function<void(const Path&)> revalidate_directory) {
+  return std::make_unique<DirectoryStore>(root, std::move(revalidate_directory));
 }
 
 }  // namespace snapshard::archive

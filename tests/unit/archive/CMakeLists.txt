@@ -1,0 +1,1 @@
+snapshard_add_test(archive_test archive)
