@@ -1,1 +1,1 @@
-snapshard_add_library(standby_promotion runtime storage txn)
+snapshard_add_library(standby_promotion runtime sql_catalog storage txn)

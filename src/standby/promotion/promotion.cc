@@ -1,6 +1,8 @@
 #include "standby/promotion/promotion.h"
 
 #include "runtime/backoff.h"
+#include "sql/catalog/sequence_skip.h"
+#include "sql/catalog/sequence_state.h"
 #include "txn/standby_marker.h"
 
 namespace snapshard::standby {
@@ -18,6 +20,22 @@ Task<Status> SealProgress(StandbyTransaction& standby) {
   standby.progress.is_sealed = true;
   CO_RETURN_IF_ERROR(co_await standby.WriteProgress());
   co_return co_await RedefineMarker(standby);
+}
+
+// A concurrent promotion may have advanced a sequence that the Progress lacks, which only widens
+// its gap.
+Task<Result<SequencePositions>> ComputeFinalPositions(const StandbyTransaction& standby) {
+  SequencePositions positions = standby.progress.sequences;
+  for (const SequenceOperation& operation :
+       sql::ListSequenceOperations(*standby.transaction->GetCatalog())) {
+    const auto [entry, is_new] = positions.try_emplace(operation.counter_id);
+    if (is_new) {
+      CO_ASSIGN_OR_RETURN(entry->second,
+                          co_await sql::ReadSequencePosition(*standby.service, operation));
+    }
+    entry->second = sql::SkipUnarchivedValues(operation.parameters, entry->second);
+  }
+  co_return positions;
 }
 
 // The batch after `batch_count` may have listed the archive before this call.
@@ -76,7 +94,8 @@ Task<Status> PromoteStandby(EventLoop& loop, TransactionService& service, uint64
 
 Task<Status> FinishPromotion(const StandbyTransaction& standby) {
   CO_RETURN_IF_ERROR(co_await standby.DeleteProgress());
-  CO_RETURN_IF_ERROR(co_await standby.AssignSequences(standby.progress.sequences));
+  CO_ASSIGN_OR_RETURN(const SequencePositions positions, co_await ComputeFinalPositions(standby));
+  CO_RETURN_IF_ERROR(co_await standby.AssignSequences(positions));
   standby.transaction->SetCatalogChange(BuildStandbyMarkerChange(/*is_standby=*/false));
   co_return co_await standby.transaction->Commit();
 }
