@@ -102,6 +102,6 @@ def test_the_bug_does_not_show(path):
 
 
 def test_the_known_issues_are_the_open_bugs():
-    known_issues = (ROOT_DIRECTORY / "README.md").read_text()
+    known_issues = (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
     open_names = [script.id for script in list_scripts() if is_open(*script.values)]
     assert sorted(re.findall(r"journal/bugs/([\w/]+)\.md", known_issues)) == sorted(open_names)

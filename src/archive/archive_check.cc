@@ -88,11 +88,16 @@ class ArchiveChecker {
   Status CheckChunks(const GroupArchive& archive, const Manifest& part) {
     if (archive.IsManagerArchive()) RETURN_IF_ERROR(CheckObject(archive.GetChunkKey(part, 0)));
     CheckpointVerifier verifier;
-    const Status status = VisitChunks(archive, part, [&](const auto&... chunk) {
-      verifier.AddChunk(chunk...);
+    std::vector<std::string> chunk_keys;
+    const Status status = VisitChunks(archive, part, [&](const StoredChunk& chunk) {
+      verifier.AddFile(chunk.file_name);
+      if (chunk.bytes.empty()) return Status();
+      verifier.AddChunk(chunk.file_name, {chunk_keys.size(), chunk.offset, chunk.bytes.size(),
+                                          CheckpointVerifier::ComputeChecksum(chunk.bytes)});
+      chunk_keys.push_back(chunk.key);
       return Status();
     });
-    if (status.IsOk()) return Record(CheckFiles(archive, part, verifier));
+    if (status.IsOk()) return Record(CheckFiles(archive, chunk_keys, verifier));
     RETURN_IF_ERROR(Record(status));
     // Only the size of that chunk would tell how many follow it.
     ASSIGN_OR_RETURN(const auto keys, archive.ListChunkKeys(part.number));
@@ -102,11 +107,11 @@ class ArchiveChecker {
     return {};
   }
 
-  static Status CheckFiles(const GroupArchive& archive, const Manifest& part,
+  static Status CheckFiles(const GroupArchive& archive, const std::vector<std::string>& chunk_keys,
                            const CheckpointVerifier& verifier) {
     Status status = verifier.VerifyFiles(
         [&](const std::string& /*file_name*/, const CheckpointVerifier::Chunk& chunk) {
-          return ReadObjectBody(archive.GetStore(), archive.GetChunkKey(part, chunk.index));
+          return ReadObjectBody(archive.GetStore(), chunk_keys[chunk.index]);
         });
     if (!IsDamage(status)) return status;
     return MakeError(sql_state::kDataCorrupted, "the checkpoint of {} is damaged: {}",

@@ -4,9 +4,9 @@
 
 #include "archive/attempt_lease.h"
 #include "archive/awaited_call.h"
-#include "archive/checkpoint_verifier.h"
 #include "archive/failure_reporter.h"
 #include "archive/log_reader.h"
+#include "archive/restore_plan.h"
 #include "common/logging.h"
 #include "datanode/log_record.h"
 #include "replication/seeding.h"
@@ -89,14 +89,27 @@ bool BaseBackupWriter::IsWriter() const {
 
 Task<> BaseBackupWriter::Run() {
   FailureReporter reporter("maintain the base backups");
+  FailureReporter store_reporter("confirm that the archive can be restored");
   const Duration poll_interval = options_.GetPollInterval();
   for (ExponentialBackoff backoff(poll_interval, kMaxBackoffFactor * poll_interval);;) {
     co_await Sleep(environment_.loop, backoff.TakeDelay());
+    const Status store_status = co_await CheckStore();
+    store_reporter.RecordResult(store_status, environment_.loop.GetTime());
     const Status status = co_await RunRound();
     reporter.RecordResult(status, environment_.loop.GetTime());
     if (!status.IsOk() || uploader_.HasFailed()) ProposeProbeEntry();
     if (status.IsOk()) backoff.Reset();
   }
+}
+
+Task<Status> BaseBackupWriter::CheckStore() {
+  if (is_store_confirmed_ || manager_state_ == nullptr || !IsWriter() || !uploader_.IsUploading() ||
+      uploader_.HasFailed())
+    co_return Status();
+  const Status status = co_await AwaitBlockingCall(
+      environment_.loop, *worker_, [this] { return CheckExclusiveCreation(archive_.GetStore()); });
+  is_store_confirmed_ = status.IsOk();
+  co_return status;
 }
 
 void BaseBackupWriter::ProposeProbeEntry() {
@@ -153,6 +166,9 @@ Result<bool> BaseBackupWriter::PlanBackup(const LogHead& head, Timestamp now,
     const bool precedes_rename =
         manager_state_ != nullptr && manifest->database_name != new_manifest.database_name;
     needs_next = is_old || precedes_gap || precedes_switch || precedes_rename;
+    // Any other request may be meant to replace damaged chunks.
+    if (is_old && GetActiveClusterVersion() >= 6)
+      RETURN_IF_ERROR(WriteObject(archive_.GetStore(), archive_.GetIncrementalKey(), number + 1));
   }
   if (!needs_next) {
     ASSIGN_OR_RETURN(needs_next, IsPartUnusable(number, manifest));
@@ -250,8 +266,10 @@ Task<Status> BaseBackupWriter::WriteBackup(Manifest manifest) {
   CO_RETURN_IF_ERROR(upload_status);
   CO_RETURN_IF_ERROR(co_await AwaitArchivedGroupLogs(manifest, restore_indexes));
   CO_RETURN_IF_ERROR(co_await AwaitArchivedLog(manifest));
+  CO_RETURN_IF_ERROR(co_await checkpoint_uploader_.RunWithRetries(
+      *worker_, [&] { return PublishManifest(manifest, state); }));
   co_return co_await AwaitBlockingCall(loop, *worker_,
-                                       [&] { return PublishManifest(manifest, state); });
+                                       [&] { return RemoveOtherAttempts(manifest); });
 }
 
 Status BaseBackupWriter::CheckGroupsAreUnchanged(const Manifest& manifest) const {
@@ -280,8 +298,13 @@ Status BaseBackupWriter::PublishManifest(const Manifest& manifest,
   }
   RETURN_IF_ERROR(ConfirmLease(archive_, manifest));
   failed_attempt_.reset();  // A write that fails may take effect.
-  ASSIGN_OR_RETURN(const Manifest stored_manifest,
-                   CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest));
+  return CreateOrReadObject(store, archive_.GetManifestKey(manifest.number), manifest).GetStatus();
+}
+
+Status BaseBackupWriter::RemoveOtherAttempts(const Manifest& manifest) {
+  ASSIGN_OR_RETURN(
+      const auto stored_manifest,
+      ReadObject<Manifest>(archive_.GetStore(), archive_.GetManifestKey(manifest.number)));
   RETURN_IF_ERROR(RemoveLease(archive_, manifest));
   return RemoveChunks(archive_, stored_manifest, /*selects_attempt=*/false);
 }
@@ -302,37 +325,14 @@ Task<Status> BaseBackupWriter::AwaitCurrentManagerState() {
 }
 
 Task<Status> BaseBackupWriter::UploadFiles(Manifest& manifest) {
-  return AwaitBlockingCall(environment_.loop, *worker_, [this, &manifest]() -> Status {
-    FileSystem& file_system = environment_.file_system;
-    ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(checkpoint_directory_));
-    const auto open_file = [&](const std::string& name) {
-      return file_system.GetUncachedView().OpenFile(checkpoint_directory_ / name,
-                                                    OpenMode::kExisting);
-    };
+  std::vector<Manifest::File> previous_files;
+  CO_RETURN_IF_ERROR(co_await AwaitBlockingCall(environment_.loop, *worker_, [&]() -> Status {
     RETURN_IF_ERROR(CreateLease(archive_, manifest));
     has_lease_ = true;
-    CheckpointVerifier verifier;
-    uint64_t chunk_index = 0;
-    for (const std::string& name : names) {
-      ASSIGN_OR_RETURN(const auto file, open_file(name));
-      uint64_t size = 0;
-      while (true) {
-        ASSIGN_OR_RETURN(const std::string bytes, file->Read(size, options_.object_size));
-        verifier.AddChunk(name, size, bytes);
-        if (bytes.empty()) break;
-        RETURN_IF_ERROR(WriteObjectBody(archive_.GetStore(),
-                                        archive_.GetChunkKey(manifest, ++chunk_index), bytes,
-                                        WriteMode::kReplace));
-        size += bytes.size();
-      }
-      manifest.files.push_back({name, size});
-    }
-    return verifier.VerifyFiles([&](const std::string& name,
-                                    const CheckpointVerifier::Chunk& chunk) -> Result<std::string> {
-      ASSIGN_OR_RETURN(const auto file, open_file(name));
-      return file->Read(chunk.offset, chunk.size);
-    });
-  });
+    ASSIGN_OR_RETURN(previous_files, ListReusableFiles(archive_, manifest));
+    return {};
+  }));
+  co_return co_await checkpoint_uploader_.UploadFiles(manifest, std::move(previous_files));
 }
 
 Task<Status> BaseBackupWriter::AwaitArchivedLog(const Manifest& manifest) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "archive/backup_expiry.h"
+#include "archive/checkpoint_uploader.h"
 #include "archive/log_uploader.h"
 #include "manager/manager_state.h"
 
@@ -26,6 +27,9 @@ class BaseBackupWriter {
   bool IsWriter() const;
   Task<> Run();
   Task<Status> RunRound();
+  // Returns the error of a store from which no restore is possible. Archiving continues regardless,
+  // because the objects can be copied to another store.
+  Task<Status> CheckStore();
   // On a data primary, logs an entry without effect. If this member cannot upload it, a standby
   // takes over the uploads and the base backups, which it otherwise never does in an idle group.
   void ProposeProbeEntry();
@@ -44,6 +48,8 @@ class BaseBackupWriter {
   // Fails unless the archive has the log that follows the checkpoint, and expiry will keep it.
   Status CheckNewCheckpoint(const Manifest& manifest);
   Status PublishManifest(const Manifest& manifest, const std::string& manager_state);
+  // Removes the lease of `manifest`, and the chunks of each attempt but the published one.
+  Status RemoveOtherAttempts(const Manifest& manifest);
   Task<Status> UploadFiles(Manifest& manifest);
   Task<Status> AwaitArchivedLog(const Manifest& manifest);
   // Returns once the archive has each data group's log up to its element of `indexes`.
@@ -66,6 +72,7 @@ class BaseBackupWriter {
   // The task and its one job use these in turn.
   BackupExpiry expiry_{archive_, options_};
   bool is_log_check_due_ = true;
+  bool is_store_confirmed_ = false;
   std::vector<Manifest> group_parts_;       // Of the base backup that the managers write.
   std::optional<Manifest> failed_attempt_;  // No manifest refers to its chunks.
   bool has_lease_ = false;                  // Of the current attempt.
@@ -73,7 +80,10 @@ class BaseBackupWriter {
   std::atomic<Timestamp> last_backup_time_ = GetTimestamp();
   GaugeSampler sampler_;
   Task<> task_;
-  std::unique_ptr<Worker> worker_;  // Last, because its jobs use the other members.
+  // Last, because their jobs use the other members.
+  CheckpointUploader checkpoint_uploader_{environment_, archive_, checkpoint_directory_, options_,
+                                          [this] { return IsWriter(); }};
+  std::unique_ptr<Worker> worker_;
 };
 
 }  // namespace snapshard::archive

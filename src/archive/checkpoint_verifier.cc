@@ -14,15 +14,10 @@ namespace {
 // The scan of a table file alternates between its data and its index.
 constexpr size_t kCachedChunkCount = 3;
 
-uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
-
 }  // namespace
 
-void CheckpointVerifier::AddChunk(const std::string& file_name, uint64_t offset,
-                                  std::string_view bytes) {
-  auto& chunks = files_[file_name];
-  if (bytes.empty()) return;
-  chunks[offset + bytes.size()] = {++chunk_count_, offset, bytes.size(), ComputeChecksum(bytes)};
+uint64_t CheckpointVerifier::ComputeChecksum(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
 }
 
 Status CheckpointVerifier::VerifyFiles(ReadFunction read_chunk) const {

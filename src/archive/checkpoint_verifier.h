@@ -16,7 +16,7 @@ namespace snapshard::archive {
 class CheckpointVerifier {
  public:
   struct Chunk {
-    uint64_t index = 0;  // As in its key.
+    uint64_t index = 0;  // Unique within the checkpoint.
     uint64_t offset = 0;
     size_t size = 0;
     uint64_t checksum = 0;
@@ -24,14 +24,18 @@ class CheckpointVerifier {
   using ReadFunction =
       absl::FunctionRef<Result<std::string>(const std::string& file_name, const Chunk& chunk)>;
 
-  // Called for each chunk in order, and with empty `bytes` for an empty file.
-  void AddChunk(const std::string& file_name, uint64_t offset, std::string_view bytes);
+  static uint64_t ComputeChecksum(std::string_view bytes);
+
+  // Only an empty file needs it.
+  void AddFile(const std::string& file_name) { files_.try_emplace(file_name); }
+  void AddChunk(const std::string& file_name, const Chunk& chunk) {
+    files_[file_name][chunk.offset + chunk.size] = chunk;
+  }
   // Returns XX001 if the added bytes are no intact checkpoint, or if `read_chunk` returns other
   // ones. Blocks.
   Status VerifyFiles(ReadFunction read_chunk) const;
 
  private:
-  uint64_t chunk_count_ = 0;
   std::map<std::string, std::map<uint64_t, Chunk>> files_;  // By name, and then by end offset.
 };
 

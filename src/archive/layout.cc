@@ -4,6 +4,10 @@
 #include <re2/re2.h>
 #include <xxhash.h>
 
+#include <set>
+
+#include "common/logging.h"
+
 namespace snapshard::archive {
 
 std::string FormatTimestamp(Timestamp timestamp) {
@@ -124,15 +128,43 @@ Result<std::vector<std::string>> GroupArchive::ListChunkKeys(BackupNumber number
   return keys;
 }
 
+std::vector<std::string> GroupArchive::ListChunkKeys(const Manifest::FileChunks& chunks) const {
+  const Manifest attempt{.number = chunks.backup_number, .attempt_id = chunks.attempt_id};
+  std::vector<std::string> keys;
+  keys.reserve(chunks.count);
+  while (keys.size() < chunks.count)
+    keys.push_back(GetChunkKey(attempt, chunks.first_index + keys.size()));
+  return keys;
+}
+
 Status GroupArchive::RemoveObjectsBefore(BackupNumber number, LogIndex index) const {
+  ASSIGN_OR_RETURN(const std::vector<Manifest> parts, ListManifests());
+  std::set<std::string> shared_keys;
+  for (const Manifest& part : parts) {
+    for (const Manifest::File& file : part.files) {
+      if (part.number < number || !file.chunks || file.chunks->backup_number >= number) continue;
+      for (std::string& key : ListChunkKeys(*file.chunks)) shared_keys.insert(std::move(key));
+    }
+  }
+  std::vector<std::pair<std::string, std::string>> key_ranges;  // As in RemoveOldVersions().
   for (const auto& [directory, limit] :
        {std::pair("base/", number), {"chunks/", number}, {"log/", index}}) {
     const std::string prefix = GetPrefix() + directory;
+    const std::string end_key = fmt::format("{}{:020}", prefix, limit);
     ASSIGN_OR_RETURN(const auto names, store_.List(prefix));
     for (const std::string& name : names) {
-      if (name >= fmt::format("{:020}", limit)) break;
-      RETURN_IF_ERROR(store_.Remove(prefix + name));
+      const std::string key = prefix + name;
+      if (key >= end_key) break;
+      if (!shared_keys.contains(key)) RETURN_IF_ERROR(store_.Remove(key));
     }
+    key_ranges.emplace_back(prefix, end_key);
+  }
+  key_ranges.emplace_back(GetHeadKey(), "");
+  if (IsManagerArchive()) key_ranges.emplace_back(GetSourceStateKey(cluster_id_), "");
+  // A bucket's Object Lock or policy may forbid it, which must not stop the base backups.
+  for (const auto& [prefix, end_key] : key_ranges) {
+    if (const Status status = store_.RemoveOldVersions(prefix, end_key); !status.IsOk())
+      LogWarning("the archive keeps expired versions of {}: {}", prefix, status.ToString());
   }
   return {};
 }

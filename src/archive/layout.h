@@ -60,10 +60,22 @@ struct IndexRange {
 
 // One group's part of a base backup.
 struct Manifest {
+  // Consecutive chunks of this part or of an earlier one.
+  struct FileChunks {
+    BackupNumber backup_number = 0;
+    uint64_t attempt_id = 0;
+    uint64_t first_index = 0;
+    uint64_t count = 0;
+    uint64_t checksum = 0;  // Of their checksums.
+    SNAPSHARD_FIELDS(backup_number, attempt_id, first_index, count, checksum)
+  };
+
   struct File {
     std::string name;
     uint64_t size = 0;
+    std::optional<FileChunks> chunks;  // Below cluster version 6, they follow the previous file's.
     SNAPSHARD_FIELDS(name, size)
+    SNAPSHARD_ADDED_FIELDS(AddedIn<6>(chunks))
   };
 
   BackupNumber number = 0;
@@ -109,6 +121,8 @@ class GroupArchive {
 
   // Of the BackupNumber that the cluster was last asked for.
   std::string GetRequestKey() const { return fmt::format("{:016x}/request", cluster_id_); }
+  // Of the last BackupNumber that may share chunks with its predecessor.
+  std::string GetIncrementalKey() const { return fmt::format("{:016x}/incremental", cluster_id_); }
   std::string GetHeadKey() const { return GetPrefix() + "head"; }
   std::string GetProbeKey() const { return GetPrefix() + "probe"; }
   std::string GetLogKey(IndexRange range) const;
@@ -128,7 +142,9 @@ class GroupArchive {
   Result<std::optional<Manifest>> FindLastPart(BackupNumber max_number, LogIndex cut_index) const;
   // Returns the keys of the chunks and leases of all attempts at base backup `number`.
   Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;
-  // Removes the base backups below `number`, and the log objects that end below `index`.
+  std::vector<std::string> ListChunkKeys(const Manifest::FileChunks& chunks) const;
+  // Removes the base backups below `number`, except for the chunks that later ones share, and the
+  // log objects that end below `index`.
   Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
 
  private:
@@ -143,6 +159,11 @@ class GroupArchive {
 // Of the RestorePlan from which the cluster was created.
 inline std::string GetOriginKey(uint64_t cluster_id) {
   return fmt::format("{:016x}/origin", cluster_id);
+}
+
+// Of the state of a standby's source, which its followers store.
+inline std::string GetSourceStateKey(uint64_t cluster_id) {
+  return fmt::format("{:016x}/source-state", cluster_id);
 }
 
 // Returns the manager archive of each cluster that has started to archive its log.

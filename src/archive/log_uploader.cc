@@ -103,7 +103,7 @@ Task<> LogUploader::Run() {
 
 bool LogUploader::MayArchiveBeFull() const {
   return status_.HasCode(sql_state::kDiskFull) ||
-         (HasFailed() &&
+         (HasFailed() && !IsTransient(status_) &&
           loop_.GetTime() - progress_time_ >= kGapPollCount * options_.GetPollInterval());
 }
 

@@ -34,7 +34,7 @@ class LogUploader {
   // Whether the last round has failed.
   bool HasFailed() const { return !status_.IsOk(); }
   // Whether the last round has failed for a reason that may affect all members: the store has
-  // reported that it is full, or no standby has taken over in time.
+  // reported that it is full, or the error is not transient and no standby has taken over in time.
   bool MayArchiveBeFull() const;
   // Until then, this member may not know which of its entries from before its start are committed.
   bool HasKnownPrimary() const { return has_known_primary_; }

@@ -38,7 +38,7 @@ class ManagerReplay {
   static bool IsBacklogged(const State& state, size_t /*max_size*/) { return state.IsSaving(); }
 
   // They abort the source's transactions, release its snapshots, locks and slots, and skip its
-  // later IDs. They also add or remove the marker of a standby.
+  // later IDs and sequence values. They also add or remove the marker of a standby.
   static std::vector<std::string> BuildFinalEntries(const State& store, const RestorePlan& plan) {
     auto state = *Decode<manager::ManagerState>(Encode(store.GetState()));
     std::vector<std::string> entries;
@@ -54,13 +54,20 @@ class ManagerReplay {
       remove_session(session_id);
     const manager::SessionId session_id = add_step(manager::OpenSession{}).opened_session_ids[0];
     add_step(manager::Batch{.session_id = session_id, .sequence = 1, .min_xmax = plan.first_id});
+    uint64_t batch_count = 1;
+    for (const SequenceOperation& operation : plan.sequence_operations) {
+      add_step(manager::Batch{
+          .session_id = session_id, .sequence = ++batch_count, .sequence_operations = {operation}});
+    }
     if (plan.target.is_standby != IsStandby(state.GetCatalog().GetImage())) {
       const session_protocol::Commit commit{.transaction_id = state.GetXmax(),
                                             .base_version = state.GetVersion(),
                                             .catalog_change = std::make_shared<CatalogChange>(
                                                 BuildStandbyMarkerChange(plan.target.is_standby))};
-      add_step(manager::Batch{.session_id = session_id, .sequence = 2, .begin_count = 1});
-      add_step(manager::Batch{.session_id = session_id, .sequence = 3, .commits = {commit}});
+      add_step(
+          manager::Batch{.session_id = session_id, .sequence = ++batch_count, .begin_count = 1});
+      add_step(
+          manager::Batch{.session_id = session_id, .sequence = ++batch_count, .commits = {commit}});
     }
     remove_session(session_id);
     for (const auto& slot : store.GetState().GetChangeLog().GetSlots()) {
@@ -84,15 +91,13 @@ Status InstallBaseBackup(NodeEnvironment& environment, KeyValueStoreFactory& ope
                          const GroupArchive& archive, const Manifest& manifest) {
   const Path directory = environment.data_directory / "base-backup";
   RETURN_IF_ERROR(environment.file_system.CreateDirectories(directory));
-  RETURN_IF_ERROR(
-      VisitChunks(archive, manifest,
-                  [&](const std::string& name, uint64_t offset, std::string_view bytes) -> Status {
-                    ASSIGN_OR_RETURN(const auto file,
-                                     environment.file_system.OpenFile(
-                                         directory / Path(name).filename(),
-                                         offset == 0 ? OpenMode::kCreate : OpenMode::kExisting));
-                    return file->Write(offset, bytes);
-                  }));
+  RETURN_IF_ERROR(VisitChunks(archive, manifest, [&](const StoredChunk& chunk) -> Status {
+    ASSIGN_OR_RETURN(const auto file,
+                     environment.file_system.OpenFile(
+                         directory / Path(chunk.file_name).filename(),
+                         chunk.offset == 0 ? OpenMode::kCreate : OpenMode::kExisting));
+    return file->Write(chunk.offset, chunk.bytes);
+  }));
   ASSIGN_OR_RETURN(const auto store, open_store(environment.data_directory / "store"));
   return store->InstallCheckpoint(directory);
 }
@@ -183,18 +188,21 @@ Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOption
                                            plan.group_cuts[member.group]);
 }
 
-Status VisitChunks(
-    const GroupArchive& archive, const Manifest& manifest,
-    absl::FunctionRef<Status(const std::string&, uint64_t, std::string_view)> visit) {
-  uint64_t chunk_index = 0;
-  for (const auto& [name, size] : manifest.files) {
-    if (size == 0) RETURN_IF_ERROR(visit(name, 0, {}));
-    for (uint64_t offset = 0; offset < size;) {
-      ASSIGN_OR_RETURN(
-          const std::string bytes,
-          ReadObjectBody(archive.GetStore(), archive.GetChunkKey(manifest, ++chunk_index)));
-      RETURN_IF_ERROR(visit(name, offset, bytes));
-      offset += bytes.size();
+Status VisitChunks(const GroupArchive& archive, const Manifest& manifest,
+                   absl::FunctionRef<Status(const StoredChunk&)> visit) {
+  Manifest attempt{.number = manifest.number, .attempt_id = manifest.attempt_id};
+  uint64_t chunk_index = 1;
+  for (const auto& [name, size, chunks] : manifest.files) {
+    if (chunks) {
+      attempt = {.number = chunks->backup_number, .attempt_id = chunks->attempt_id};
+      chunk_index = chunks->first_index;
+    }
+    StoredChunk chunk{.file_name = name};
+    if (size == 0) RETURN_IF_ERROR(visit(chunk));
+    for (; chunk.offset < size; chunk.offset += chunk.bytes.size()) {
+      chunk.key = archive.GetChunkKey(attempt, chunk_index++);
+      ASSIGN_OR_RETURN(chunk.bytes, ReadObjectBody(archive.GetStore(), chunk.key));
+      RETURN_IF_ERROR(visit(chunk));
     }
   }
   return {};

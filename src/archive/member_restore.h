@@ -12,9 +12,16 @@ Task<Status> RestoreMember(NodeEnvironment& environment, const ReplicationOption
                            KeyValueStoreFactory& open_store, ObjectStore& store,
                            const RestorePlan& plan);
 
-// Passes each chunk of the files of `manifest` to `visit`, with its file's name and its offset. An
-// empty file has one empty chunk. Blocks.
+struct StoredChunk {
+  std::string file_name;
+  uint64_t offset = 0;  // In that file.
+  std::string key;
+  std::string bytes;
+};
+
+// Passes each chunk of the files of `manifest` to `visit`. An empty file has one empty chunk,
+// without a key. Blocks.
 Status VisitChunks(const GroupArchive& archive, const Manifest& manifest,
-                   absl::FunctionRef<Status(const std::string&, uint64_t, std::string_view)> visit);
+                   absl::FunctionRef<Status(const StoredChunk&)> visit);
 
 }  // namespace snapshard::archive

@@ -13,6 +13,11 @@ enum class WriteMode : uint8_t {
   kCreate,  // Returns 42710 if the key exists. Of concurrent calls, at most one succeeds.
 };
 
+// Whether the same request may succeed later, as after throttling or a lost connection.
+inline bool IsTransient(const Status& status) {
+  return status.HasCode(sql_state::kConnectionFailure);
+}
+
 // Byte strings under keys whose components are separated by "/". Calls block, and are thread-safe.
 class ObjectStore {
  public:
@@ -34,6 +39,11 @@ class ObjectStore {
   }
   // Succeeds if `key` does not exist.
   virtual Status Remove(const std::string& key) = 0;
+  // In a store with versioning, frees what Remove() and Write() have replaced, for the keys that
+  // start with `prefix` and, unless that is empty, precede `end_key`. Stops at the first refusal.
+  virtual Status RemoveOldVersions(const std::string& /*prefix*/, const std::string& /*end_key*/) {
+    return {};
+  }
 
   // For a command, which belongs to no cluster: reading an object activates its cluster version.
   void EnableVersionActivation() { activates_versions_ = true; }

@@ -6,6 +6,7 @@
 #include "archive/layout_records.h"
 #include "archive/log_reader.h"
 #include "archive/registration_index.h"
+#include "archive/source_values.h"
 #include "common/cluster_version.h"
 #include "manager/manager_state.h"
 #include "txn/standby_marker.h"
@@ -543,22 +544,6 @@ class Planner {
   std::vector<AddedGroup> added_groups_;  // At each switch so far.
 };
 
-// The source may have skipped IDs after the target. Damage there must not prevent the restore, so
-// this raises `xmax` as far as the archive is readable.
-Status RaiseToLatestXmax(const GroupArchive& archive, TransactionId& xmax) {
-  ASSIGN_OR_RETURN(const std::vector<Manifest> backups, archive.ListManifests());
-  if (backups.empty()) return {};
-  ASSIGN_OR_RETURN(auto state, ReadObject<ManagerState>(archive.GetStore(),
-                                                        archive.GetChunkKey(backups.back(), 0)));
-  ASSIGN_OR_RETURN(LogReader reader, LogReader::Open(archive, backups.back().index));
-  while (true) {
-    xmax = std::max(xmax, state.GetXmax());
-    if (reader.GetIndex() == reader.GetEndIndex()) return {};
-    ASSIGN_OR_RETURN(const std::string_view payload, reader.ReadEntry());
-    state.ApplyStep(manager::DecodeStep(payload));
-  }
-}
-
 Status CheckNewCluster(const GroupArchive& manager_archive, const RestorePlan& plan,
                        const NewCluster& new_cluster) {
   if (plan.group_cuts.size() != new_cluster.group_count) {
@@ -587,18 +572,6 @@ Status CheckClusterIsNew(ObjectStore& store, uint64_t cluster_id) {
 
 std::string GetRestoredMemberPrefix(uint64_t cluster_id) {
   return fmt::format("{:016x}/restored/", cluster_id);
-}
-
-// An object store can ignore the condition of a write.
-Status CheckExclusiveCreation(ObjectStore& store) {
-  const std::string key = "id-ranges/0";
-  RETURN_IF_ERROR(CreateOrReadObject(store, key, uint64_t{0}, kIdRangeVersion).GetStatus());
-  Status status =
-      WriteObjectBody(store, key, Encode(uint64_t{0}), WriteMode::kCreate, kIdRangeVersion);
-  if (status.HasCode(sql_state::kDuplicateObject)) return {};
-  RETURN_IF_ERROR(status);
-  return MakeError(sql_state::kFeatureNotSupported,
-                   "a restore needs an object store with conditional writes (If-None-Match)");
 }
 
 }  // namespace
@@ -637,6 +610,17 @@ Result<bool> HasCurrentBaseBackup(const GroupArchive& manager_archive, GroupId g
 Result<std::vector<AddedGroup>> CheckStepsAreRestorable(const GroupArchive& manager_archive,
                                                         BackupNumber number, LogIndex last_index) {
   return Planner(manager_archive, {.backup_number = number}).CheckSteps(last_index);
+}
+
+Status CheckExclusiveCreation(ObjectStore& store) {
+  const std::string key = "id-ranges/0";
+  RETURN_IF_ERROR(CreateOrReadObject(store, key, uint64_t{0}, kIdRangeVersion).GetStatus());
+  Status status =
+      WriteObjectBody(store, key, Encode(uint64_t{0}), WriteMode::kCreate, kIdRangeVersion);
+  if (status.HasCode(sql_state::kDuplicateObject)) return {};
+  RETURN_IF_ERROR(status);
+  return MakeError(sql_state::kFeatureNotSupported,
+                   "a restore needs an object store with conditional writes (If-None-Match)");
 }
 
 TransactionId ComputeMinFirstId(TransactionId source_xmax) {
@@ -685,8 +669,7 @@ Result<RestorePlan> RegisterRestore(const GroupArchive& manager_archive,
       ASSIGN_OR_RETURN(plan, PlanRestore(manager_archive, target));
     }
     RETURN_IF_ERROR(CheckNewCluster(manager_archive, *plan, new_cluster));
-    const Status status = RaiseToLatestXmax(manager_archive, plan->first_id);
-    if (!IsDamageOrLoss(status)) RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(SkipSourceValues(manager_archive, *plan));
     RETURN_IF_ERROR(CheckExclusiveCreation(store));
     ASSIGN_OR_RETURN(plan->first_id, ReserveIdRange(store, plan->first_id, cluster_id));
     ASSIGN_OR_RETURN(plan, CreateOrReadObject(store, key, *plan));

@@ -6,6 +6,7 @@
 
 #include "archive/layout.h"
 #include "txn/identifiers.h"
+#include "txn/sequence_operation.h"
 
 namespace snapshard::archive {
 
@@ -39,9 +40,11 @@ struct RestorePlan {
   std::vector<LogCut> group_cuts;
   TransactionId first_id = kInvalidTransactionId;  // That the new cluster issues.
   std::vector<uint32_t> group_incarnations;
+  std::vector<SequenceOperation> sequence_operations;  // They follow the cut.
 
   SNAPSHARD_FIELDS(source_cluster_id, target, backup_number, time, manager_cut, group_cuts,
                    first_id, group_incarnations)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(sequence_operations))
 };
 
 struct NewCluster {
@@ -71,6 +74,9 @@ struct AddedGroup {
 // add. Blocks.
 Result<std::vector<AddedGroup>> CheckStepsAreRestorable(const GroupArchive& manager_archive,
                                                         BackupNumber number, LogIndex last_index);
+
+// Returns 0A000 if `store` ignores WriteMode::kCreate, on which a restore relies. Blocks.
+Status CheckExclusiveCreation(ObjectStore& store);
 
 // A copy of a source issues no lower ID, so the source can continue for half a range.
 TransactionId ComputeMinFirstId(TransactionId source_xmax);

@@ -66,7 +66,15 @@ Status ListArchive(const CommandOptions& /*options*/, const GroupArchive& archiv
 }
 
 Status CheckArchive(const CommandOptions& options, const GroupArchive& archive) {
-  ASSIGN_OR_RETURN(const std::vector<Status> defects, FindDefects(archive));
+  ASSIGN_OR_RETURN(std::vector<Status> defects, FindDefects(archive));
+  if (const Status status = CheckExclusiveCreation(archive.GetStore());
+      status.HasCode(sql_state::kFeatureNotSupported)) {
+    defects.push_back(status);
+  } else if (!status.IsOk()) {
+    // The check also serves for read-only copies.
+    fmt::print("A restore needs write access, which is not confirmed: {}\n",
+               status.GetError().message);
+  }
   for (const Status& defect : defects) fmt::print("Defect: {}\n", defect.GetError().message);
   if (!defects.empty())
     return MakeError(sql_state::kDataCorrupted, "defects in the archive: {}", defects.size());

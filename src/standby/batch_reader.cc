@@ -48,7 +48,7 @@ Status BatchReader::Open(Progress& progress) {
     write_readers_.emplace_back(group_archive, progress.restart_indexes[group], batch_size_);
   }
   ASSIGN_OR_RETURN(StepReader reader,
-                   StepReader::Open(source, plan, fmt::format("{:016x}/source-state", cluster_id_),
+                   StepReader::Open(source, plan, archive::GetSourceStateKey(cluster_id_),
                                     progress.manager_index));
   step_reader_.emplace(std::move(reader));
   return {};

@@ -1,8 +1,8 @@
 """A MinIO server on loopback, from conda-forge unless it is installed."""
 
 import contextlib
+import http.client
 import shutil
-import socket
 import subprocess
 
 import pytest
@@ -25,9 +25,14 @@ def find_minio():
     return prefix / "bin/minio"
 
 
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
+def is_ready(port):
+    """MinIO listens before it is initialized."""
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        try:
+            connection.request("GET", "/minio/health/cluster")
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
 
 
 @contextlib.contextmanager
@@ -43,7 +48,7 @@ def run_object_store(directory):
         command = [find_minio(), "server", "--address", f"127.0.0.1:{port}", directory / "objects"]
         with subprocess.Popen(command, env=environment, stdout=log_file, stderr=log_file) as server:
             try:
-                wait_until(lambda: is_listening(port))
+                wait_until(lambda: is_ready(port))
                 yield server, f"http://127.0.0.1:{port}/bucket", credentials_file
             finally:
                 server.kill()

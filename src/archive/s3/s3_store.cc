@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <boost/property_tree/xml_parser.hpp>
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <atomic>
+#include <map>
 #include <sstream>
 #include <thread>
 
@@ -53,6 +56,18 @@ size_t AppendResponse(const char* bytes, size_t /*unit_size*/, size_t size, void
   return size;
 }
 
+size_t DetectVersioning(const char* bytes, size_t /*unit_size*/, size_t size, void* has_versions) {
+  if (absl::StartsWithIgnoreCase({bytes, size}, "x-amz-version-id:"))
+    *static_cast<std::atomic<bool>*>(has_versions) = true;
+  return size;
+}
+
+// Returns "NAME=VALUE&", or nothing for an empty value. libcurl 7.88 signs the parameters as given,
+// so they must be sorted and escaped.
+std::string FormatParameter(std::string_view name, const std::string& value) {
+  return value.empty() ? "" : fmt::format("{}={}&", name, EscapeParameter(value));
+}
+
 // Returns an empty tree for malformed text.
 ptree ParseXml(const std::string& text) {
   std::istringstream stream(text);
@@ -68,6 +83,7 @@ ptree ParseXml(const std::string& text) {
 SqlState ClassifyError(long status_code, std::string_view error_code) {
   if (error_code == "NoSuchKey") return sql_state::kUndefinedFile;
   if (status_code == 412) return sql_state::kDuplicateObject;
+  if (status_code == 507) return sql_state::kDiskFull;
   const bool is_transient = status_code >= 500 || status_code == 408 || status_code == 429 ||
                             error_code == "RequestTimeout" || error_code == "OperationAborted" ||
                             error_code == "ConditionalRequestConflict";
@@ -104,27 +120,29 @@ class S3Store final : public ObjectStore {
     const std::string full_prefix = options_.prefix + prefix;
     std::vector<std::string> names;
     std::string token;
-    do {
-      // libcurl 7.88 signs the parameters as given, so they must be sorted and escaped.
+    std::string start_key = name.empty() ? "" : full_prefix + name;
+    while (true) {
       const std::string target =
           fmt::format("?{}delimiter=%2F&list-type=2&prefix={}{}",
-                      token.empty() ? "" : "continuation-token=" + EscapeParameter(token) + "&",
-                      EscapeParameter(full_prefix),
-                      name.empty() ? "" : "&start-after=" + EscapeParameter(full_prefix + name));
-      ASSIGN_OR_RETURN(const std::string response, SendWithRetries({.target = target}));
-      const ptree tree = ParseXml(response);
-      const auto page = tree.get_child_optional("ListBucketResult");
-      if (!page)
-        return MakeError(sql_state::kIoError, "{} has sent a malformed list of objects",
-                         options_.endpoint);
-      for (const auto& [tag, element] : *page) {
-        const std::string key = element.get(tag == "Contents" ? "Key" : "Prefix", "");
-        if (key.size() > full_prefix.size())
-          names.push_back(
-              key.substr(0, key.find('/', full_prefix.size())).substr(full_prefix.size()));
+                      FormatParameter("continuation-token", token), EscapeParameter(full_prefix),
+                      start_key.empty() ? "" : "&start-after=" + EscapeParameter(start_key));
+      ASSIGN_OR_RETURN(const ptree page, ReadXml({.target = target}, "ListBucketResult"));
+      std::string last_key;
+      for (const auto& [tag, element] : page) {
+        std::string key = element.get(tag == "Contents" ? "Key" : "Prefix", "");
+        if (key.size() <= full_prefix.size()) continue;
+        names.push_back(
+            key.substr(0, key.find('/', full_prefix.size())).substr(full_prefix.size()));
+        // "~" follows every key of the archive that has this common prefix.
+        if (key.ends_with('/')) key += '~';
+        last_key = std::max(last_key, key);
       }
-      token = page->get("NextContinuationToken", "");
-    } while (!token.empty());
+      token = page.get("NextContinuationToken", "");
+      if (!token.empty()) continue;
+      if (!page.get("IsTruncated", false)) break;
+      if (last_key <= start_key) return MakeListError("a truncated list that cannot be continued");
+      start_key = last_key;
+    }
     std::ranges::sort(names);
     return names;
   }
@@ -133,7 +151,88 @@ class S3Store final : public ObjectStore {
     return SendWithRetries({"DELETE", GetTarget(key)}).GetStatus();
   }
 
+  Status RemoveOldVersions(const std::string& prefix, const std::string& end_key) override {
+    if (!has_versions_) return {};
+    std::string end_name = end_key.empty() ? "" : options_.prefix + end_key;
+    std::string refused_name;
+    // The removal of a delete marker would expose a remaining version, so the markers come last.
+    Status status = RemoveVersions(prefix, end_name, /*removes_markers=*/false, refused_name);
+    if (!status.IsOk() && refused_name.empty()) return status;
+    if (!status.IsOk()) end_name = refused_name;
+    RETURN_IF_ERROR(RemoveVersions(prefix, end_name, /*removes_markers=*/true, refused_name));
+    return status;
+  }
+
  private:
+  Error MakeListError(std::string_view problem) const {
+    return MakeError(sql_state::kIoError, "{} has sent {}", options_.endpoint, problem);
+  }
+
+  Result<ptree> ReadXml(const Request& request, const char* root_tag) const {
+    ASSIGN_OR_RETURN(const std::string response, SendWithRetries(request));
+    const ptree tree = ParseXml(response);
+    if (const auto page = tree.get_child_optional(root_tag)) return *page;
+    return MakeListError("a malformed list of objects");
+  }
+
+  Result<ptree> ListVersions(const std::string& prefix, const ptree& previous_page) const {
+    return ReadXml(
+        {.target = fmt::format(
+             "?{}prefix={}&{}versions=",
+             FormatParameter("key-marker", previous_page.get("NextKeyMarker", "")),
+             EscapeParameter(options_.prefix + prefix),
+             FormatParameter("version-id-marker", previous_page.get("NextVersionIdMarker", "")))},
+        "ListVersionsResult");
+  }
+
+  // Removes the current delete markers, or else all noncurrent versions. Sets `refused_name` to the
+  // name of a failed removal: all lower names have been processed.
+  Status RemoveVersions(const std::string& prefix, const std::string& end_name,
+                        bool removes_markers, std::string& refused_name) const {
+    ASSIGN_OR_RETURN(ptree page, ListVersions(prefix, {}));
+    while (!page.empty()) {
+      // The next page starts at a version of this one, which must still exist.
+      ptree next_page;
+      const std::string last_name = page.get("NextKeyMarker", "");
+      if (page.get("IsTruncated", false) && (end_name.empty() || last_name < end_name)) {
+        if (last_name.empty()) return MakeListError("a truncated list that cannot be continued");
+        ASSIGN_OR_RETURN(next_page, ListVersions(prefix, page));
+      }
+      ptree versions;
+      for (const auto& [tag, element] : page) {
+        const bool is_current = element.get("IsLatest", true);
+        const std::string name = element.get("Key", "");
+        if ((removes_markers ? tag != "DeleteMarker" || !is_current : is_current) ||
+            (!end_name.empty() && name >= end_name))
+          continue;
+        const std::string version_id = element.get("VersionId", "");
+        if (version_id.empty()) return MakeListError("a version without an ID");
+        ptree& version = versions.add("Delete.Object", "");
+        version.put("Key", name);
+        version.put("VersionId", version_id);
+      }
+      if (!versions.empty()) RETURN_IF_ERROR(DeleteObjects(versions, refused_name));
+      page.swap(next_page);
+    }
+    return {};
+  }
+
+  // Sets `refused_name` to the lowest name that the store has not deleted.
+  Status DeleteObjects(const ptree& request, std::string& refused_name) const {
+    std::ostringstream body;
+    write_xml(body, request);
+    const std::string text = body.str();
+    ASSIGN_OR_RETURN(const ptree result, ReadXml({"POST", "?delete=", text}, "DeleteResult"));
+    std::map<std::string, std::string> error_codes;  // By name.
+    for (const auto& [tag, element] : result) {
+      if (tag == "Error") error_codes[element.get("Key", "")] = element.get("Code", "");
+    }
+    if (error_codes.empty()) return {};
+    refused_name = error_codes.begin()->first;
+    return MakeError(sql_state::kIoError, "{} has refused to delete a version of {}: {}",
+                     options_.endpoint, refused_name, error_codes.begin()->second);
+  }
+
   std::string GetTarget(const std::string& key) const { return "/" + options_.prefix + key; }
 
   Result<std::string> SendWithRetries(const Request& request) const {
@@ -141,7 +240,7 @@ class S3Store final : public ObjectStore {
     std::chrono::milliseconds delay = kFirstRetryDelay;
     for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
       Result<std::string> response = SendRequest(request);
-      if (!response.GetStatus().HasCode(sql_state::kConnectionFailure) ||
+      if (!IsTransient(response.GetStatus()) ||
           (attempt_count >= kMinAttemptCount && std::chrono::steady_clock::now() >= deadline))
         return response;
       std::this_thread::sleep_for(
@@ -188,6 +287,8 @@ class S3Store final : public ObjectStore {
     set_option(CURLOPT_CONNECTTIMEOUT, kTimeoutSeconds);
     set_option(CURLOPT_LOW_SPEED_TIME, kTimeoutSeconds);
     set_option(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+    set_option(CURLOPT_HEADERFUNCTION, DetectVersioning);
+    set_option(CURLOPT_HEADERDATA, &has_versions_);
     set_option(CURLOPT_WRITEFUNCTION, AppendResponse);
     set_option(CURLOPT_WRITEDATA, &response);
     if (const CURLcode code = SNAPSHARD_CALL_CURL(curl_easy_perform, handle); code != CURLE_OK) {
@@ -203,6 +304,7 @@ class S3Store final : public ObjectStore {
   }
 
   const S3Options options_;
+  mutable std::atomic<bool> has_versions_ = false;  // A response has had a version ID.
 };
 
 }  // namespace

@@ -57,11 +57,12 @@ class MemoryObjectStore final : public archive::ObjectStore {
   bool is_full = false;
   std::string failing_key_part;  // A write of such a key fails after it has taken effect.
   uint64_t failure_period = 0;   // One call in this many fails, or none.
+  SqlState failure_code = sql_state::kIoError;
 
  private:
   Status InjectFailure() {
     if (failure_period == 0 || !random_.IsOneIn(failure_period)) return {};
-    return MakeError(sql_state::kIoError, "injected failure");
+    return MakeError(failure_code, "injected failure");
   }
 
   Random random_{1};

@@ -98,6 +98,55 @@ TEST(BaseBackupTest, FailedAttemptsLeaveNoChunks) {
   EXPECT_LE(run.archive.GetDataArchive(0, 0).ListChunkKeys(2)->size(), 1);
 }
 
+TEST(BaseBackupTest, AnAttemptOutlastsTransientErrors) {
+  ArchivedRun run({});
+  SimulatedCluster cluster(run.options);
+  WaitUntilRestorable(cluster, run);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  cluster.StartWorkload();
+  ASSERT_EQ(*RequestBaseBackup(run.archive), 2);
+  ASSERT_TRUE(cluster.simulation.RunUntil([&] { return !group.ListChunkKeys(2)->empty(); }, 1s));
+  const std::string lease_key = group.ListChunkKeys(2)->front();
+  run.store.failure_code = sql_state::kConnectionFailure;
+  run.store.failure_period = 1;
+  cluster.simulation.RunFor(10s);
+  FinishSource(cluster, run);
+  ASSERT_EQ(group.ListManifests()->back().number, 2);
+  EXPECT_THAT(lease_key, testing::StartsWith(group.GetChunkPrefix(group.ListManifests()->back())));
+  run.CheckLatestPointHasAllTransfers();
+}
+
+TEST(BaseBackupTest, PeriodicOnesShareOnlyStoredAndRecentChunks) {
+  ArchivedRun run({});
+  run.options.archive.backup_interval = 2s;
+  run.options.archive.retention = 3s;
+  SimulatedCluster cluster(run.options);
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  WaitUntilRestorable(cluster, run);
+  UpdateRows(cluster);
+  const archive::GroupArchive group = run.archive.GetDataArchive(0, 0);
+  const auto wait_for_part = [&] {
+    const auto get_number = [&] { return run.archive.ListManifests()->back().number; };
+    const archive::BackupNumber previous_number = get_number();
+    CHECK(cluster.simulation.RunUntil([&] { return get_number() > previous_number; }, 10s));
+    return group.ListManifests()->back();
+  };
+  std::set<uint64_t> ages;
+  archive::Manifest part;
+  for (int count = 0; count < 12; ++count) {
+    part = wait_for_part();
+    ages.insert(part.number - part.files.at(0).chunks->backup_number);
+    ASSERT_EQ(run.ListDefects(), "");
+  }
+  EXPECT_THAT(ages, testing::ElementsAre(0, 1, 2, 3, 4, 5, 6));
+  while (part.files[0].chunks->backup_number != part.number) part = wait_for_part();
+  run.store.objects.erase(group.GetChunkKey(part, 1));
+  part = wait_for_part();
+  EXPECT_EQ(part.files[0].chunks->backup_number, part.number);
+  FinishSource(cluster, run);
+  run.CheckLatestPointHasAllTransfers();
+}
+
 TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
   const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
   MemoryObjectStore store;

@@ -1,0 +1,30 @@
+# What the archive assumed of its store, and incremental base backups
+
+A model-run review compared the archive's code with the documentation of S3 and NFS.
+
+| Assumption | Decision | Rejected |
+|---|---|---|
+| The store honors `If-None-Match`; only a restore tested it | The manager primary tests it at its start, and `archive check` does too | Refusing to archive: the objects can be copied to another store and restored from there |
+| A list without a token is complete | A truncated one continues after its last key, and fails if that makes no progress | |
+| Five seconds outlast a transient error | Each chunk and the manifest are retried for about an hour, while the member remains the writer. A transient error no longer suggests a full archive, and status 507 does at once | Longer retries in the client: they would block the log's uploads and each stop |
+| `DELETE` frees an object | An expiry also removes the old versions of the expired keys and of the heads, 1,000 in a request. On a busy MinIO that took under 9 s for 2,600 versions and markers. One request for each took over 20 s, and delayed the next base backup | Only a lifecycle rule: a default bucket with versioning would still grow. Removing all old versions: they are the protection against a wrong deletion |
+| Other hosts' files show at once | Each access first opens its directories. Linux revalidates a directory at `open()`, unless the mount has `nocto` (`nfs_lookup_verify_inode()`), which also drops its negative entries | Requiring `lookupcache=positive`: a mount that followed the earlier manual would be refused |
+
+No NFS server was available, so the last row is tested only against a model of that cache.
+Under Object Lock, the removal stops at the first page with a refused version. The newest versions of a head are always locked, so only a lifecycle rule removes its older ones.
+
+## Incremental base backups
+
+A base backup was a daily full copy in serial uploads: 260,000 requests for 2 TB. Table files are immutable, so most of them are the same on the next day.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| What identifies a file | Its name, size and a hash of its contents | The name and size alone: members number their files independently. Chunks keyed by their hash: their removal needs reference counts that two writers share |
+| Which parts share | Only a periodic one, with its direct predecessor | Any earlier part: a concurrent expiry could remove its chunks |
+| Damage | A file is uploaded again after seven base backups, or if a chunk is not listed. `archive backup` shares nothing | Reading each shared chunk back, which costs the bandwidth that sharing saves |
+
+## What stands in the way
+
+- Each base backup still reads the store twice, to hash and to verify it. Reusing the verdict for shared files needs a verifier that takes single files.
+- An attempt does not survive a restart or a change of the writer, because its checkpoint is local. Another member shares no file.
+- A restore downloads each member's chunks one at a time.
