@@ -16,6 +16,7 @@
 #include "datanode/replica_reader.h"
 #include "manager/manager.h"
 #include "runtime/blocking_call.h"
+#include "runtime/pacing_policy.h"
 #include "sql/executor/catalog_bucket_resolver.h"
 #include "sql/executor/fragment.h"
 #include "storage/rocksdb_store.h"
@@ -215,6 +216,12 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
   options.scrub = {std::chrono::seconds(config.scrub_interval_s),
                    uint64_t{config.scrub_mb_per_s} << 20};
+  options.get_batch_delay = [&loop = *node_loop.loop, role = node_id.role] {
+    return loop.GetPacingPolicy().GetBatchDelay(role == NodeRole::kData
+                                                    ? PacingPolicy::kDataBatchGridPeriod
+                                                    : PacingPolicy::kManagerBatchGridPeriod,
+                                                loop.GetTime());
+  };
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;

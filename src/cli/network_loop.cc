@@ -29,6 +29,7 @@ NetworkLoop::NetworkLoop(const SharedConfig& config, const NodeLinkPolicy& polic
       direct_network(*loop, credentials,
                      [this, &policy](NodeId peer) { return ConnectToNode(*loop, policy, peer); }),
       routing_environment{.loop = *loop,
+                          .pacing_policy = loop->GetPacingPolicy(),
                           .direct_network = direct_network,
                           .node_id = credentials.node_id,
                           .get_topology = [&config] { return config.GetTopology(); }},

@@ -4,6 +4,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "common/logging.h"
@@ -22,10 +23,21 @@ constexpr int kResolverThreadCount = 4;
 constexpr Duration kRegistrationRetryDelay = std::chrono::milliseconds(50);
 
 Histogram turn_histogram("node_turn_seconds", "Durations of the turns of the event loops.");
+Counter delayed_turn_counter("node_delayed_turns_total",
+                             "Turns of the event loops that pacing has delayed.");
 Gauge longest_turn_gauge("node_longest_turn_seconds",
                          "The longest turn of an event loop since the node started.");
 
 thread_local Duration polling_time;
+
+// Of all processes of the host, the calling thread included. SIZE_MAX if it is unknown.
+size_t CountRunnableThreads() {
+  std::ifstream file("/proc/loadavg");
+  double load_average = 0;
+  size_t runnable_count = 0;
+  file >> load_average >> load_average >> load_average >> runnable_count;
+  return file ? runnable_count : SIZE_MAX;
+}
 
 }  // namespace
 
@@ -79,7 +91,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options)
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       post_event_(eventfd(0, EFD_CLOEXEC)),
       wake_up_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
-      polling_policy_(options.polling_core_count, CountRunnableThreads),
+      pacing_policy_(options.polling_core_count, CountRunnableThreads),
       random_generator_(GenerateSecureInteger()),
       read_buffer_(kReadBufferSize) {
   // These only end a sleep. They are edge-triggered, so they never have to be read.
@@ -118,14 +130,14 @@ void EpollEventLoop::Post(Function<void()> callback) {
 }
 
 void EpollEventLoop::RequestPeerPolling(TimePoint deadline) {
-  if (deadline > GetPollingDeadline()) polling_policy_.ExtendDeadline(deadline, GetTime());
+  pacing_policy_.RequestPolling(deadline, GetTime());
 }
 
 void EpollEventLoop::Run() {
   RunScheduledCalls();
   for (TimePoint end_time = GetTime(); !std::exchange(is_stopping_, false);) {
     WaitForWork(end_time);
-    const TimePoint start_time = GetTime();
+    const TimePoint start_time = turn_start_time_ = GetTime();
     HandleSocketEvents();
     PollInputs();
     RunPostedCallbacks();
@@ -135,9 +147,10 @@ void EpollEventLoop::Run() {
     turn_histogram.Record(end_time - start_time);
     longest_turn_gauge.RaiseTo(end_time - start_time);
     if (preemption_monitor_.ShouldMigrate(start_time, end_time)) MigrateThread();
-    const TimePoint next_start_time = turn_pacer_.EndTurn(start_time, end_time);
-    if (!std::exchange(has_continuation_, false))
-      std::this_thread::sleep_for(next_start_time - end_time);
+    const TimePoint next_start_time = pacing_policy_.EndTurn(start_time, end_time);
+    if (std::exchange(has_continuation_, false) || next_start_time == end_time) continue;
+    delayed_turn_counter.Increment();
+    std::this_thread::sleep_for(next_start_time - end_time);
   }
 }
 
@@ -173,7 +186,7 @@ void EpollEventLoop::WaitForWork(TimePoint now) {
 }
 
 bool EpollEventLoop::PollForWork(TimePoint start_time) {
-  for (TimePoint now = start_time; polling_policy_.ShouldPoll(now);) {
+  for (TimePoint now = start_time; pacing_policy_.ShouldPoll(now);) {
     PollSockets(/*may_sleep=*/false);
     if (!pending_events_.empty() || !posted_callbacks_.IsEmpty() ||
         (!timers_.empty() && timers_.begin()->GetDeadline() <= now) ||
@@ -200,7 +213,7 @@ void EpollEventLoop::HandleSocketEvents() {
     pending_events_ = pending_events_.subspan(1);
     auto* socket = static_cast<WatchedSocket*>(event.data.ptr);
     if (socket == nullptr) continue;
-    turn_pacer_.RecordSocketEvent(socket->pacer_window_number_);
+    pacing_policy_.RecordSocketEvent(socket->pacing_state_);
     const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
     socket->HandleEvents(has_failed ? socket->watched_events_ : event.events);
   }

@@ -15,11 +15,10 @@
 
 #include "common/atomic_queue.h"
 #include "net/handshake_worker.h"
-#include "net/polling_policy.h"
 #include "net/preemption_monitor.h"
 #include "net/system_event_loop.h"
-#include "net/turn_pacer.h"
 #include "runtime/computation_scheduler.h"
+#include "runtime/pacing_policy.h"
 
 namespace snapshard {
 
@@ -44,6 +43,7 @@ class WatchedSocket {
   // Takes EPOLLIN, EPOLLOUT, both or 0. An error or a hang-up is reported as all watched events.
   // While the kernel refuses another registration, events are delayed and not lost.
   void WatchEvents(uint32_t events);
+  PacingPolicy::SocketState& GetPacingState() { return pacing_state_; }
 
  private:
   friend class EpollEventLoop;
@@ -57,7 +57,7 @@ class WatchedSocket {
   EpollEventLoop& loop_;
   FileDescriptor socket_;
   uint32_t watched_events_ = 0;
-  uint64_t pacer_window_number_ = 0;
+  PacingPolicy::SocketState pacing_state_;
   RetryHook retry_hook_;  // Linked while `watched_events_` are not registered.
 };
 
@@ -92,6 +92,7 @@ class EpollEventLoop final : public SystemEventLoop {
   ComputationScheduler& GetComputationScheduler() override { return computation_scheduler_; }
   void RequestPeerPolling(TimePoint deadline) override;
 
+  PacingPolicy& GetPacingPolicy() override { return pacing_policy_; }
   void Run() override;
   void Stop() override;
   std::unique_ptr<ByteStream> Connect(const Address& address) override;
@@ -106,8 +107,7 @@ class EpollEventLoop final : public SystemEventLoop {
   std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) override;
 
   void AddPolledInput(PolledInput& input) { polled_inputs_.push_back(input); }
-  TimePoint GetPollingDeadline() const { return polling_policy_.GetDeadline(); }
-  TurnPacer& GetTurnPacer() { return turn_pacer_; }
+  TimePoint GetTurnStartTime() const { return turn_start_time_; }
   bool DefersAcknowledgements() const { return defers_acknowledgements_; }
   // All streams share these, so that an idle connection holds no input memory.
   std::span<char> GetReadBuffer() { return read_buffer_; }
@@ -143,6 +143,7 @@ class EpollEventLoop final : public SystemEventLoop {
     TimePoint deadline_;
   };
 
+  std::unique_ptr<ByteStream> AdoptTcpSocket(AcceptedSocket socket, bool is_client);
   // Every turn ends with the scheduled calls.
   void RequestEndOfTurn() override {}
   // Returns false if there is work already.
@@ -175,8 +176,8 @@ class EpollEventLoop final : public SystemEventLoop {
   LoopTimer registration_timer_{*this, [this] { RetryRegistrations(); }};
   std::deque<Function<void()>> running_callbacks_;
   PolledInputList polled_inputs_;
-  PollingPolicy polling_policy_;
-  TurnPacer turn_pacer_;
+  PacingPolicy pacing_policy_;
+  TimePoint turn_start_time_;
   PreemptionMonitor preemption_monitor_{CountThreadPreemptions};
   bool has_continuation_ = false;  // The current turn has started a timer without a delay.
   bool is_stopping_ = false;

@@ -110,8 +110,7 @@ class SharedMemoryStream final : public PausableStream,
       if (const std::string_view input = ring.Read(loop_.GetReadBuffer()); !input.empty()) {
         idle_poll_count_ = 0;
         WakePeerIf(ring.is_writer_waiting);
-        loop_.RequestPeerPolling(ring.polling_deadline.load(std::memory_order_relaxed));
-        loop_.GetTurnPacer().RecordPeerInterval(ring.turn_interval.load(std::memory_order_relaxed));
+        loop_.GetPacingPolicy().RecordPeerHints(ring.LoadHints(), loop_.GetTurnStartTime());
         return handler_->HandleInput(input);
       }
     }
@@ -127,8 +126,7 @@ class SharedMemoryStream final : public PausableStream,
       page_release_time_.reset();
       ring.ReleasePages();
     }
-    ring.polling_deadline.store(loop_.GetPollingDeadline(), std::memory_order_relaxed);
-    ring.turn_interval.store(loop_.GetTurnPacer().GetOwnInterval(), std::memory_order_relaxed);
+    ring.StoreHints(loop_.GetPacingPolicy().GetHints());
     copied_size_ += ring.Write(std::string_view(output_).substr(copied_size_));
     copied_size_ -= DiscardConsumedPrefix(output_, copied_size_);
     WakePeerIf(ring.is_reader_waiting);
@@ -180,7 +178,7 @@ std::unique_ptr<PausableStream> EpollEventLoop::ConnectLocally(const Address& ad
 std::unique_ptr<PausableStream> EpollEventLoop::AdoptLink(AcceptedSocket socket) {
   SocketAddress address;
   getsockname(socket.Get(), address.GetPointer(), &address.size);
-  if (!address.IsLocal()) return Adopt(std::move(socket));
+  if (!address.IsLocal()) return AdoptTcpSocket(std::move(socket), /*is_client=*/false);
   return std::make_unique<SharedMemoryStream>(*this, std::move(socket), "a local process",
                                               /*is_acceptor=*/true);
 }

@@ -76,6 +76,20 @@ void SharedRing::ReleasePages() {
     madvise(start, size - size % page_size, MADV_REMOVE);
 }
 
+void SharedRing::StoreHints(const PacingHints& hints) {
+  polling_deadline.store(hints.polling_deadline, std::memory_order_relaxed);
+  turn_interval.store(hints.turn_interval, std::memory_order_relaxed);
+  local_grid_deadline.store(hints.local_grid_deadline, std::memory_order_relaxed);
+  remote_grid_deadline.store(hints.remote_grid_deadline, std::memory_order_relaxed);
+}
+
+PacingHints SharedRing::LoadHints() const {
+  return {.polling_deadline = polling_deadline.load(std::memory_order_relaxed),
+          .turn_interval = turn_interval.load(std::memory_order_relaxed),
+          .local_grid_deadline = local_grid_deadline.load(std::memory_order_relaxed),
+          .remote_grid_deadline = remote_grid_deadline.load(std::memory_order_relaxed)};
+}
+
 void SharedRings::Unmapper::operator()(SharedRings* rings) const { munmap(rings, sizeof(*rings)); }
 
 SharedRings::Mapping SharedRings::CreateAndSend(int socket) {

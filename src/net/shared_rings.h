@@ -9,7 +9,7 @@
 #include <span>
 #include <string_view>
 
-#include "runtime/event_loop.h"
+#include "runtime/pacing_policy.h"
 
 namespace snapshard {
 
@@ -25,6 +25,8 @@ struct SharedRing {
   std::string_view Read(std::span<char> buffer);
   // For the writer. Frees the pages that hold only `bytes`. Requires: GetUsedSize() == 0.
   void ReleasePages();
+  void StoreHints(const PacingHints& hints);
+  PacingHints LoadHints() const;
 
   alignas(64) std::atomic<uint64_t> write_position;
   // The position of bytes[0]. An empty ring starts there again, so that it touches few pages.
@@ -32,13 +34,18 @@ struct SharedRing {
   // Each flag is set by the side that it names. The other side clears it, and sends a wake-up.
   std::atomic<bool> is_reader_waiting;
   std::atomic<uint32_t> wake_up_count;  // The writer's bytes in the reader's socket.
-  // How the writer's loop waited at the time of its last write: see PollingPolicy and TurnPacer.
+  // The PacingHints of the last write. A release without one of them leaves it zero.
   std::atomic<TimePoint> polling_deadline;
   std::atomic<Duration> turn_interval;
+  std::atomic<TimePoint> local_grid_deadline;
+  std::atomic<TimePoint> remote_grid_deadline;
   alignas(64) std::atomic<uint64_t> read_position;
   std::atomic<bool> is_writer_waiting;
   alignas(64) std::array<char, kCapacity> bytes;
 };
+
+// Two releases share rings during an upgrade.
+static_assert(sizeof(SharedRing) == 128 + SharedRing::kCapacity);
 
 struct SharedRings {
   struct Unmapper {

@@ -11,6 +11,8 @@
 
 namespace snapshard {
 
+class PacingPolicy;
+
 // An accepted connection that no loop owns yet, so it can move to another thread.
 using AcceptedSocket = FileDescriptor;
 
@@ -38,6 +40,7 @@ class SystemEventLoop : public EventLoop {
  public:
   static std::unique_ptr<SystemEventLoop> Create(const EventLoopOptions& options = {});
 
+  virtual PacingPolicy& GetPacingPolicy() = 0;
   // Runs turns on the calling thread until Stop(). May be called again afterwards.
   virtual void Run() = 0;
   // Makes the current or the next Run() return at the end of a turn. Thread-safe.
@@ -60,9 +63,10 @@ class SystemEventLoop : public EventLoop {
   // `accept` without consuming it. It closes a socket that stays silent.
   virtual Function<void(AcceptedSocket)> PeekFirstByte(
       Function<void(AcceptedSocket, uint8_t)> accept) = 0;
-  // `socket` may come from the listener of any loop.
+  // For a client, whose requests the PacingPolicy observes. `socket` may come from the listener of
+  // any loop.
   virtual std::unique_ptr<ByteStream> Adopt(AcceptedSocket socket) = 0;
-  // Also takes a socket of ListenLocally().
+  // For a node. Also takes a socket of ListenLocally().
   virtual std::unique_ptr<PausableStream> AdoptLink(AcceptedSocket socket) = 0;
 };
 

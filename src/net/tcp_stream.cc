@@ -75,7 +75,8 @@ class TcpStream final : public ByteStream,
     connector_->Start();
   }
 
-  void Adopt(AcceptedSocket socket) {
+  void Adopt(AcceptedSocket socket, bool is_client = false) {
+    is_client_ = is_client;
     SetSocket(std::move(socket));
     Open();
   }
@@ -198,6 +199,7 @@ class TcpStream final : public ByteStream,
     if (!bytes) return errno == EAGAIN ? void() : Close(errno);
     const std::string_view input = *bytes;
     if (input.empty()) return Close("closed by the peer");
+    if (is_client_) RecordClientRequest();
     if (!tls_) return DeliverInput(input, {});
     if (tls_->IsInCertificateHandshake()) return DecryptOnWorker(input);
     std::string& plaintext = loop_.GetDecryptionBuffer();
@@ -205,6 +207,13 @@ class TcpStream final : public ByteStream,
     const Status status = tls_->Decrypt(input, plaintext);
     ScheduleOutput();
     DeliverInput(plaintext, status);
+  }
+
+  // Input that follows other input without a reply between them has no think time.
+  void RecordClientRequest() {
+    const TimePoint now = loop_.GetTurnStartTime();
+    loop_.GetPacingPolicy().RecordClientRequest(
+        GetPacingState(), now - std::exchange(reply_time_, std::nullopt).value_or(now));
   }
 
   void DecryptOnWorker(std::string_view input) {
@@ -298,6 +307,7 @@ class TcpStream final : public ByteStream,
     if (state_ != State::kOpen) return;
     if (!std::exchange(is_delivery_check_pending_, true))
       delivery_timer_->Start(kDeliveryCheckInterval);
+    if (is_client_) reply_time_ = loop_.GetTime();
     TakeWaitingPart();
     EncryptOutput();
     if (const int error = SendOutput()) {
@@ -365,7 +375,9 @@ class TcpStream final : public ByteStream,
   std::list<std::string> waiting_parts_;  // They follow all other output.
   size_t waiting_size_ = 0;
   std::shared_ptr<TlsSession> tls_;
+  std::optional<TimePoint> reply_time_;  // Of the last output to a client, until its next input.
   State state_ = State::kConnecting;
+  bool is_client_ = false;
   bool is_peer_loopback_ = false;
   bool is_input_paused_ = false;
   bool is_handshake_on_worker_ = false;  // The loop must not use `tls_` meanwhile.
@@ -384,8 +396,12 @@ std::unique_ptr<ByteStream> EpollEventLoop::Connect(const Address& address) {
 }
 
 std::unique_ptr<ByteStream> EpollEventLoop::Adopt(AcceptedSocket socket) {
+  return AdoptTcpSocket(std::move(socket), /*is_client=*/true);
+}
+
+std::unique_ptr<ByteStream> EpollEventLoop::AdoptTcpSocket(AcceptedSocket socket, bool is_client) {
   auto stream = std::make_unique<TcpStream>(*this);
-  stream->Adopt(std::move(socket));
+  stream->Adopt(std::move(socket), is_client);
   return stream;
 }
 

@@ -14,6 +14,7 @@ constexpr int kDecreaseDivisor = 8;
 void BatchPacer::HandleBatchStart() {
   has_outstanding_batch_ = true;
   is_next_batch_urgent_ = false;
+  if (get_delay_) delay_ = get_delay_();
 }
 
 void BatchPacer::HandleCommit(bool has_waiting_entries) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
+
 #include "runtime/event_loop.h"
 
 namespace snapshard::replication {
@@ -12,8 +15,9 @@ namespace snapshard::replication {
 // limits them.
 class BatchPacer {
  public:
-  // A `max_interval` of zero disables pacing.
-  explicit BatchPacer(Duration max_interval) : max_interval_(max_interval) {}
+  // The arguments are those of ReplicationOptions.
+  BatchPacer(Duration max_interval, std::function<Duration()> get_delay)
+      : max_interval_(max_interval), get_delay_(std::move(get_delay)) {}
 
   // The next batch has an entry for which many clients wait, so it starts without an interval.
   void ExpediteBatch() { is_next_batch_urgent_ = true; }
@@ -21,11 +25,15 @@ class BatchPacer {
   // All batches are committed. Further calls have no effect until the next batch has started.
   void HandleCommit(bool has_waiting_entries);
   // The minimum time between the starts of two batches.
-  Duration GetInterval() const { return is_next_batch_urgent_ ? Duration::zero() : interval_; }
+  Duration GetInterval() const {
+    return is_next_batch_urgent_ ? Duration::zero() : std::max(interval_, delay_);
+  }
 
  private:
   Duration max_interval_;
+  std::function<Duration()> get_delay_;
   Duration interval_{};
+  Duration delay_{};
   bool has_outstanding_batch_ = false;
   bool is_next_batch_urgent_ = false;
 };

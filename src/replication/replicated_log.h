@@ -113,6 +113,9 @@ struct ReplicationOptions {
   // flushes and shortens the tail of the latency where the members share a machine. Elsewhere it
   // would only delay commits, so it is off (journal/one-machine-tail.md).
   Duration max_batch_interval{};
+  // Is called when a primary starts a batch, and returns a further minimum for the time until the
+  // next one. May be null.
+  std::function<Duration()> get_batch_delay;
   PlacementOptions placement;
   ScrubOptions scrub;
 
@@ -171,7 +174,8 @@ class ReplicatedLog {
   // is unknown. The entries of one turn share a message and a flush.
   // Requires: GetState() == kPrimary, and 0 < payload.size() <= kMaxLogEntrySize.
   virtual LogIndex Propose(std::string payload) = 0;
-  // Exempts the next batch from `max_batch_interval`. Only latency depends on it.
+  // Exempts the next batch from `max_batch_interval` and `get_batch_delay`. Only latency depends on
+  // it.
   virtual void ExpediteBatch() = 0;
 
   // Returns kPrimary exactly between HandlePromotion() and HandleDemotion().

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "common/cluster_version.h"
 #include "common/metrics.h"
 
 namespace snapshard::routing {
@@ -24,7 +25,13 @@ struct Reset {
 };
 struct Ping {};
 struct Pong {};
-using Frame = std::variant<Payload, Open, Reset, Ping, Pong>;
+// A coordinator of the sender's host runs its turns on the grid (see PacingPolicy).
+struct GridHint {
+  SNAPSHARD_ADDED_IN(6)
+};
+using Frame = std::variant<Payload, Open, Reset, Ping, Pong, GridHint>;
+
+constexpr Duration kGridHintInterval = PacingPolicy::kGridDuration / 4;
 
 // This much output fills its packets, so it is written without pacing.
 constexpr size_t kMaxOutputSize = size_t{32} << 10;
@@ -53,8 +60,9 @@ void Circuit::Send(std::string_view payload) {
   if (trunk_ != nullptr) trunk_->Send(Payload{id_, payload});
 }
 
-Trunk::Trunk(EventLoop& loop, TrunkHandler& handler, bool is_remote)
+Trunk::Trunk(EventLoop& loop, PacingPolicy& pacing_policy, TrunkHandler& handler, bool is_remote)
     : loop_(loop),
+      pacing_policy_(pacing_policy),
       handler_(handler),
       is_remote_(is_remote),
       write_call_(loop, TurnPhase::kOutput, [this] { WriteWhenAllowed(); }),
@@ -117,6 +125,9 @@ void Trunk::HandleMessage(std::string_view message) {
                                std::move(open.destination));
       },
       [this](Reset& reset) { ResetCircuit(reset.circuit_id); },
+      [this](GridHint&) {
+        pacing_policy_.RecordPeerHints({.remote_grid_deadline = TimePoint::max()}, loop_.GetTime());
+      },
       [this](Ping&) {
         Send(Pong());
         Write();
@@ -146,6 +157,7 @@ void Trunk::WriteWhenAllowed() {
       return write_timer_->Start(delay);
     }
     pacer_.RecordWrite(now);
+    SendGridHint(now);
     ++write_count_since_ping_;
     if (!ping_time_ && now >= next_ping_time_ &&
         (ping_count_ < kInitialPingCount || write_count_since_ping_ >= kMinWritesPerPing ||
@@ -158,6 +170,16 @@ void Trunk::WriteWhenAllowed() {
   }
   is_write_pending_ = false;
   Write();
+}
+
+// A remote deadline is not passed on, or two hosts would extend each other's forever.
+void Trunk::SendGridHint(TimePoint now) {
+  if (now >= pacing_policy_.GetHints().local_grid_deadline || now < next_grid_hint_time_ ||
+      GetActiveClusterVersion() < GridHint::kAddedInVersion) {
+    return;
+  }
+  next_grid_hint_time_ = now + kGridHintInterval;
+  Send(GridHint());
 }
 
 void Trunk::Write() {

@@ -10,7 +10,7 @@
 #include "common/hash_map.h"
 #include "routing/write_pacer.h"
 #include "rpc/network.h"
-#include "runtime/event_loop.h"
+#include "runtime/pacing_policy.h"
 
 namespace snapshard::routing {
 
@@ -71,7 +71,7 @@ class TrunkHandler {
 // Multiplexes circuits over one link. Both ends may open them.
 class Trunk final : private LinkHandler {
  public:
-  Trunk(EventLoop& loop, TrunkHandler& handler, bool is_remote);
+  Trunk(EventLoop& loop, PacingPolicy& pacing_policy, TrunkHandler& handler, bool is_remote);
   ~Trunk();
 
   // Exactly one of the two follows the constructor.
@@ -95,9 +95,11 @@ class Trunk final : private LinkHandler {
   void ResetCircuit(uint64_t id);
   void Send(const auto& frame);
   void WriteWhenAllowed();
+  void SendGridHint(TimePoint now);
   void Write();
 
   EventLoop& loop_;
+  PacingPolicy& pacing_policy_;
   TrunkHandler& handler_;
   const bool is_remote_;
   std::unique_ptr<Link> link_;
@@ -111,6 +113,7 @@ class Trunk final : private LinkHandler {
   WritePacer pacer_;
   std::optional<TimePoint> ping_time_;  // Set while a ping is unanswered.
   TimePoint next_ping_time_;
+  TimePoint next_grid_hint_time_;
   uint64_t ping_count_ = 0;
   uint64_t write_count_since_ping_ = 0;
   bool is_to_fallback_forwarder_ = false;  // Its pings also show whether the forwarder responds.

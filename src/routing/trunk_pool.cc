@@ -13,7 +13,7 @@ constexpr Duration kPingTimeout = std::chrono::milliseconds(450);
 TrunkPool::Entry::Entry(TrunkPool& pool, Key key, bool is_outgoing)
     : key(key),
       is_outgoing(is_outgoing),
-      trunk(pool.environment_.loop, pool,
+      trunk(pool.environment_.loop, pool.environment_.pacing_policy, pool,
             pool.environment_.get_topology()->AreOnDifferentHosts(pool.environment_.node_id,
                                                                   key.first)) {}
 

@@ -16,6 +16,7 @@ namespace snapshard::routing {
 // What the routing code of one event loop uses. The references outlive that code.
 struct RoutingEnvironment {
   EventLoop& loop;
+  PacingPolicy& pacing_policy;
   Network& direct_network;
   NodeId node_id;
   std::function<std::shared_ptr<const Topology>()> get_topology;

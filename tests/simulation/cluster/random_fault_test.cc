@@ -60,6 +60,23 @@ TEST(RandomFaultTest, KeepsThePromisesDuringResizes) {
   fmt::print("totals: {}\n", totals);
 }
 
+// As when the grid of a PacingPolicy starts and ends.
+TEST(RandomFaultTest, KeepsThePromisesWithDelayedBatches) {
+  EventCounts totals;
+  ForEachSeed(40, [&](uint64_t seed) {
+    Random random(seed);
+    auto options = GenerateClusterOptions(seed);
+    options.replication.get_batch_delay = [&random] {
+      return std::chrono::microseconds(random.IsOneIn(4) ? 0 : random.GenerateBelow(6250));
+    };
+    SimulatedCluster cluster(options);
+    FaultInjector faults(cluster.deployment);
+    cluster.StartWorkload();
+    InjectRandomFaults(cluster, faults, totals);
+    EXPECT_THAT(cluster.Finish(), IsEmpty()) << "seed " << seed;
+  });
+}
+
 TEST(RandomFaultTest, ReplaysIdentically) {
   EventCounts totals;
   std::map<uint64_t, uint64_t> seeds_by_hash;

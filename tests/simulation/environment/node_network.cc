@@ -29,7 +29,7 @@ NodeNetwork::NodeNetwork(SimulatedNetwork& network, const Host& host,
     : network_(network),
       process_(std::move(process)),
       direct_network_(network.Attach(host, process_)),
-      environment_{loop, *direct_network_, host.node_id, std::move(get_topology)},
+      environment_{loop, pacing_policy_, *direct_network_, host.node_id, std::move(get_topology)},
       routing_network_(environment_, {.node_id = host.node_id, .cluster_key = "simulation"}),
       relay_(environment_) {}
 

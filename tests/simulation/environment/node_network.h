@@ -25,6 +25,8 @@ class NodeNetwork final : public Network {
   size_t GetCoordinatorHostCount() const override {
     return routing_network_.GetCoordinatorHostCount();
   }
+  // Shared by the links and the relay. It only holds hints, since no turn is reported to it.
+  PacingPolicy& GetPacingPolicy() { return pacing_policy_; }
 
  private:
   class ObservedLink;
@@ -32,6 +34,7 @@ class NodeNetwork final : public Network {
   SimulatedNetwork& network_;
   std::shared_ptr<Process> process_;
   std::unique_ptr<Network> direct_network_;
+  PacingPolicy pacing_policy_;
   routing::RoutingEnvironment environment_;
   routing::RoutingNetwork routing_network_;
   routing::Relay relay_;

@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxBatchInterval = 24ms;
 
-class UrgentCommitTest : public testing::Test {
+// The parameter selects `get_batch_delay` in place of `max_batch_interval`.
+class UrgentCommitTest : public testing::TestWithParam<bool> {
  protected:
   UrgentCommitTest() {
     RunSuccessfully(*cluster_.LogIn(),
@@ -63,7 +64,10 @@ class UrgentCommitTest : public testing::Test {
     return total_time / kTransactionCount / 1us;
   }
 
-  SqlCluster cluster_{{.replication = {.max_batch_interval = kMaxBatchInterval}}};
+  SqlCluster cluster_{
+      {.replication = GetParam()
+                          ? ReplicationOptions{.get_batch_delay = [] { return kMaxBatchInterval; }}
+                          : ReplicationOptions{.max_batch_interval = kMaxBatchInterval}}};
   std::unique_ptr<SqlClient> holder_ = cluster_.LogIn();
   std::array<std::unique_ptr<SqlClient>, 3> waiters_{cluster_.LogIn(), cluster_.LogIn(),
                                                      cluster_.LogIn()};
@@ -71,7 +75,9 @@ class UrgentCommitTest : public testing::Test {
   size_t write_count_ = 0;
 };
 
-TEST_F(UrgentCommitTest, OnlyAHolderWithThreeWaitersIsExemptFromPacing) {
+INSTANTIATE_TEST_SUITE_P(Rules, UrgentCommitTest, testing::Bool());
+
+TEST_P(UrgentCommitTest, OnlyAHolderWithThreeWaitersIsExemptFromPacing) {
   EXPECT_GT(MeasureCommitUs(/*waiter_count=*/2), kMaxBatchInterval / 2 / 1us);
   EXPECT_LT(MeasureCommitUs(/*waiter_count=*/3), kMaxBatchInterval / 4 / 1us);
 }

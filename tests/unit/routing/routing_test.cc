@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "common/cluster_version.h"
 #include "routing/routing_network.h"
 #include "routing/write_pacer.h"
 #include "simulation/environment/deployment.h"
@@ -107,6 +108,30 @@ TEST(RoutingTest, DeliversMessagesOfEverySize) {
   TestNetwork network;
   ASSERT_TRUE(network.Connect());
   for (size_t size = 1; size < 40'000'000; size *= 7) ASSERT_TRUE(network.Exchange(2s, size));
+}
+
+TEST(RoutingTest, GridHintCrossesOneTrunkAndThenExpires) {
+  TestNetwork network;
+  ASSERT_TRUE(network.Connect());
+  const auto get_policy = [&](size_t index) -> PacingPolicy& {
+    return static_cast<simulation::NodeNetwork&>(network.GetNode(index).GetEnvironment().network)
+        .GetPacingPolicy();
+  };
+  const auto run_exchanges = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 10ms) {
+      ASSERT_TRUE(network.Exchange(100ms));
+      network.simulation.RunFor(10ms);
+    }
+  };
+  const EventLoop& source_loop = network.GetNode(0).GetEnvironment().loop;
+  const EventLoop& target_loop = network.GetNode(1).GetEnvironment().loop;
+  get_policy(0).RecordPeerHints({.local_grid_deadline = TimePoint::max()}, source_loop.GetTime());
+  run_exchanges(20ms);
+  EXPECT_EQ(get_policy(1).GetBatchDelay(5ms, target_loop.GetTime()) > 0ms,
+            GetActiveClusterVersion() >= 6);
+  run_exchanges(2 * PacingPolicy::kGridDuration);
+  EXPECT_EQ(get_policy(1).GetBatchDelay(5ms, target_loop.GetTime()), 0ms);
+  EXPECT_EQ(get_policy(0).GetHints().remote_grid_deadline, TimePoint());
 }
 
 TEST(RoutingTest, LinkSurvivesItsRelaysAndReturnsToThem) {
@@ -256,8 +281,10 @@ TEST(RoutingTest, StalledChannelsOpenFewConnections) {
   }
   auto topology = std::make_shared<const Topology>(hosts);
   SilentNetwork sockets;
-  RoutingNetwork links({environment.loop, sockets, environment.node_id, [&] { return topology; }},
-                       {});
+  PacingPolicy pacing_policy;
+  RoutingNetwork links(
+      {environment.loop, pacing_policy, sockets, environment.node_id, [&] { return topology; }},
+      {});
   std::list<Endpoint> endpoints;
   for (GroupId group = 0; group < kGroupCount; ++group) {
     Endpoint& endpoint = endpoints.emplace_back();

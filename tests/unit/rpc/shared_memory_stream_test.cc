@@ -40,6 +40,25 @@ class SharedMemoryStreamTest : public LoopTest {
   std::unique_ptr<PausableStream> server;
 };
 
+TEST_F(SharedMemoryStreamTest, CarriesTheWritersGridDeadlines) {
+  const auto writer_loop = SystemEventLoop::Create();
+  const auto writer = writer_loop->ConnectLocally(address);
+  writer->SetHandler(client_handler);
+  writer->Write("greeting");
+  ASSERT_TRUE(RunUntil([&] { return server != nullptr; }));
+  server->SetHandler(server_handler);
+  ASSERT_TRUE(RunUntil([&] {
+    writer_loop->GetPacingPolicy().RecordPeerHints(
+        {.local_grid_deadline = TimePoint::max(), .remote_grid_deadline = TimePoint::max()},
+        loop->GetTime());
+    writer->Write("request");
+    writer_loop->Stop();
+    writer_loop->Run();
+    const PacingHints& hints = loop->GetPacingPolicy().GetHints();
+    return std::min(hints.local_grid_deadline, hints.remote_grid_deadline) > loop->GetTime();
+  }));
+}
+
 TEST_F(SharedMemoryStreamTest, UsesTcpOnlyWithoutALocalListener) {
   Connect();
   EXPECT_EQ(server->GetPeerAddress(), "a local process");
