@@ -16,7 +16,7 @@ remote ones without any error. `pg_dump` is unmodified, so the clause has to be 
 | A marker constraint or comment | Migration generators would try to drop it |
 | A column option followed by an SQL comment (chosen) | `pg_dump` copies `attoptions` verbatim, and `n_distinct=0` is PostgreSQL's default |
 
-Only the last was built. Its costs: a comment has a meaning in one statement, the distribution does not survive a round trip through
+Only the last was built, and the option's [value](strict-input.md#the-distribution-in-a-dump) has since replaced the comment. Its costs: a comment has a meaning in one statement, the distribution does not survive a round trip through
 PostgreSQL, and `\d+` no longer shows it, for which there is now `snapshard_distribution`.
 
 ## What the comparison found

@@ -111,10 +111,11 @@ def test_psql_copies_a_spreadsheet(urls, tmp_path):
     ],
 )
 def test_system_view_matches_postgresql(urls, relation, schema_column):
-    """Compares the columns that Snapshard has. PostgreSQL also lists NOT NULL as a constraint."""
+    """PostgreSQL also lists NOT NULL as a constraint, and has updatable views."""
     with psycopg.connect(urls[0]) as connection:
         columns = ", ".join(
             column.name for column in connection.execute(f"TABLE {relation}").description
+            if column.name not in ("is_insertable_into", "is_updatable")
         )
     query = f"SELECT {columns} FROM {relation} WHERE {schema_column} IN ('public', 'audit')"
     assert_same_observations(

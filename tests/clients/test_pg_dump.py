@@ -55,7 +55,7 @@ def test_dump_loads_into_postgresql(urls, dump_format, tmp_path):
     target_url = f"{reference_url}_{dump_format}"
     copy_database(own_url, target_url, dump_format, tmp_path)
     # Equivalent views may have different texts, so their contents are compared instead.
-    omitted_pattern = r"\n SELECT [^;]*;|ALTER TABLE .* SET \(n_distinct=0\);\n"
+    omitted_pattern = r"\n SELECT [^;]*;|ALTER TABLE .* SET \(n_distinct=0e[12]\);\n"
     assert dump_schema(target_url, omitted_pattern) == dump_schema(reference_url, omitted_pattern)
     expected_contents = read_contents(reference_url)
     assert len(expected_contents["entries"]) == 301
@@ -76,6 +76,16 @@ def test_dump_loads_into_snapshard(urls, start_cluster, dump_format, tmp_path):
     )
     assert {"public|currencies|replication||t", "public|payments|hash|Payer|t"} < set(expected)
     assert actual == expected
+
+
+def test_dump_without_comments_keeps_distribution(urls, start_cluster):
+    own_url, target_url = urls[0], start_cluster(groups=1, coordinators=1).get_urls()[0]
+    dump = run_program("pg_dump", "--schema-only", own_url)
+    stripped_dump, comment_count = re.subn(r"/\* DISTRIBUTE .*?\*/", "", dump)
+    assert comment_count > 1
+    run_psql(target_url, input=f"CREATE ROLE auditor;\n{stripped_dump}")
+    query = "TABLE snapshard_distribution ORDER BY 1, 2"
+    assert run_psql(target_url, "-Atc", query) == run_psql(own_url, "-Atc", query)
 
 
 def test_distribution_option_moves_existing_rows(connection):

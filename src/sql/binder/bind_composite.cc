@@ -39,13 +39,21 @@ Result<ExpressionPtr> StatementBinder::CastToComposite(const ExpressionPtr& oper
   return MakeRow(std::move(values), names);
 }
 
-bool StatementBinder::ExpandArrayElement(const Scope& scope, const Expression& array,
-                                         Project& fields, NamedExpressions& columns) {
-  if (variables_ == nullptr || array.kind != ExpressionKind::kParameter) return false;
-  ast::NameList names = variables_->names[array.index];
-  names.emplace_back();
-  NamedExpressions element_fields;
-  if (!ExpandVariable(Scope(nullptr), names, element_fields)) return false;
+Result<bool> StatementBinder::ExpandArrayElement(const Scope& scope, const ast::Expression& node,
+                                                 const Expression& array, Project& fields,
+                                                 NamedExpressions& columns) {
+  NamedExpressions element_fields;  // Their expressions supply only the types.
+  if (variables_ != nullptr && array.kind == ExpressionKind::kParameter) {
+    ast::NameList names = variables_->names[array.index];
+    names.emplace_back();
+    ExpandVariable(Scope(nullptr), names, element_fields);
+  } else if (const auto* cast = node.GetIf<ast::Cast>(); cast != nullptr && access_->is_strict) {
+    ASSIGN_OR_RETURN(const UserTypeDefinition* type, FindUserType(cast->type));
+    for (size_t index = 0; type != nullptr && index < type->fields.size(); ++index)
+      element_fields.push_back(
+          {type->fields[index].name, MakeConstant({}, type->fields[index].type)});
+  }
+  if (element_fields.empty()) return false;
   const ExpressionPtr element = columns.back().expression;
   columns.pop_back();
   for (size_t index = 0; const NamedExpression& field : element_fields)

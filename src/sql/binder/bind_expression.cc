@@ -412,10 +412,9 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Cast& node) {
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Collate& node) {
   ASSIGN_OR_RETURN(ExpressionPtr operand, BindExpression(scope, *node.operand));
   collations_.back() = {.id = FindCollationId(node.collation), .is_explicit = true};
-  const TypeCategory category = operand->type.GetElementType().GetCategory();
-  if (category == TypeCategory::kString || category == TypeCategory::kUnknown) return operand;
-  return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
-                   operand->type.ToString());
+  if (operand->type.GetElementType().GetCategory() != TypeCategory::kUnknown)
+    RETURN_IF_ERROR(CheckCollatable(node.collation, operand->type));
+  return operand;
 }
 
 ExpressionResult StatementBinder::Bind(Scope& /*scope*/, const ast::ValueFunction& node) {

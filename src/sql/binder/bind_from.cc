@@ -418,7 +418,8 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
     for (const ExpressionPtr& argument : arguments) argument_lists.push_back({argument});
   }
   if (argument_lists.empty()) argument_lists.push_back(arguments);
-  for (Expressions& list : argument_lists) {
+  for (size_t index = 0; index < argument_lists.size(); ++index) {
+    Expressions& list = argument_lists[index];
     const auto operand_collations = std::span(collations_).subspan(first_collation, list.size());
     first_collation += list.size();
     ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(*node, std::move(list)));
@@ -428,8 +429,11 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
       columns.push_back({column_name, AddColumn(scope, column_name, output.type)});
       added.columns.push_back(columns.back().expression->index);
     }
-    const bool is_expanded =
-        name == "unnest" && ExpandArrayElement(scope, *call.arguments[0], fields, columns);
+    bool is_expanded = false;
+    if (name == "unnest") {
+      ASSIGN_OR_RETURN(is_expanded, ExpandArrayElement(scope, *node->arguments[index],
+                                                       *call.arguments[0], fields, columns));
+    }
     if (!is_expanded && added.columns.size() == 1)
       columns.back().collation =
           DeriveCollation(columns.back().expression->type, operand_collations);

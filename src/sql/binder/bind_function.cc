@@ -244,6 +244,7 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
   AggregateCall aggregate{.function = std::move(call.function),
                           .arguments = std::move(call.arguments),
                           .is_distinct = node.is_distinct};
+  const size_t first_sort_reference = references_.size();
   RETURN_IF_ERROR(BindSortKeys(scope, node.order_by, aggregate.order));
   ASSIGN_OR_RETURN(aggregate.filter, BindCondition(scope, {"FILTER"}, node.filter));
   Expressions inputs = aggregate.arguments;
@@ -263,6 +264,17 @@ ExpressionResult StatementBinder::BindAggregate(Scope& scope, const ast::Functio
   if (aggregate.filter != nullptr) inputs.push_back(aggregate.filter);
   ASSIGN_OR_RETURN(Scope * owner,
                    AssignAggregateScope(scope, inputs, start, "aggregate functions"));
+  if (node.is_within_group && access_->is_strict) {
+    // PostgreSQL derives the aggregate's level without its direct arguments.
+    int level = -1;
+    for (const ColumnUse& use : std::span(references_).subspan(first_sort_reference)) {
+      if (use.column < start.first_column) level = std::max(level, columns_[use.column].level);
+    }
+    if (level >= 0 && level < owner->level)
+      return MakeError(
+          sql_state::kGroupingError,
+          "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
+  }
 
   for (const AggregateCall& other : owner->aggregates) {
     if (other.function == aggregate.function && other.is_distinct == aggregate.is_distinct &&

@@ -69,6 +69,7 @@ struct StatementBinder::MergeInput {
 Status StatementBinder::BindMerge(Scope& scope, const ast::Merge& node, BoundQuery& output) {
   RETURN_IF_ERROR(CheckOutputCount(node.clauses.size()));
   ASSIGN_OR_RETURN(const MergeInput input, BindMergeInput(scope, node));
+  statement_.merge_table_id = input.target.table->id;
   std::vector<CommonTable>& tables = statement_.common_tables;
   for (size_t index = 0; index < node.clauses.size(); ++index) {
     if (!HasAction(node.clauses[index])) continue;

@@ -387,6 +387,11 @@ Result<Limit> StatementBinder::BindLimit(Scope& scope, const ast::Query& query) 
     ASSIGN_OR_RETURN(limit.offset, BindRowCount(scope, "OFFSET", *query.offset));
   }
   if (query.limit != nullptr) {
+    const auto* literal = query.limit->GetIf<ast::Literal>();
+    if (query.is_with_ties && access_->is_strict && literal != nullptr &&
+        literal->kind == ast::Literal::Kind::kNull)
+      return MakeError(sql_state::kInvalidRowCountInLimitClause,
+                       "row count cannot be null in FETCH FIRST ... WITH TIES clause");
     ASSIGN_OR_RETURN(limit.count, BindRowCount(scope, "LIMIT", *query.limit));
   }
   return limit;

@@ -31,8 +31,13 @@ Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope,
   if (type.Is(VariableNames::kFieldOfUnassignedRecord))
     return MakeError(sql_state::kObjectNotInPrerequisiteState, R"(record "{}" is not assigned yet)",
                      names.end()[-2]);
-  if (!is_column || variables_->conflict_rule == NameConflictRule::kUseVariable)
-    return MakeParameter(index, type);
+  if (!is_column || variables_->conflict_rule == NameConflictRule::kUseVariable) {
+    const auto alias = variables_->aliased_indexes.find(index);
+    // The fields of a row are found by the name of its parameter.
+    const bool is_aliased =
+        alias != variables_->aliased_indexes.end() && type.id != TypeId::kRecord;
+    return MakeParameter(is_aliased ? alias->second : index, type);
+  }
   return Error{
       .code = sql_state::kAmbiguousColumn,
       .message = fmt::format(R"(column reference "{}" is ambiguous)", fmt::join(names, ".")),

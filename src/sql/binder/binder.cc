@@ -49,7 +49,7 @@ StatementBinder::StatementBinder(const BindContext& context)
       variables_(context.variables),
       defines_table_(context.defines_table),
       resolver_(&statement_.parameter_types, context.settings, context.time_zone,
-                context.access.date_order) {
+                context.access.date_order, context.access.is_strict) {
   statement_.parameter_types.assign(context.parameter_types.begin(), context.parameter_types.end());
 }
 

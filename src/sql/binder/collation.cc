@@ -12,6 +12,16 @@ constexpr std::string_view kNames[] = {"", "default", "C", "POSIX", "ucs_basic"}
 
 }  // namespace
 
+bool IsCollatable(Type type) {
+  return type.GetElementType().GetCategory() == TypeCategory::kString;
+}
+
+Status CheckCollatable(std::string_view name, Type type) {
+  if (name.empty() || IsCollatable(type)) return {};
+  return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
+                   type.ToString());
+}
+
 Collation::Id FindCollationId(std::string_view name) {
   const auto* entry = std::ranges::find(kNames, name);
   return entry == std::end(kNames) ? kNone : static_cast<Collation::Id>(entry - kNames);

@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/status.h"
 #include "sql/types/type.h"
 
 namespace snapshard::sql {
@@ -18,6 +19,10 @@ struct Collation {
   bool is_explicit = false;   // It comes from a COLLATE clause in the same expression.
   bool has_conflict = false;  // Another collation has the same strength, so PostgreSQL has none.
 };
+
+bool IsCollatable(Type type);
+// Fails with 42804 unless `name` is empty or `type` is collatable.
+Status CheckCollatable(std::string_view name, Type type);
 
 // Returns kNone for an empty `name`.
 Collation::Id FindCollationId(std::string_view name);

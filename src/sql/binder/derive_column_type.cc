@@ -114,7 +114,7 @@ void StatementBinder::AddOutputCollation(const ast::Expression& node, Type type)
 }
 
 Status StatementBinder::CheckCollation(Collation collation) const {
-  if (!collation.has_conflict || !IsNewView()) return {};
+  if (!collation.has_conflict || (!IsNewView() && !access_->is_strict)) return {};
   return MakeError(SqlState("42P21"), "collation mismatch between {} collations",
                    collation.is_explicit ? "explicit" : "implicit");
 }

@@ -242,8 +242,9 @@ class StatementBinder {
   ExpressionResult CastToComposite(const ExpressionPtr& operand,
                                    const UserTypeDefinition& definition, Type type);
   // If the fields of the elements of `array` are known, they replace the last of `columns`.
-  bool ExpandArrayElement(const Scope& scope, const Expression& array, Project& fields,
-                          NamedExpressions& columns);
+  Result<bool> ExpandArrayElement(const Scope& scope, const ast::Expression& node,
+                                  const Expression& array, Project& fields,
+                                  NamedExpressions& columns);
 
   // inline_routine.cc
   ExpressionResult InlineRoutineCall(const RoutineCall& call);
@@ -324,7 +325,7 @@ class StatementBinder {
   ObjectId FindCommonDomain(const ast::Values& values, size_t column_count, size_t index) const;
   // Gives `node`, the last bound output of a view, COLLATE "C" if its dump would otherwise fail.
   void AddOutputCollation(const ast::Expression& node, Type type);
-  // These refuse a conflict only in a new view.
+  // These accept a conflict in stored text.
   Status CheckCollation(Collation collation) const;
   Status CheckViewCollations(const NamedExpressions& columns) const;
   bool IsNewView() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "sql/parser/ast_expression.h"
 #include "sql/types/type.h"
 
@@ -22,6 +24,8 @@ struct VariableNames {
   // extend {name, ""} have the types of the fields of an array's elements.
   size_t first_expanded_index = 0;
   NameConflictRule conflict_rule = NameConflictRule::kError;
+  // By parameter index: an earlier parameter that has the same value under another name.
+  std::map<size_t, size_t> aliased_indexes;
 };
 
 }  // namespace snapshard::sql

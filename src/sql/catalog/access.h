@@ -13,6 +13,15 @@
 
 namespace snapshard::sql {
 
+// The optional checks of PL/pgSQL.
+struct ExtraChecks {
+  bool shadowed_variables = false;
+  bool strict_multi_assignment = false;
+  bool too_many_rows = false;
+
+  bool operator==(const ExtraChecks&) const = default;
+};
+
 // The session state on which the meaning of a statement depends. With the catalog version, the text
 // and the declared parameter types, it is the key of a plan cache.
 struct AccessContext {
@@ -31,6 +40,11 @@ struct AccessContext {
   // Within a referential action, FORCE ROW LEVEL SECURITY does not apply to a table's owner.
   bool ignores_forced_row_security = false;
   DateOrder date_order = DateOrder::kMonthFirst;
+  // Refuses the input that PostgreSQL refuses and release 0.5.0 accepted. It is false where the
+  // text can be that old: in a restore, a stored view, and a routine without `has_strict_body`.
+  bool is_strict = false;
+  bool checks_assertions = true;  // plpgsql.check_asserts.
+  ExtraChecks extra_errors;       // plpgsql.extra_errors.
 
   bool operator==(const AccessContext&) const = default;
 };

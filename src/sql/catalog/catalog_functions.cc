@@ -12,6 +12,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "sql/types/identifier_list.h"
 #include "txn/standby_marker.h"
 
 namespace snapshard::sql {
@@ -39,13 +40,12 @@ std::shared_ptr<const Node> ParseExpression(std::string_view prefix, std::string
 }
 
 Result<ast::QualifiedName> ParseLocalName(std::string_view text) {
-  // After a dot, a reserved word is an ordinary name.
-  const auto reference = ParseExpression<ast::ColumnReference>("x.", text);
-  if (reference.get() == nullptr || reference->is_star) {
-    return MakeError(sql_state::kInvalidName, "invalid name syntax");
-  }
-  const ast::NameList& names = reference->names;
-  return ast::QualifiedName{.schema = names.size() == 3 ? names[1] : "", .name = names.back()};
+  const std::optional<ast::NameList> names = SplitIdentifiers(text, '.');
+  if (!names || names->empty()) return MakeError(sql_state::kInvalidName, "invalid name syntax");
+  if (names->size() > 2)
+    return MakeError(sql_state::kSyntaxError, "improper name (too many dotted names): {}", text);
+  return ast::QualifiedName{.schema = names->size() == 2 ? names->front() : "",
+                            .name = names->back()};
 }
 
 Result<ast::QualifiedName> ParseQualifiedName(CatalogHost& host, std::string_view text) {

@@ -179,6 +179,9 @@ struct IndexDefinition {
   std::string method = "btree";
   std::vector<std::string> operator_classes;  // Of the keys of a GIN index, as SQL text or empty.
 
+  // By the index of a key: its declared collation, unless that is its column's or the default.
+  std::map<uint32_t, std::string> collations;
+
   bool HasEntries() const { return operator_classes.empty(); }
 
   // A key and the predicate as a query has them: with the current constraints of each domain.
@@ -194,7 +197,7 @@ struct IndexDefinition {
                    builder_id, comment)
   SNAPSHARD_ADDED_FIELDS(constraint_comment, function_version, is_deferrable, is_initially_deferred,
                          query_keys, query_predicate, domain_checks, parent_id, is_unnamed, method,
-                         operator_classes)
+                         operator_classes, AddedIn<6>(collations))
 };
 
 struct CheckDefinition {
@@ -206,10 +209,11 @@ struct CheckDefinition {
   BuildState state = BuildState::kValid;
   TransactionId builder_id = kInvalidTransactionId;
   std::string comment;
-  ObjectId parent_id = 0;  // As in IndexDefinition.
+  ObjectId parent_id = 0;      // As in IndexDefinition.
+  bool is_no_inherit = false;  // Only printed. It is false in a partitioned table.
 
   SNAPSHARD_FIELDS(id, name, condition, not_null_column, state, builder_id, comment)
-  SNAPSHARD_ADDED_FIELDS(parent_id)
+  SNAPSHARD_ADDED_FIELDS(parent_id, AddedIn<6>(is_no_inherit))
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull, kSetDefault };

@@ -223,4 +223,21 @@ bool IsIndexedColumn(const IndexDefinition& index, ColumnPosition position) {
              index.keys, [&](const IndexKey& key) { return UsesColumn(key.expression, position); });
 }
 
+std::string_view RemoveOuterParentheses(std::string_view text) {
+  if (!text.starts_with('(')) return text;
+  int depth = 0;
+  char open_quote = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char byte = text[index];
+    if (open_quote != 0 || byte == '\'' || byte == '"') {
+      open_quote = open_quote == 0 ? byte : byte == open_quote ? '\0' : open_quote;
+    } else if (byte == '(') {
+      ++depth;
+    } else if (byte == ')' && --depth == 0) {
+      return index + 1 == text.size() ? text.substr(1, index - 1) : text;
+    }
+  }
+  return text;
+}
+
 }  // namespace snapshard::sql

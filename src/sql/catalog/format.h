@@ -34,4 +34,7 @@ bool UsesAnyColumn(const ExpressionPtr& expression,
 // The values of its regclass constants.
 std::vector<ObjectId> ListNamedRelations(const ExpressionPtr& expression);
 
+// Removes the parentheses that enclose all of `text`, if there are any.
+std::string_view RemoveOuterParentheses(std::string_view text);
+
 }  // namespace snapshard::sql

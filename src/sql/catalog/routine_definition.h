@@ -54,6 +54,7 @@ struct RoutineDefinition : OwnedObject {
   std::string cost;
   std::string row_count;
   std::vector<EventTrigger> event_triggers;
+  bool has_strict_body = false;  // It was created, and runs, with AccessContext::is_strict.
 
   bool IsEventTrigger() const { return result_type_id == kEventTriggerTypeId; }
   bool IsTrigger() const { return result_type_id == kTriggerTypeId; }
@@ -70,6 +71,7 @@ struct RoutineDefinition : OwnedObject {
   SNAPSHARD_OBJECT_FIELDS(is_procedure, parameters, result_type_id, returns_set, language, body,
                           volatility, is_strict, is_security_definer, settings, dependency_ids,
                           is_leakproof, parallel_mode, cost, row_count, event_triggers)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(has_strict_body))
 };
 
 // In the order of Volatility.

@@ -51,8 +51,9 @@ std::string FormatAttributes(const RoutineDefinition& routine) {
   if (routine.is_strict) text += " strict";
   if (routine.is_security_definer) text += " security definer";
   if (routine.is_leakproof) text += " leakproof";
-  if (!routine.cost.empty()) text += " cost " + routine.cost;
-  if (!routine.row_count.empty()) text += " rows " + routine.row_count;
+  if (!routine.cost.empty() && routine.cost != "100") text += " cost " + routine.cost;
+  if (!routine.row_count.empty() && routine.row_count != "1000")
+    text += " rows " + routine.row_count;
   return absl::AsciiStrToUpper(text);
 }
 

@@ -152,8 +152,9 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
   const Result<Type> type = ResolveTypeName(catalog, access, name);
   if (!type.IsOk()) {
     ASSIGN_OR_RETURN(const Relation relation, LookUpRelation(catalog, access, name.name));
-    constexpr std::string_view kMissingNames[] = {"trigger", "event_trigger", "refcursor",
-                                                  "cstring", "language_handler"};
+    constexpr std::string_view kMissingNames[] = {"trigger",  "event_trigger",    "refcursor",
+                                                  "cstring",  "language_handler", "anyarray",
+                                                  "anyrange", "anymultirange"};
     if (!relation.Exists() && (std::ranges::count(kMissingNames, name.name.name) > 0 ||
                                name.name.name.starts_with("anycompatible")))
       return MakeError(sql_state::kFeatureNotSupported, "type {} is not supported in a function",

@@ -261,8 +261,10 @@ std::string FormatTrigger(const Catalog& catalog, const AccessContext& access,
   if (!trigger.new_table_name.empty())
     text += fmt::format("NEW TABLE AS {} ", QuoteIdentifier(trigger.new_table_name));
   text += trigger.Has(kRow) ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
-  if (trigger.condition != nullptr)
-    text += fmt::format("WHEN ({}) ", FormatCondition(catalog, access, table, trigger.condition));
+  if (trigger.condition != nullptr) {
+    const std::string condition = FormatCondition(catalog, access, table, trigger.condition);
+    text += fmt::format("WHEN ({}) ", is_pretty ? RemoveOuterParentheses(condition) : condition);
+  }
   std::vector<std::string> arguments = trigger.arguments;
   for (std::string& argument : arguments) argument = QuoteLiteral(argument);
   return text + fmt::format("EXECUTE FUNCTION {}({})",

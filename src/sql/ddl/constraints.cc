@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/computation.h"
+#include "sql/binder/collation.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/function_versions.h"
@@ -139,6 +141,29 @@ ExpressionPtr UseDefaultIntervalStyle(const ExpressionPtr& expression) {
   });
 }
 
+Status CheckIndexElement(const ast::IndexElement& element, const IndexKey& key) {
+  const Type type = key.expression->type;
+  if (type.id == TypeId::kRecord && element.expression != nullptr &&
+      element.expression->GetIf<ast::ColumnReference>() == nullptr)
+    return MakeError(sql_state::kInvalidTableDefinition, "an index key cannot have pseudo-type {}",
+                     type.ToString());
+  return CheckCollatable(element.collation, type);
+}
+
+// Returns the entry of IndexDefinition::collations, or an empty string.
+std::string GetKeyCollation(const TableDefinition& table, const ast::IndexElement& element,
+                            const IndexKey& key) {
+  const auto* clause =
+      element.expression == nullptr ? nullptr : element.expression->GetIf<ast::Collate>();
+  const std::string& name =
+      element.collation.empty() && clause != nullptr ? clause->collation : element.collation;
+  const std::optional<ColumnPosition> position = key.GetColumn();
+  const std::string own_name = position ? table.columns[*position].collation : "";
+  return name == (own_name.empty() ? "default" : own_name) || !IsCollatable(key.expression->type)
+             ? ""
+             : name;
+}
+
 // `expression` may be null. Returns null unless it is a cast.
 const ast::Expression* FindCastOperand(const ast::Expression* expression) {
   const auto* cast = expression == nullptr ? nullptr : expression->GetIf<ast::Cast>();
@@ -240,6 +265,11 @@ Status DdlEditor::Apply(const ast::CreateIndex& statement) {
 
   for (const ast::IndexElement& element : statement.elements) {
     ASSIGN_OR_RETURN(index.keys.emplace_back(), BindIndexKey(table, element));
+    const IndexKey& key = index.keys.back();
+    if (options_.access.is_strict) RETURN_IF_ERROR(CheckIndexElement(element, key));
+    if (std::string collation = GetKeyCollation(table, element, key);
+        !collation.empty() && GetActiveClusterVersion() >= 6)
+      index.collations[index.keys.size() - 1] = std::move(collation);
     if (index.method != "gin") continue;
     const ast::QualifiedName name = element.operator_class.value_or(ast::QualifiedName());
     const SchemaDefinition* schema =
@@ -449,7 +479,8 @@ Status DdlEditor::AddKeyUsingIndex(TableDefinition table, const ast::Constraint&
     return key.GetColumn() && !key.order.is_descending && !key.order.is_nulls_first;
   };
   if (!index->is_unique || index->predicate != nullptr ||
-      !std::ranges::all_of(index->keys, is_plain)) {
+      !std::ranges::all_of(index->keys, is_plain) ||
+      (options_.access.is_strict && !index->collations.empty())) {
     return make_error(sql_state::kWrongObjectType,
                       "is not a unique index of all rows, by columns in their default order");
   }
@@ -462,6 +493,7 @@ Status DdlEditor::AddKeyUsingIndex(TableDefinition table, const ast::Constraint&
     index->name = constraint.name;
   }
   RETURN_IF_ERROR(CheckConstraintNameIsFree(table, index->name));
+  index->collations.clear();
   index->constraint = IndexConstraint::kUnique;
   index->constraint_id = AllocateId();
   StoreTable(std::move(table));
@@ -503,7 +535,12 @@ Status DdlEditor::RestoreGeneratedColumn(TableDefinition& table,
 Status DdlEditor::AddCheck(TableDefinition& table, const ast::Constraint& constraint) {
   if (constraint.name.starts_with(kGenerationCheckPrefix))
     return RestoreGeneratedColumn(table, constraint);
-  CheckDefinition check{.id = AllocateId()};
+  if (constraint.is_no_inherit && table.IsPartitioned() && options_.access.is_strict)
+    return MakeError(sql_state::kInvalidTableDefinition,
+                     R"(cannot add NO INHERIT constraint to partitioned table "{}")", table.name);
+  CheckDefinition check{.id = AllocateId(),
+                        .is_no_inherit = constraint.is_no_inherit && !table.IsPartitioned() &&
+                                         GetActiveClusterVersion() >= 6};
   ASSIGN_OR_RETURN(check.condition,
                    BindRowExpression(table, *constraint.check, StoredExpressionKind::kCheck));
   std::set<std::string_view> column_names;

@@ -18,6 +18,17 @@ bool OnlyValidatesConstraints(const ast::Ddl& statement) {
          });
 }
 
+bool RequiresOwnTransaction(const ast::Ddl& statement, bool is_strict) {
+  if (const auto* index = std::get_if<ast::CreateIndex>(&statement.node))
+    return index->is_concurrent;
+  const auto* drop = std::get_if<ast::Drop>(&statement.node);
+  const auto* alter = std::get_if<ast::AlterTable>(&statement.node);
+  return is_strict &&
+         ((drop != nullptr && drop->is_concurrent) ||
+          (alter != nullptr &&
+           std::ranges::any_of(alter->actions, &ast::AlterTableAction::is_concurrent)));
+}
+
 // `catalog` results from `old_catalog` by a statement that only validates constraints.
 Status MarkChangesCompatible(const Catalog& old_catalog, CatalogPointer& catalog) {
   const CatalogChange old_change = old_catalog.GetUncommittedChange();
@@ -119,10 +130,10 @@ Task<Result<CatalogPointer>> GetNewestCatalog(const TransactionService& service,
 Task<Result<DdlResult>> ExecuteDdl(const ast::Ddl& statement, DdlContext context) {
   if (context.catalog->IsCommitted(kStandbyMarkerId))
     co_return MakeError(sql_state::kReadOnlySqlTransaction, "cannot execute DDL on a standby");
-  const auto* index = std::get_if<ast::CreateIndex>(&statement.node);
-  if (index != nullptr && index->is_concurrent && !context.is_only_statement) {
+  if (!context.is_only_statement && RequiresOwnTransaction(statement, context.access.is_strict)) {
     co_return MakeError(sql_state::kActiveSqlTransaction,
-                        "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
+                        "{} with CONCURRENTLY cannot run inside a transaction block",
+                        statement.command_tag);
   }
   DdlResult result{.command_tag = statement.command_tag};
   if (context.is_only_statement && CanRunOnline(statement)) {

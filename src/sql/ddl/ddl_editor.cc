@@ -219,6 +219,8 @@ Result<const SchemaDefinition*> DdlEditor::ResolveSchema(const std::string& name
 
 Result<const SchemaDefinition*> DdlEditor::ResolveCreationSchema(
     const ast::QualifiedName& name) const {
+  if (name.schema == "pg_temp")
+    return MakeError(sql_state::kFeatureNotSupported, "temporary objects are not supported");
   const SchemaDefinition* schema = nullptr;
   if (!name.schema.empty()) {
     ASSIGN_OR_RETURN(schema, ResolveSchema(name.schema));

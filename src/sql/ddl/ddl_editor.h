@@ -437,7 +437,6 @@ class DdlEditor {
   Status inheritance_status_;               // An error of StorePartitionedTable().
   bool has_only_ = false;                   // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
-  bool is_cascading_drop_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>
       removed_ids_;  // Ends the recursion through types or views that name each other.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/user_types.h"
@@ -39,8 +40,9 @@ Status DdlEditor::Apply(const ast::CreateDomain& statement) {
   domain.is_not_null = statement.value.is_not_null;
   ASSIGN_OR_RETURN(domain.type, ResolveTypeName(*catalog_, options_.access, statement.value.type));
   RETURN_IF_ERROR(CheckColumnType(domain.name, domain.type));
-  if (domain.type.GetElementType().GetCategory() == TypeCategory::kString)
-    domain.collation = statement.value.collation;
+  if (options_.access.is_strict)
+    RETURN_IF_ERROR(CheckCollatable(statement.value.collation, domain.type));
+  if (IsCollatable(domain.type)) domain.collation = statement.value.collation;
   RETURN_IF_ERROR(SetDomainDefault(domain, statement.value.default_value.get()));
   for (const ast::Constraint& constraint : statement.constraints)
     RETURN_IF_ERROR(AddDomainCheck(domain, constraint));
@@ -155,10 +157,7 @@ Status DdlEditor::ResolveColumnType(const ast::ColumnDefinition& node,
   column.domain_id = type != nullptr && type->is_domain ? type->id : 0;
   if (std::exchange(column.has_domain_default, false)) column.default_value = nullptr;
   column.collation = node.collation.empty() && type != nullptr ? type->collation : node.collation;
-  if (node.collation.empty() || column.type.GetElementType().GetCategory() == TypeCategory::kString)
-    return {};
-  return MakeError(sql_state::kDatatypeMismatch, "collations are not supported by type {}",
-                   column.type.ToString());
+  return CheckCollatable(node.collation, column.type);
 }
 
 void DdlEditor::ApplyDomains(TableDefinition& table) const {

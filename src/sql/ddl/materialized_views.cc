@@ -34,6 +34,9 @@ Status DdlEditor::Apply(const ast::RefreshMaterializedView& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    OpenRelation(statement.name, ast::ObjectKind::kMaterializedView));
   TableDefinition table = *relation.table;
+  if (statement.is_concurrent && statement.is_without_data && options_.access.is_strict)
+    return MakeError(sql_state::kSyntaxError,
+                     "CONCURRENTLY and WITH NO DATA options cannot be used together");
   table.is_populated = !statement.is_without_data;
   // The query may read the previous storage, which is empty if the view was not populated.
   if (table.is_populated && !relation.table->is_populated) StoreTable(table);

@@ -4,6 +4,7 @@
 
 #include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/parent_only.h"
 #include "sql/functions/missing_names.h"
 
 namespace snapshard::sql {
@@ -79,6 +80,8 @@ Status DdlEditor::Apply(const ast::Rename& statement) {
   ASSIGN_OR_RETURN(const Relation relation,
                    OpenRelation(object.relation, GetRequiredKind(object), statement.has_if_exists));
   if (!relation.Exists()) return {};
+  if (object.relation.has_only && relation.IsTable() && options_.access.is_strict)
+    RETURN_IF_ERROR(CheckParentOnlyRename(*relation.table, object));
   if (object.kind == ObjectKind::kColumn) return RenameColumn(relation, statement);
   if (object.kind == ObjectKind::kConstraint) return RenameConstraint(*relation.table, statement);
   OwnedObject header = relation.GetOwnedObject();
@@ -109,7 +112,8 @@ Status DdlEditor::RenameColumn(const Relation& relation, const ast::Rename& stat
                                   [&](const auto& other) { return other.name == name; });
     };
     const auto column = find_column(statement.object.member);
-    if (column == definition.columns.end()) {
+    if (column == definition.columns.end() ||
+        (relation.IsTable() && !relation.table->FindColumn(column->name))) {
       return MakeError(sql_state::kUndefinedColumn, "column \"{}\" does not exist",
                        statement.object.member);
     }

@@ -182,6 +182,10 @@ Status DdlEditor::ApplyPartitionAction(const ast::AlterTable& statement, const R
     return MakeError(sql_state::kUndefinedTable,
                      R"(relation "{}" is not a partition of relation "{}")", partition.GetName(),
                      parent->name);
+  if (action.is_concurrent && options_.access.is_strict &&
+      parent->partitions.back().bound.is_default)
+    return MakeError(sql_state::kObjectNotInPrerequisiteState,
+                     "cannot detach partitions concurrently when a default partition exists");
   DetachPartitions(parent->id, {partition.GetId()});
   TableDefinition table = CopyTable(partition.GetId());
   for (ForeignKeyDefinition key : partition.table->foreign_keys) {

@@ -71,7 +71,6 @@ Result<ObjectId> DdlEditor::ResolveDropTarget(const ast::Drop& statement,
 
 Status DdlEditor::Apply(const ast::Drop& statement) {
   is_drop_statement_ = true;
-  is_cascading_drop_ = statement.is_cascade;
   std::string description = "desired object(s)";
   for (const ast::QualifiedName& name : statement.names) {
     ASSIGN_OR_RETURN(const ObjectId id, ResolveDropTarget(statement, name));
@@ -164,10 +163,8 @@ void DdlEditor::RemoveTable(ObjectId id) {
     for (const TableDefinition& partition : parent->partitions) {
       if (IsDropTarget(*catalog_->GetTable(partition.id))) ids.insert(partition.id);
     }
-    // Each remaining key is validated without these partitions.
-    RemoveForeignKeysIf(parent->id, [&](const ForeignKeyDefinition& key) {
-      return is_cascading_drop_ || IsDropTarget(*catalog_->GetTable(key.table_id));
-    });
+    // A key that references the parent depends on each partition.
+    RemoveForeignKeysIf(parent->id, [](const ForeignKeyDefinition&) { return true; });
     DetachPartitions(parent->id, ids);
   }
   for (const auto original = catalog_->GetTable(id);

@@ -104,6 +104,7 @@ Status DdlEditor::Apply(const ast::CreateRoutine& statement) {
   routine.returns_set = statement.returns_set;
   routine.language = statement.language;
   routine.body = statement.body;
+  routine.has_strict_body = options_.access.is_strict && GetActiveClusterVersion() >= 6;
   for (const ast::RoutineParameter& node : statement.parameters)
     RETURN_IF_ERROR(AddParameter(node, routine));
   RETURN_IF_ERROR(SetResultType(statement, routine));

@@ -120,6 +120,8 @@ Status DdlEditor::Apply(const ast::CreateSequence& statement) {
   ASSIGN_OR_RETURN(const auto header, PrepareRelation(statement.name, statement.has_if_not_exists,
                                                       /*has_row_type=*/false));
   if (!header) return {};
+  if (options_.access.is_strict)
+    RETURN_IF_ERROR(CheckTypeNameIsFree(header->schema_id, header->name));
   SequenceDefinition sequence{*header};
   RETURN_IF_ERROR(ApplySequenceOptions(sequence, statement.options, true));
   Store(sequence.id, sequence);

@@ -1,10 +1,12 @@
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/portable_definitions.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
+#include "sql/ddl/parent_only.h"
 #include "sql/ddl/restorable_definition.h"
 #include "sql/expression/bounded_evaluation.h"
 #include "sql/expression/evaluator.h"
@@ -147,6 +149,10 @@ Status DdlEditor::Apply(const ast::AlterTable& statement) {
     // The grammar admits no other action beside these.
     if (action.kind == ActionKind::kAttachPartition || action.kind == ActionKind::kDetachPartition)
       return ApplyPartitionAction(statement, relation);
+    if (relation.view != nullptr && action.kind == ActionKind::kSetDefault)
+      return MakeError(sql_state::kFeatureNotSupported, "a default in a view is not supported");
+    if (statement.name.has_only && relation.IsTable())
+      RETURN_IF_ERROR(CheckParentOnlyAction(*relation.table, action, options_.access.is_strict));
     if (!relation.IsWritableTable() &&
         (action.kind != ActionKind::kSetOwner || relation.index != nullptr))
       return MakeError(sql_state::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
@@ -270,6 +276,9 @@ Status DdlEditor::AlterColumn(TableDefinition table, ColumnPosition position,
 Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& action) {
   const ObjectId table_id = table.id;
   const std::string& name = action.column.name.name;
+  if (table.parent_id != 0 && !table.FindColumn(name))
+    return MakeError(sql_state::kWrongObjectType, R"(cannot add a column to partition "{}")",
+                     table.name);
   if (table.FindColumn(name)) {
     return SkipOrFail(
         action.is_conditional,
@@ -507,6 +516,9 @@ Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
       for (IndexKey& key : index.keys) {
         RETURN_IF_ERROR(rebind(key.expression, StoredExpressionKind::kIndexKey));
       }
+      std::erase_if(index.collations, [&](const auto& entry) {
+        return !IsCollatable(index.keys[entry.first].expression->type);
+      });
       if (index.HasEntries()) RETURN_IF_ERROR(CheckIndexKeys(index.keys));
     }
     return {};

@@ -105,7 +105,8 @@ Result<ExpressionPtr> DdlEditor::BindDefault(const TableDefinition& table, Colum
     cast.is_explicit = true;
     value = MakeExpression(std::move(cast));
   }
-  ExpressionResolver resolver(nullptr, &options_.evaluation.settings);
+  ExpressionResolver resolver(nullptr, &options_.evaluation.settings, std::nullopt,
+                              DateOrder::kMonthFirst, options_.access.is_strict);
   return CoerceToColumn(resolver, std::move(value), column, "default expression");
 }
 

@@ -54,7 +54,8 @@ Status DdlEditor::CopyMembers(const ast::TableLike& like, const TableDefinition&
     table.checks.push_back({.id = AllocateId(),
                             .name = check.name,
                             .condition = translate(check.condition),
-                            .comment = like.includes_comments ? check.comment : ""});
+                            .comment = like.includes_comments ? check.comment : "",
+                            .is_no_inherit = check.is_no_inherit && !table.IsPartitioned()});
   }
   for (IndexDefinition index : source.indexes) {
     if (!like.includes_indexes || index.state == BuildState::kBuilding) continue;

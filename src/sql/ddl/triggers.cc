@@ -36,11 +36,11 @@ Status CheckCondition(const TriggerDefinition& trigger, const TableDefinition& t
   return status;
 }
 
-Status CheckTransitionTables(const TriggerDefinition& trigger) {
+Status CheckTransitionTables(const TriggerDefinition& trigger, bool has_column_list) {
   if (trigger.Has(kBefore))
     return MakeError(sql_state::kInvalidObjectDefinition,
                      "transition table name can only be specified for an AFTER trigger");
-  if (trigger.Has(kTruncate) || !trigger.columns.empty() ||
+  if (trigger.Has(kTruncate) || has_column_list ||
       !std::has_single_bit<unsigned>(trigger.flags & ~kRow))
     return MakeError(sql_state::kFeatureNotSupported,
                      "a trigger with transition tables must have one event, other than TRUNCATE, "
@@ -111,12 +111,18 @@ Status DdlEditor::Apply(const ast::CreateTrigger& statement) {
                             .old_table_name = statement.old_table_name,
                             .new_table_name = statement.new_table_name,
                             .assigned_columns = program::ListAssignedColumns(*routine)};
-  if (trigger.HasTransitionTable()) RETURN_IF_ERROR(CheckTransitionTables(trigger));
+  if (trigger.HasTransitionTable())
+    RETURN_IF_ERROR(
+        CheckTransitionTables(trigger, !statement.columns.empty() && options_.access.is_strict));
   if (trigger.Has(kTruncate) && trigger.Has(kRow))
     return MakeError(sql_state::kFeatureNotSupported,
                      "TRUNCATE FOR EACH ROW triggers are not supported");
   for (const std::string& name : statement.columns) {
     ASSIGN_OR_RETURN(trigger.columns.emplace_back(), ResolveColumn(table, name));
+    if (options_.access.is_strict &&
+        std::ranges::count(trigger.columns, trigger.columns.back()) > 1)
+      return MakeError(sql_state::kDuplicateColumn, R"(column "{}" specified more than once)",
+                       name);
   }
   if (statement.condition != nullptr) {
     ASSIGN_OR_RETURN(trigger.condition,

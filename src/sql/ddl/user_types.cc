@@ -18,8 +18,6 @@ namespace {
 
 constexpr size_t kMaxLabelCount = 1000;
 // That many labels fit on either side of the first one.
-constexpr uint32_t kFirstRank = uint32_t{1} << 31;
-constexpr uint32_t kRankStep = uint32_t{1} << 21;
 
 Status CheckNewLabel(const EnumType& type, const std::string& text) {
   if (text.size() > kMaxNameSize) {
@@ -44,10 +42,10 @@ Status InsertLabel(EnumType& type, size_t index, const std::string& text) {
     return MakeError(sql_state::kProgramLimitExceeded, "an enum can have at most {} labels",
                      kMaxLabelCount);
   }
-  const uint32_t rank = labels.empty() ? kFirstRank
-                        : index == 0   ? labels.front().rank - kRankStep
+  const uint32_t rank = labels.empty() ? EnumLabel::kFirstRank
+                        : index == 0   ? labels.front().rank - EnumLabel::kRankStep
                         : index == labels.size()
-                            ? labels.back().rank + kRankStep
+                            ? labels.back().rank + EnumLabel::kRankStep
                             : std::midpoint(labels[index - 1].rank, labels[index].rank);
   if (index > 0 && rank == labels[index - 1].rank) {
     return MakeError(sql_state::kProgramLimitExceeded,

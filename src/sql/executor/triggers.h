@@ -17,6 +17,7 @@ struct TriggerPlan {
     bool is_before = false;
     // If it is set, the trigger fires only if the DeferredStep with this `queue_buffer` runs.
     std::optional<uint32_t> action_queue;
+    int merge_rank = 0;  // For a clause of MERGE: those with a lower rank fire first.
   };
 
   std::vector<TriggerCall> calls;

@@ -153,10 +153,10 @@ Result<ExpressionPtr> ExpressionResolver::CoerceUnknown(ExpressionPtr operand, T
 }
 
 Result<ExpressionPtr> ExpressionResolver::CoerceLiteral(const Value& literal, Type target) {
-  ASSIGN_OR_RETURN(
-      Value value,
-      ParseText(target, literal.AsString(),
-                settings_ != nullptr ? *settings_ : SessionSettings{.date_order = date_order_}));
+  SessionSettings settings =
+      settings_ != nullptr ? *settings_ : SessionSettings{.date_order = date_order_};
+  settings.is_strict = is_strict_;
+  ASSIGN_OR_RETURN(Value value, ParseText(target, literal.AsString(), settings));
   if (settings_ == nullptr && target.GetDefinition().category == TypeCategory::kDateTime) {
     const Result<Value> alternative = ParseText(target, literal.AsString(),
                                                 {.time_zone = TimeZone::FromOffset(1),

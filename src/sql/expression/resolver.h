@@ -46,11 +46,12 @@ class ExpressionResolver {
   explicit ExpressionResolver(std::vector<Type>* parameter_types = nullptr,
                               const SessionSettings* settings = nullptr,
                               std::optional<TimeZone> time_zone = std::nullopt,
-                              DateOrder date_order = DateOrder::kMonthFirst)
+                              DateOrder date_order = DateOrder::kMonthFirst, bool is_strict = false)
       : parameter_types_(parameter_types),
         settings_(settings),
         time_zone_(time_zone),
-        date_order_(date_order) {}
+        date_order_(date_order),
+        is_strict_(is_strict) {}
 
   // Whether a literal has been converted with `time_zone`.
   bool UsesTimeZone() const { return uses_time_zone_; }
@@ -131,6 +132,7 @@ class ExpressionResolver {
   const SessionSettings* settings_;
   std::optional<TimeZone> time_zone_;
   DateOrder date_order_;
+  bool is_strict_;  // As in SessionSettings.
   bool uses_time_zone_ = false;
   LiteralConversions tracked_literals_;
 };

@@ -69,6 +69,7 @@ struct Constraint {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   bool is_not_valid = false;
+  bool is_no_inherit = false;
   Position position = 0;
 };
 
@@ -168,6 +169,7 @@ struct CreateMaterializedView {
 struct RefreshMaterializedView {
   QualifiedName name;
   bool is_without_data = false;
+  bool is_concurrent = false;
 };
 
 struct CreateDatabase {
@@ -204,6 +206,7 @@ struct Drop {
   std::vector<QualifiedName> names;
   bool has_if_exists = false;
   bool is_cascade = false;
+  bool is_concurrent = false;
 };
 
 struct Truncate {
@@ -248,6 +251,7 @@ struct AlterTableAction {
   bool is_cascade = false;
   char trigger_mode = 'O';  // As pg_trigger.tgenabled. An empty `name` denotes all triggers.
   Partition partition;
+  bool is_concurrent = false;          // DETACH PARTITION ... CONCURRENTLY.
   bool includes_foreign_keys = false;  // TRIGGER ALL.
   char replica_identity = 'd';         // As pg_class.relreplident. `name` is that of the index.
 };

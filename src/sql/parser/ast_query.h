@@ -160,6 +160,7 @@ struct IndexElement {
   bool is_descending = false;
   bool is_nulls_first = false;
   std::optional<QualifiedName> operator_class;
+  std::string collation;  // Empty without COLLATE.
 
   SNAPSHARD_FIELDS(column, expression, is_descending, is_nulls_first)
 };

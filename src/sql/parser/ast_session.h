@@ -134,6 +134,7 @@ struct Explain {
 struct Maintenance {
   std::string command_tag;
   std::vector<QualifiedName> tables;
+  std::vector<NameList> column_lists;  // One for each table.
   std::vector<Option> options;
 };
 

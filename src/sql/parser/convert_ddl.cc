@@ -23,7 +23,8 @@ ast::Ddl TreeConverter::ConvertDdl(const Node* node) {
     }
     case T_RefreshMatViewStmt: {
       const auto& raw = CastNode<RefreshMatViewStmt>(node);  // No query waits for any refresh.
-      return {ast::RefreshMaterializedView{ConvertRelationName(*raw.relation), raw.skipData},
+      return {ast::RefreshMaterializedView{ConvertRelationName(*raw.relation), raw.skipData,
+                                           raw.concurrent},
               "REFRESH MATERIALIZED VIEW"};
     }
     case T_CreatedbStmt:
@@ -282,7 +283,8 @@ ast::Ddl TreeConverter::ConvertDrop(const DropStmt& node) {
   }
   ast::Drop drop{.kind = ConvertObjectKind(node.removeType),
                  .has_if_exists = node.missing_ok,
-                 .is_cascade = node.behavior == DROP_CASCADE};
+                 .is_cascade = node.behavior == DROP_CASCADE,
+                 .is_concurrent = node.concurrent};
   if (HasFailed()) return {};
   for (const Node* object : GetElements(node.objects)) {
     if (object->type == T_TypeName) {

@@ -293,7 +293,6 @@ std::vector<ast::Assignment> TreeConverter::ConvertAssignments(const List* nodes
 std::vector<ast::IndexElement> TreeConverter::ConvertIndexElements(const List* nodes) {
   std::vector<ast::IndexElement> elements;
   for (const IndexElem* node : GetElements<IndexElem>(nodes)) {
-    if (node->collation != nullptr) ConvertCollation(node->collation, -1);
     std::optional<ast::QualifiedName> operator_class;
     if (node->opclass != nullptr) operator_class = ConvertQualifiedName(node->opclass);
     const bool is_descending = node->ordering == SORTBY_DESC;
@@ -303,6 +302,8 @@ std::vector<ast::IndexElement> TreeConverter::ConvertIndexElements(const List* n
                         .is_nulls_first = node->nulls_ordering == SORTBY_NULLS_DEFAULT
                                               ? is_descending
                                               : node->nulls_ordering == SORTBY_NULLS_FIRST});
+    if (node->collation != nullptr)
+      elements.back().collation = ConvertCollation(node->collation, -1);
     elements.back().operator_class = std::move(operator_class);
   }
   return elements;

@@ -233,6 +233,7 @@ ast::Maintenance TreeConverter::ConvertVacuum(const VacuumStmt& node) {
                                .options = ConvertOptions(node.options)};
   for (const VacuumRelation* table : GetElements<VacuumRelation>(node.rels)) {
     maintenance.tables.push_back(ConvertRelationName(*table->relation));
+    maintenance.column_lists.push_back(ConvertNames(table->va_cols));
   }
   return maintenance;
 }

@@ -237,6 +237,7 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       const auto& command = CastNode<PartitionCmd>(node.def);
       action.kind = node.subtype == AT_AttachPartition ? kAttachPartition : kDetachPartition;
       action.partition = ConvertPartition(*command.name, command.bound);
+      action.is_concurrent = command.concurrent;
       break;
     }
     case AT_ReplicaIdentity:
@@ -259,9 +260,14 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       break;
     case AT_SetOptions:
       for (const DefElem* option : GetElements<DefElem>(&CastNode<List>(node.def))) {
-        const std::string_view text = text_.substr(option->location - text_offset_);
-        const bool is_hashed = text.starts_with(kHashColumnOption);
-        RefuseIf(!is_hashed && !text.starts_with(kReplicationColumnOption),
+        const auto matches = [&](const DistributionOption& form) {
+          return text_.substr(option->location - text_offset_)
+                     .starts_with(fmt::format("n_distinct=0 {}", form.comment)) ||
+                 (ToText(option->defname) == "n_distinct" && option->arg != nullptr &&
+                  option->arg->type == T_Float && ConvertScalar(option->arg) == form.value);
+        };
+        const bool is_hashed = matches(kHashColumnOption);
+        RefuseIf(!is_hashed && !matches(kReplicationColumnOption),
                  "ALTER TABLE ALTER COLUMN with options");
         action.kind = is_hashed ? kDistributeByHash : kDistributeByReplication;
       }
@@ -362,6 +368,7 @@ ast::Constraint TreeConverter::ConvertConstraint(const Constraint& node) {
                              .is_deferrable = node.deferrable,
                              .is_initially_deferred = node.initdeferred,
                              .is_not_valid = node.skip_validation,
+                             .is_no_inherit = node.is_no_inherit,
                              .position = ToPosition(node.location)};
   if (node.contype == CONSTR_PRIMARY) constraint.kind = kPrimaryKey;
   if (node.contype == CONSTR_UNIQUE) constraint.kind = kUnique;

@@ -11,10 +11,14 @@
 namespace snapshard::sql {
 
 // The options of ALTER COLUMN ... SET by which the output of pg_dump sets a table's distribution.
-// They have no effect in PostgreSQL. Existing dumps contain exactly these texts.
-inline constexpr std::string_view kHashColumnOption = "n_distinct=0 /* DISTRIBUTE BY HASH */";
-inline constexpr std::string_view kReplicationColumnOption =
-    "n_distinct=0 /* DISTRIBUTE BY REPLICATION */";
+// Each is a spelling of n_distinct=0, which has no effect in PostgreSQL.
+struct DistributionOption {
+  std::string_view value;
+  std::string_view comment;  // In a dump before cluster version 6, it follows the value 0.
+};
+inline constexpr DistributionOption kHashColumnOption{"0e1", "/* DISTRIBUTE BY HASH */"};
+inline constexpr DistributionOption kReplicationColumnOption{"0e2",
+                                                             "/* DISTRIBUTE BY REPLICATION */"};
 
 inline constexpr size_t kMaxSqlTextSize = size_t{16} << 20;
 // Bounds the recursion of everything that walks the AST. AND, OR and UNION chains count as one.

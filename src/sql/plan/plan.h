@@ -370,6 +370,7 @@ struct BoundStatement {
   // Those of all nesting levels, in any order.
   std::vector<Subquery> subqueries;
   std::vector<CommonTable> common_tables;
+  ObjectId merge_table_id = 0;  // The target, if the statement is a MERGE.
 };
 
 }  // namespace snapshard::sql

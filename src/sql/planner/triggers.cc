@@ -24,6 +24,15 @@ ExpressionPtr ApplyGuard(const ExpressionPtr& guard, const ExpressionPtr& value,
   return guard == nullptr ? value : MakeConditional(guard, value, alternative);
 }
 
+// Returns the row of `values`, one per position, with NULL in the generated columns.
+ExpressionPtr MakeUngeneratedRow(const TableDefinition& table, Expressions values) {
+  for (ColumnPosition position = 0; position < values.size(); ++position) {
+    const ColumnDefinition& column = table.columns[position];
+    if (column.is_generated) values[position] = MakeConstant({}, column.type);
+  }
+  return MakeTriggerRow(table, values);
+}
+
 // `new_values` has one element per position, or none for a deletion.
 TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event event,
                        std::span<const ColumnPosition> written_positions,
@@ -31,10 +40,6 @@ TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event
                        const ExpressionPtr& guard) {
   const auto triggers = ListTriggers(table, kBefore | kRow, event, written_positions);
   if (triggers.empty()) return {};
-  for (ColumnPosition position = 0; position < new_values.size(); ++position) {
-    const ColumnDefinition& column = table.columns[position];
-    if (column.is_generated) new_values[position] = MakeConstant({}, column.type);
-  }
   TriggerChain chain;
   const auto add_row = [&](ExpressionPtr value) {
     chain.push_back({builder.AddColumn("trigger_row", TypeId::kRecord), std::move(value)});
@@ -42,14 +47,19 @@ TriggerChain PlanChain(PlanBuilder& builder, const TableDefinition& table, Event
   };
   const ExpressionPtr old_row =
       event == kInsert ? nullptr : MakeTableRow(builder, table, old_columns);
-  ExpressionPtr row = add_row(
-      event == kDelete ? old_row : ApplyGuard(guard, MakeTriggerRow(table, new_values), old_row));
+  ExpressionPtr row =
+      add_row(event == kDelete ? old_row
+                               : ApplyGuard(guard, MakeUngeneratedRow(table, new_values), old_row));
   for (const TriggerDefinition* trigger : triggers) {
     const Catalog& catalog = builder.GetCatalog();
     builder.GetPlan().triggers.observes_earlier_rows |=
         (trigger->condition != nullptr && trigger->condition->Has(Expression::kCoordinatorOnly)) ||
         !program::IsSelfContained(catalog, *catalog.Find<RoutineDefinition>(trigger->routine_id));
-    const ExpressionPtr new_row = event == kDelete ? nullptr : row;
+    ExpressionPtr new_row = event == kDelete ? nullptr : row;
+    // As in PostgreSQL, only in an insertion does a trigger see assigned generated columns.
+    if (event == kUpdate && trigger != triggers.front() &&
+        std::ranges::any_of(table.columns, &ColumnDefinition::is_generated))
+      new_row = MakeUngeneratedRow(table, ListTriggerRowValues(table, row));
     const ExpressionPtr condition = ApplyGuard(
         guard, MakeTriggerCondition(table, *trigger, old_row, new_row), MakeBoolConstant(false));
     row = add_row(MakeConditional(
@@ -71,6 +81,12 @@ std::vector<Event> ListEvents(const RowChange& change) {
   if (change.is_update) return {kInsert, kUpdate};
   if (!change.old_row) return {kInsert};
   return {change.new_row ? kUpdate : kDelete};
+}
+
+bool HasTransitionTable(const TableDefinition& table, Event event) {
+  return std::ranges::any_of(table.triggers, [&](const TriggerDefinition& trigger) {
+    return trigger.IsEnabled() && trigger.Has(event) && trigger.HasTransitionTable();
+  });
 }
 
 // Plans the triggers of one modification, other than its BEFORE row triggers.
@@ -162,21 +178,32 @@ class EventPlanner {
   }
 
   void AddTransitionRows(Event event) {
-    if (std::ranges::none_of(table_.triggers, [&](const TriggerDefinition& trigger) {
-          return trigger.IsEnabled() && trigger.Has(event) && trigger.HasTransitionTable();
-        }))
-      return;
+    if (!HasTransitionTable(table_, event)) return;
     const auto [entry, is_new] = triggers_.transition_buffers.try_emplace({table_.id, event});
     if (is_new) entry->second = builder_.AddBuffer("transition rows of " + table_.name);
     Enqueue(entry->second, MakeEventGuard(event), {old_row_, new_row_});
   }
 
   void AddStatementTriggers(unsigned timing, Event event) {
+    TriggerPlan::StatementTrigger entry{
+        .is_before = timing == kBefore,
+        .action_queue = builder_.GetForeignKeyPlanner().FindCurrentActionQueue()};
+    // As in PostgreSQL: INSERT, UPDATE and DELETE before the statement, and the reverse after it.
+    if (!entry.action_queue && table_.id == builder_.GetAnalysis().GetStatement().merge_table_id)
+      entry.merge_rank = (event == kInsert   ? 1
+                          : event == kUpdate ? 2
+                                             : 3) *
+                         (entry.is_before ? 1 : -1);
+    const auto fires_later = [&](const TriggerPlan::StatementTrigger& other) {
+      return entry.merge_rank != 0 && other.merge_rank != 0 && other.is_before == entry.is_before &&
+             other.merge_rank > entry.merge_rank;
+    };
+    auto& entries = triggers_.statement_triggers;
     for (const TriggerDefinition* trigger :
-         ListTriggers(table_, timing, event, change_.written_positions))
-      triggers_.statement_triggers.push_back(
-          {AddCall(*trigger, event), timing == kBefore,
-           builder_.GetForeignKeyPlanner().FindCurrentActionQueue()});
+         ListTriggers(table_, timing, event, change_.written_positions)) {
+      entry.call_index = AddCall(*trigger, event);
+      entries.insert(std::ranges::find_if(entries, fires_later), entry);
+    }
   }
 
   // Returns an index in TriggerPlan::calls.
@@ -259,8 +286,7 @@ bool HasTriggerEvents(const RowChange& change) {
   return !change.table->triggers.empty() &&
          std::ranges::any_of(ListEvents(change), [&](Event event) {
            return !ListTriggers(*change.table, kRow, event, change.written_positions).empty() ||
-                  std::ranges::any_of(ListTriggers(*change.table, 0, event),
-                                      &TriggerDefinition::HasTransitionTable);
+                  HasTransitionTable(*change.table, event);
          });
 }
 

@@ -130,7 +130,7 @@ class Interpreter {
     CO_RETURN_IF_ERROR(RecordDomains(caller_result_type_));
     CO_RETURN_IF_ERROR(RecordDomains(declared_row_type_));
     CO_RETURN_IF_ERROR(co_await RunStatements(program_.body, /*ends_call=*/true));
-    if (returned_value_) CO_RETURN_IF_ERROR(AddResult(*returned_value_));
+    if (returned_value_) CO_RETURN_IF_ERROR(AddReturnedValue(*returned_value_));
     if (routine_.returns_set) co_return Value::FromArray(std::move(results_));
     if (results_.empty() && !program_.is_sql) {
       if (GetResultType().type.Is(TypeId::kVoid)) co_return Value::FromString("");
@@ -301,6 +301,9 @@ class Interpreter {
       if (is_appended) co_return Status();
     }
     CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(assignment.value));
+    if (!target.subscript && value.value.GetKind() == ValueKind::kRecord &&
+        variables_.Read(target).type.Is(TypeId::kRecord))
+      CO_RETURN_IF_ERROR(CheckTargetCount({&target, 1}, value.value.AsRecord().fields.size()));
     if (!target.subscript) co_return Assign(target, value);
     if (!variables_.Read(target).type.is_array)
       co_return MakeError(sql_state::kFeatureNotSupported,
@@ -422,6 +425,8 @@ class Interpreter {
 
   Status AssignLoopTargets(const Loop& loop, TypedValue value, const LoopOrigin& origin) {
     const Target& target = loop.targets[0];
+    if (value.value.GetKind() == ValueKind::kRecord)
+      RETURN_IF_ERROR(CheckTargetCount(loop.targets, value.value.AsRecord().fields.size()));
     const bool is_outdated = origin.catalog != catalog_;
     const bool has_old_columns =
         is_outdated && origin.target_type.row_type_id != 0 && target.field.empty();
@@ -444,7 +449,7 @@ class Interpreter {
     if (statement.value) {
       CO_ASSIGN_OR_RETURN(TypedValue value, co_await Evaluate(*statement.value));
       if (statement.is_next) {
-        CO_RETURN_IF_ERROR(AddResult(value));
+        CO_RETURN_IF_ERROR(AddReturnedValue(value));
       } else {
         returned_value_ = std::move(value);
       }
@@ -530,6 +535,7 @@ class Interpreter {
   }
 
   Task<Status> Run(const Assertion& assertion, Position /*position*/) {
+    if (!host_.GetAccessContext().checks_assertions) co_return Status();
     CO_ASSIGN_OR_RETURN(const bool holds, co_await TestCondition(assertion.condition));
     if (holds) co_return Status();
     std::optional<std::string> message;
@@ -551,6 +557,9 @@ class Interpreter {
           !host_.NeedsLookahead() ? std::vector{MakeRequest(program_, variables_, execution)}
                                   : ListCertainRequests(program_, variables_, position.statements,
                                                         position.ends_call, host_);
+      // A second row must be found to be reported.
+      for (size_t index = 0; index < requests.size() && GetExtraErrors().too_many_rows; ++index)
+        requests[index].max_row_count = std::max<uint64_t>(requests[index].max_row_count, 2);
       const ExpressionPtr expression =
           execution.is_perform ? host_.FindExpression(command.query, requests[0].inputs) : nullptr;
       if (expression != nullptr) {
@@ -577,12 +586,32 @@ class Interpreter {
   Status AssignInto(const Execution& execution, QueryResult& result) {
     if (!result.returns_rows)
       return MakeError(sql_state::kSyntaxError, "INTO used with a command that cannot return data");
-    const bool is_write = !execution.command.is_dynamic && result.command > CommandKind::kSelect;
+    const bool needs_single_row =
+        !execution.command.is_dynamic &&
+        (result.command > CommandKind::kSelect || GetExtraErrors().too_many_rows);
     if (execution.is_strict && result.row_count == 0)
       return MakeError(sql_state::kNoDataFound, "query returned no rows");
-    if ((execution.is_strict || is_write) && result.row_count > 1)
+    if ((execution.is_strict || needs_single_row) && result.row_count > 1)
       return MakeError(sql_state::kTooManyRows, "query returned more than one row");
+    if (result.row_count > 0)
+      RETURN_IF_ERROR(CheckTargetCount(execution.targets, result.types.size()));
     return AssignFirstRow(execution.targets, result);
+  }
+
+  const ExtraChecks& GetExtraErrors() { return host_.GetAccessContext().extra_errors; }
+
+  Status CheckTargetCount(std::span<const Target> targets, size_t field_count) {
+    if (!GetExtraErrors().strict_multi_assignment) return {};
+    size_t target_count = targets.size();
+    if (target_count == 1 && variables_.Read(targets[0]).type.Is(TypeId::kRecord)) {
+      const DataType& type = variables_.GetType(targets[0].variable);
+      if (!type.IsRow() || !targets[0].field.empty()) return {};
+      target_count = type.fields.size();
+    }
+    if (target_count == field_count) return {};
+    return MakeError(sql_state::kDatatypeMismatch,
+                     "assignment has {} source fields and {} target fields", field_count,
+                     target_count);
   }
 
   // Without a row, the targets or their fields become NULL.
@@ -746,6 +775,19 @@ class Interpreter {
 
   void SetFound(bool is_found) {
     CHECK_OK(Assign({program_.found_variable}, {Value::FromBool(is_found), TypeId::kBool}));
+  }
+
+  // As in PostgreSQL, RETURN and RETURN NEXT convert no field of a row.
+  Status AddReturnedValue(const TypedValue& value) {
+    const auto has_type = [](Type type, const DataType& field) {
+      return type.GetOid() == field.type.GetOid();
+    };
+    if (value.value.GetKind() == ValueKind::kRecord && GetResultType().IsRow() && !result_type_ &&
+        !routine_.IsTrigger() && host_.GetAccessContext().is_strict &&
+        !std::ranges::equal(value.value.AsRecord().types, GetResultType().fields, has_type))
+      return MakeError(sql_state::kDatatypeMismatch,
+                       "returned record type does not match expected record type");
+    return AddResult(value);
   }
 
   Status AddResult(const TypedValue& value) {

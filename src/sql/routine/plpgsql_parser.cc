@@ -184,6 +184,9 @@ class Parser {
   Status ParseDeclaration(Block& block) {
     Variable variable;
     ASSIGN_OR_RETURN(variable.name, ReadName());
+    if (std::string& name = builder_.GetProgram().shadowing_name;
+        name.empty() && builder_.FindVariable({&variable.name, 1}))
+      name = variable.name;
     if (Accept("alias")) {
       RETURN_IF_ERROR(Expect("for"));
       const auto target = builder_.FindVariable(ReadDottedName(tokens_, index_));
@@ -562,6 +565,8 @@ class Parser {
       if (diagnostics.is_stacked ? !describes_error : item != "row_count")
         return MakeError(sql_state::kSyntaxError, R"(diagnostics item "{}" is not allowed here)",
                          item);
+      if (target.field.empty())
+        builder_.GetProgram().diagnostics_variables.push_back(target.variable);
       diagnostics.items.emplace_back(std::move(target), std::move(item));
     } while (Accept(","));
     return diagnostics;

@@ -174,6 +174,8 @@ struct Program {
   std::vector<Query> queries;
   std::vector<Target> assigned_targets;  // Of all statements but CALL.
   std::vector<QueryIndex> returned_values;
+  std::vector<VariableIndex> diagnostics_variables;  // GET DIAGNOSTICS assigns them as a whole.
+  std::string shadowing_name;  // Of the first declaration that hides another, or empty.
   Statements body;
 };
 

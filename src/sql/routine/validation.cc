@@ -11,13 +11,12 @@
 namespace snapshard::sql::program {
 namespace {
 
-Status CheckResult(const BindResult& bound, const DataType& result) {
+Status CheckResult(const BindResult& bound, const DataType& result, bool is_strict) {
   std::vector<Type> types;
   types.reserve(bound.columns.size());
   for (const ResultColumn& column : bound.columns) types.push_back(column.type);
-  const auto is_assignable = [](Type source, const DataType& target) {
-    // An untyped literal has become text.
-    return source.Is(TypeId::kText) ||
+  const auto is_assignable = [&](Type source, const DataType& target) {
+    return (source.Is(TypeId::kText) && !is_strict) ||
            ExpressionResolver::CanCoerce(source, target.type, CoercionContext::kAssignment);
   };
   const bool is_matching = IsWholeResult(types, result) ? is_assignable(types[0], result)
@@ -28,6 +27,33 @@ Status CheckResult(const BindResult& bound, const DataType& result) {
   return MakeError(sql_state::kInvalidFunctionDefinition,
                    "return type mismatch in function declared to return {}",
                    result.type.ToString());
+}
+
+bool IsRowVariable(const Catalog& catalog, const AccessContext& access,
+                   const RoutineDefinition& routine, const Program& program, VariableIndex index) {
+  using enum Variable::TypeSource;
+  while (program.variables[index].type_source == kVariable)
+    index = program.variables[index].type_variable;
+  const Variable& variable = program.variables[index];
+  if (variable.type_source == kParameter)
+    return GetDataType(catalog, GetBodyParameters(routine)[index].type_id).type.Is(TypeId::kRecord);
+  const Result<ResolvedType> resolved = ResolveDeclaredType(catalog, access, variable.type);
+  return resolved.IsOk() && resolved->type.type.Is(TypeId::kRecord);
+}
+
+Status CheckVariables(const Catalog& catalog, const AccessContext& access,
+                      const RoutineDefinition& routine, const Program& program) {
+  if (!access.is_strict) return {};
+  if (access.extra_errors.shadowed_variables && !program.shadowing_name.empty())
+    return MakeError(sql_state::kDuplicateAlias,
+                     R"(variable "{}" shadows a previously defined variable)",
+                     program.shadowing_name);
+  for (const VariableIndex index : program.diagnostics_variables) {
+    if (IsRowVariable(catalog, access, routine, program, index))
+      return MakeError(sql_state::kSyntaxError, R"("{}" is not a scalar variable)",
+                       program.variables[index].name);
+  }
+  return {};
 }
 
 bool HasOnlyExpressions(const Statement& statement) {
@@ -94,9 +120,9 @@ bool IsWholeResult(std::span<const Type> column_types, const DataType& result) {
 Status ValidateBody(const Catalog& catalog, const AccessContext& access,
                     const RoutineDefinition& routine) {
   ASSIGN_OR_RETURN(const Program program, ParseProgram(routine.body, GetSignature(routine)));
-  if (!program.is_sql) return {};
+  if (!program.is_sql) return CheckVariables(catalog, access, routine, program);
   if (program.queries.empty() && !GetSignature(routine).returns_void)
-    return CheckResult({}, GetResultType(catalog, routine));
+    return CheckResult({}, GetResultType(catalog, routine), access.is_strict);
   AccessContext body_access = access;
   for (const StoredSetting& setting : routine.settings) {
     if (setting.name == "search_path") body_access.search_path = setting.items;
@@ -119,7 +145,7 @@ Status ValidateBody(const Catalog& catalog, const AccessContext& access,
     if (!bound.IsOk())
       return AddErrorContext(bound.GetStatus(), fmt::format(R"(SQL function "{}")", routine.name));
     if (std::holds_alternative<ReturnQuery>(program.body[index].node))
-      RETURN_IF_ERROR(CheckResult(*bound, GetResultType(catalog, routine)));
+      RETURN_IF_ERROR(CheckResult(*bound, GetResultType(catalog, routine), access.is_strict));
   }
   return {};
 }

@@ -118,7 +118,14 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
                                 const QueryInputs& inputs) {
   VariableNames result{.first_expanded_index = query.references.size(),
                        .conflict_rule = program.conflict_rule};
-  for (const Reference& reference : query.references) result.names.push_back(reference.names);
+  std::map<std::pair<VariableIndex, std::string_view>, size_t> first_indexes;
+  for (const Reference& reference : query.references) {
+    const size_t index = result.names.size();
+    const auto [first, is_new] =
+        first_indexes.try_emplace({reference.target.variable, reference.target.field}, index);
+    if (!is_new) result.aliased_indexes[index] = first->second;
+    result.names.push_back(reference.names);
+  }
   result.names.insert(result.names.end(), inputs.expanded_names.begin(),
                       inputs.expanded_names.end());
   return result;

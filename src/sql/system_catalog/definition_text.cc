@@ -40,23 +40,6 @@ std::string_view FormatTiming(const auto& constraint) {
 
 }  // namespace
 
-std::string_view RemoveOuterParentheses(std::string_view text) {
-  if (!text.starts_with('(')) return text;
-  int depth = 0;
-  char open_quote = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char byte = text[index];
-    if (open_quote != 0 || byte == '\'' || byte == '"') {
-      open_quote = open_quote == 0 ? byte : byte == open_quote ? '\0' : open_quote;
-    } else if (byte == '(') {
-      ++depth;
-    } else if (byte == ')' && --depth == 0) {
-      return index + 1 == text.size() ? text.substr(1, index - 1) : text;
-    }
-  }
-  return text;
-}
-
 std::string DefinitionFormatter::FormatCondition(const ExpressionPtr& condition) const {
   const std::string text = FormatStoredExpression(catalog_, access_, table_, condition, settings_);
   return std::string(is_pretty_ ? RemoveOuterParentheses(text) : text);
@@ -82,6 +65,9 @@ std::string DefinitionFormatter::FormatIndexColumns(const IndexDefinition& index
   std::vector<std::string> keys;
   for (const IndexKey& key : index.keys) {
     std::string text = FormatIndexColumn(index, keys.size());
+    if (const auto collation = index.collations.find(keys.size());
+        collation != index.collations.end())
+      text += fmt::format(R"( COLLATE "{}")", collation->second);
     if (!index.HasEntries() && !index.operator_classes[keys.size()].empty())
       text += " " + index.operator_classes[keys.size()];
     if (key.order.is_descending) text += " DESC";
@@ -113,7 +99,8 @@ std::string DefinitionFormatter::FormatConstraint(const IndexDefinition& index) 
 }
 
 std::string DefinitionFormatter::FormatConstraint(const CheckDefinition& check) const {
-  return fmt::format("CHECK ({}){}", FormatCondition(check.condition), FormatState(check.state));
+  return fmt::format("CHECK ({}){}{}", FormatCondition(check.condition),
+                     check.is_no_inherit ? " NO INHERIT" : "", FormatState(check.state));
 }
 
 std::string DefinitionFormatter::FormatConstraint(const ForeignKeyDefinition& key) const {

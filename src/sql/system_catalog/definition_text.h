@@ -8,9 +8,6 @@
 
 namespace snapshard::sql {
 
-// Removes the parentheses that enclose all of `text`, if there are any.
-std::string_view RemoveOuterParentheses(std::string_view text);
-
 class DefinitionFormatter {
  public:
   // Pretty text omits the outer parentheses of a condition, and the schema of an index's table if

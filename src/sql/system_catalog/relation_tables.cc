@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
@@ -36,6 +37,13 @@ std::string_view GetKindLetter(const Relation& relation) {
   const bool is_system_view =
       relation.virtual_table != nullptr && !relation.virtual_table->query_text.empty();
   return relation.view != nullptr || is_system_view ? "v" : "r";
+}
+
+// As PostgreSQL's file number, it changes with each rewrite, and is 0 without stored rows.
+uint32_t GetStorageId(const Relation& relation) {
+  if (relation.sequence != nullptr) return relation.sequence->counter_id;
+  if (relation.table == nullptr || relation.table->IsPartitioned()) return 0;
+  return relation.index != nullptr ? relation.index->storage_id : relation.table->storage_id;
 }
 
 std::vector<ColumnDefinition> ListIndexColumns(const TableDefinition& table,
@@ -88,8 +96,10 @@ Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
   const auto first_column = std::ranges::find(table.columns, false, &ColumnDefinition::is_dropped);
   if (position != table.distribution_column.value_or(first_column - table.columns.begin()))
     return {};
-  return Value::FromArray(
-      {Value::FromString(table.IsReplicated() ? kReplicationColumnOption : kHashColumnOption)});
+  const DistributionOption& option =
+      table.IsReplicated() ? kReplicationColumnOption : kHashColumnOption;
+  return Value::FromArray({Value::FromString(fmt::format(
+      "n_distinct={} {}", GetActiveClusterVersion() < 6 ? "0" : option.value, option.comment))});
 }
 
 // Stands in for a pg_node_tree: pg_get_expr() only has to return it.
@@ -127,7 +137,11 @@ void WriteIndex(RowWriter& writer, const TableDefinition& table, const IndexDefi
   for (const IndexKey& key : index.keys) {
     options.push_back(
         Value::FromInteger((key.order.is_descending ? 1 : 0) | (key.order.is_nulls_first ? 2 : 0)));
-    collations.push_back(Value::FromInteger(GetCollationId(key.expression->type)));
+    const auto declared = index.collations.find(collations.size());
+    const std::string collation = declared != index.collations.end() ? declared->second
+                                  : key.GetColumn() ? table.columns[*key.GetColumn()].collation
+                                                    : "";
+    collations.push_back(Value::FromInteger(GetCollationId(key.expression->type, collation)));
     if (!key.GetColumn())
       expressions.emplace_back(FormatTree(writer, table, key.expression).AsString());
   }
@@ -163,6 +177,7 @@ void WriteKeyConstraint(RowWriter& writer, const TableDefinition& table,
                  {"conrelid", table.id},
                  {"conindid", index.id},
                  {"conislocal", index.parent_id == 0},
+                 {"coninhcount", index.parent_id == 0 ? 0 : 1},
                  {"connoinherit", true},
                  {"conkey", Value::FromArray(ListKeyNumbers(index))}});
 }
@@ -182,6 +197,8 @@ void WriteCheck(RowWriter& writer, const TableDefinition& table, const CheckDefi
                  {"conrelid", table.id},
                  {"conkey", ListColumnNumbers(positions)},
                  {"conislocal", check.parent_id == 0},
+                 {"coninhcount", check.parent_id == 0 ? 0 : 1},
+                 {"connoinherit", check.is_no_inherit},
                  {"conbin", FormatTree(writer, table, check.condition)}});
 }
 
@@ -239,6 +256,7 @@ void WriteClasses(RowWriter& writer) {
          {"relam", relation.index != nullptr    ? kIndexMethodIds.at(relation.index->method)
                    : kind == "r" || kind == "m" ? kHeapMethodId
                                                 : 0},
+         {"relfilenode", GetStorageId(relation)},
          {"relhasindex", table != nullptr && !table->indexes.empty()},
          {"relkind", kind},
          {"reloptions", relation.view != nullptr && relation.view->is_security_barrier
@@ -288,7 +306,7 @@ void WriteAttributes(RowWriter& writer) {
   for (const Relation& relation : ListRelations(writer.GetCatalog())) {
     int number = 0;
     std::vector<ColumnDefinition> columns = ListColumns(relation);
-
+    const bool is_inherited = relation.IsTable() && relation.table->parent_id != 0;
     for (const ColumnDefinition& column : columns) {
       ++number;
       writer.AddRow(
@@ -309,7 +327,9 @@ void WriteAttributes(RowWriter& writer) {
                                                                       : "d"},
            {"attgenerated", column.is_generated ? "s" : ""},
            {"attisdropped", column.is_dropped},
-           {"attislocal", !relation.IsTable() || relation.table->parent_id == 0},
+           {"atthasmissing", !column.missing_value.IsNull() && !relation.table->IsPartitioned()},
+           {"attislocal", !is_inherited},
+           {"attinhcount", is_inherited ? 1 : 0},
            {"attcollation", GetCollationId(column.type, column.collation)},
            {"attoptions", FormatColumnOptions(relation, number - 1)}});
     }

@@ -51,16 +51,27 @@ constexpr SystemViewDefinition kViews[] = {
        FROM pg_roles WHERE rolcanlogin)"},
     {kInformationSchemaId, "schemata", R"(
        SELECT current_database() AS catalog_name, nspname AS schema_name,
-              pg_get_userbyid(nspowner) AS schema_owner
+              pg_get_userbyid(nspowner) AS schema_owner,
+              NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,
+              NULL::name AS default_character_set_name, NULL::varchar AS sql_path
        FROM pg_namespace WHERE has_schema_privilege(oid, 'usage, create'))"},
     {kInformationSchemaId, "tables", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-              (CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END)::varchar AS table_type
+              (CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END)::varchar AS table_type,
+              NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
+              NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
+              NULL::name AS user_defined_type_name,
+              (CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_insertable_into,
+              'NO'::varchar(3) AS is_typed, NULL::varchar AS commit_action
        FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind IN ('r', 'p', 'v'))"},
     {kInformationSchemaId, "views", R"(
        SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
               (CASE WHEN pg_has_role(relowner, 'usage') THEN pg_get_viewdef(oid) END)::varchar
-                AS view_definition
+                AS view_definition,
+              'NONE'::varchar AS check_option, 'NO'::varchar(3) AS is_updatable,
+              'NO'::varchar(3) AS is_insertable_into, 'NO'::varchar(3) AS is_trigger_updatable,
+              'NO'::varchar(3) AS is_trigger_deletable,
+              'NO'::varchar(3) AS is_trigger_insertable_into
        FROM )" ACCESSIBLE_RELATIONS R"( r WHERE relkind = 'v')"},
     {kInformationSchemaId, "columns", R"(
        SELECT current_database() AS table_catalog, r.nspname AS table_schema,
@@ -92,7 +103,25 @@ constexpr SystemViewDefinition kViews[] = {
                 AS identity_generation,
               (CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
               (CASE WHEN a.attgenerated <> '' THEN d.adbin::text END)::varchar
-                AS generation_expression
+                AS generation_expression,
+              (CASE WHEN t.typname IN ('bpchar', 'varchar', 'text')
+                    THEN coalesce((nullif(m.typmod, -1) - 4) * 4, 1 << 30) END)
+                AS character_octet_length,
+              (CASE WHEN t.typname = 'interval'
+                    THEN upper(substring(format_type(t.oid, m.typmod) FROM 'interval[()0-9]* (.*)'))
+               END)::varchar AS interval_type,
+              NULL::int AS interval_precision, NULL::name AS character_set_catalog,
+              NULL::name AS character_set_schema, NULL::name AS character_set_name,
+              CASE WHEN co.oid IS NOT NULL THEN current_database() END AS collation_catalog,
+              CASE WHEN co.oid IS NOT NULL THEN 'pg_catalog'::name END AS collation_schema,
+              CASE WHEN dt.typtype = 'd' THEN current_database() END AS domain_catalog,
+              dn.nspname AS domain_schema, NULL::name AS scope_catalog, NULL::name AS scope_schema,
+              NULL::name AS scope_name, NULL::int AS maximum_cardinality,
+              a.attnum::text::name AS dtd_identifier, 'NO'::varchar(3) AS is_self_referencing,
+              s.seqstart::varchar AS identity_start, s.seqincrement::varchar AS identity_increment,
+              s.seqmax::varchar AS identity_maximum, s.seqmin::varchar AS identity_minimum,
+              (CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END)::varchar(3) AS identity_cycle,
+              (CASE r.relkind WHEN 'v' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_updatable
        FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_attribute a ON a.attrelid = r.oid
        JOIN pg_type dt ON dt.oid = a.atttypid
        JOIN pg_type t ON t.oid = coalesce(nullif(dt.typbasetype, 0), dt.oid)
@@ -100,6 +129,9 @@ constexpr SystemViewDefinition kViews[] = {
        CROSS JOIN LATERAL (SELECT greatest(a.atttypmod, dt.typtypmod) AS typmod) m
        LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
        LEFT JOIN pg_collation co ON co.oid = a.attcollation AND co.collname <> 'default'
+       LEFT JOIN pg_namespace dn ON dn.oid = dt.typnamespace AND dt.typtype = 'd'
+       LEFT JOIN (pg_depend p JOIN pg_sequence s ON s.seqrelid = p.objid AND p.deptype = 'i')
+         ON p.refobjid = r.oid AND p.refobjsubid = a.attnum
        WHERE r.relkind IN ('r', 'p', 'v'))"},
     {kInformationSchemaId, "table_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
@@ -108,8 +140,12 @@ constexpr SystemViewDefinition kViews[] = {
               (CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE'
                     WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
               (CASE WHEN k.condeferrable THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_deferrable,
-              (CASE WHEN k.condeferred THEN 'YES' ELSE 'NO' END)::varchar(3) AS initially_deferred
-       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid)"},
+              (CASE WHEN k.condeferred THEN 'YES' ELSE 'NO' END)::varchar(3) AS initially_deferred,
+              'YES'::varchar(3) AS enforced,
+              (CASE WHEN k.contype <> 'u' THEN NULL WHEN i.indnullsnotdistinct THEN 'NO'
+                    ELSE 'YES' END)::varchar(3) AS nulls_distinct
+       FROM )" ACCESSIBLE_RELATIONS R"( r JOIN pg_constraint k ON k.conrelid = r.oid
+       LEFT JOIN pg_index i ON i.indexrelid = k.conindid)"},
     {kInformationSchemaId, "check_constraints", R"(
        SELECT current_database() AS constraint_catalog, r.nspname AS constraint_schema,
               k.conname AS constraint_name, ('(' || k.conbin::text || ')')::varchar AS check_clause
@@ -150,7 +186,9 @@ constexpr SystemViewDefinition kViews[] = {
               c.relname AS sequence_name, format_type(s.seqtypid, NULL)::varchar AS data_type,
               s.seqstart::varchar AS start_value, s.seqmin::varchar AS minimum_value,
               s.seqmax::varchar AS maximum_value, s.seqincrement::varchar AS increment,
-              (CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END)::varchar(3) AS cycle_option
+              (CASE WHEN s.seqcycle THEN 'YES' ELSE 'NO' END)::varchar(3) AS cycle_option,
+              CASE s.seqtypid WHEN 21 THEN 16 WHEN 23 THEN 32 ELSE 64 END AS numeric_precision,
+              2 AS numeric_precision_radix, 0 AS numeric_scale
        FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid
        JOIN pg_namespace n ON n.oid = c.relnamespace
        WHERE (pg_has_role(c.relowner, 'usage')

@@ -1,5 +1,7 @@
 // The system tables that describe types.
 
+#include <numeric>
+
 #include "sql/catalog/format.h"
 #include "sql/system_catalog/system_tables.h"
 #include "sql/types/enum_type.h"
@@ -58,6 +60,18 @@ void WriteType(RowWriter& writer, const UserTypeDefinition& object, bool is_arra
   if (!is_array && !object.is_domain && definition.array_oid != 0) WriteType(writer, object, true);
 }
 
+// As in PostgreSQL, a new label changes no other's number, unless a float cannot separate them.
+std::vector<float> ListSortOrders(const std::vector<EnumLabel>& labels) {
+  std::vector<float> orders;
+  orders.reserve(labels.size());
+  for (const EnumLabel& label : labels)
+    orders.push_back(static_cast<float>(
+        1 + (static_cast<double>(label.rank) - EnumLabel::kFirstRank) / EnumLabel::kRankStep));
+  if (std::ranges::adjacent_find(orders) != orders.end())
+    std::iota(orders.begin(), orders.end(), 1.0F);
+  return orders;
+}
+
 }  // namespace
 
 void WriteTypes(RowWriter& writer) {
@@ -76,10 +90,11 @@ void WriteEnumLabels(RowWriter& writer) {
     if (type->is_domain || type->IsComposite()) continue;
     const std::vector<EnumLabel>& labels = type->type.enum_type->labels;
     row_id -= labels.size();
+    const std::vector<float> sort_orders = ListSortOrders(labels);
     for (size_t index = 0; index < labels.size(); ++index) {
       writer.AddRow({{"oid", row_id + index},
                      {"enumtypid", type->id},
-                     {"enumsortorder", Value::FromFloat(static_cast<double>(index + 1))},
+                     {"enumsortorder", Value::FromFloat(sort_orders[index])},
                      {"enumlabel", labels[index].text}});
     }
   }

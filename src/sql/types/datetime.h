@@ -94,7 +94,7 @@ Result<Interval> ScaleInterval(Interval interval, double multiplier, double divi
 // `type` is date, time, timestamp or timestamptz.
 Result<int64_t> ParseDateTime(TypeId type, std::string_view text, const SessionSettings& settings);
 // `modifier` gives the unit of a number that has none.
-Result<Interval> ParseInterval(std::string_view text, int32_t modifier);
+Result<Interval> ParseInterval(std::string_view text, int32_t modifier, bool is_strict = false);
 // Returns false only if ParseInterval() reads `text` alike with every modifier.
 bool DependsOnIntervalFields(std::string_view text);
 

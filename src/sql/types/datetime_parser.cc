@@ -188,13 +188,20 @@ class DateTimeParser {
     } else if (word == "bc" || word == "ad") {
       is_before_christ_ = word == "bc";
     } else if (const int month = FindName(kMonthNames, word); month != 0) {
-      if (month_ != 0 || HasDate()) return MakeFormatError();
+      if (month_ != 0 || HasDate() || (settings_.is_strict && IsMonthMisplaced()))
+        return MakeFormatError();
       month_ = month;
     } else if (FindName(kWeekdayNames, word) == 0 && !ApplySpecialValue(word)) {
       rest_ = start;
       return ParseZoneName();
     }
     return {};
+  }
+
+  // PostgreSQL accepts a month's name after two numbers only as in "2026 05 Mar".
+  bool IsMonthMisplaced() const {
+    return date_fields_.size() == 2 &&
+           (date_fields_[0].size() <= 2 || !IsSpace(*date_fields_[0].end()));
   }
 
   bool ApplySpecialValue(const std::string& word) {

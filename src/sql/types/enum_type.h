@@ -11,6 +11,9 @@ namespace snapshard::sql {
 // A value of an enum is its label's rank and text, as a ValueKind::kNamedOid. So it is compared,
 // keyed and printed without its type.
 struct EnumLabel {
+  static constexpr uint32_t kFirstRank = uint32_t{1} << 31;
+  static constexpr uint32_t kRankStep = uint32_t{1} << 21;  // For a new first or last label.
+
   uint32_t rank = 0;  // It never changes. The gaps between ranks are for later labels.
   std::string text;
 

@@ -39,11 +39,12 @@ TimeUnit GetDefaultUnit(int32_t modifier) {
 
 class IntervalParser {
  public:
-  IntervalParser(std::string_view text, int32_t modifier)
+  IntervalParser(std::string_view text, int32_t modifier, bool is_strict)
       : text_(text),
         rest_(TrimWhitespace(text)),
         default_unit_(GetDefaultUnit(modifier)),
-        is_minute_to_second_(IsMinuteToSecond(modifier)) {}
+        is_minute_to_second_(IsMinuteToSecond(modifier)),
+        is_strict_(is_strict) {}
 
   Result<Interval> Parse() {
     RETURN_IF_ERROR(ConsumeByte(rest_, 'P') ? ParseIsoFields() : ParseFields());
@@ -204,7 +205,10 @@ class IntervalParser {
         is_time_part = true;
         continue;
       }
+      const std::string_view start = rest_;
       ASSIGN_OR_RETURN(const Quantity quantity, ParseQuantity(ConsumeSign(rest_) ? -1 : 1));
+      if (is_strict_ && (start[0] == '+' || std::none_of(start.begin(), rest_.begin(), IsDigit)))
+        return MakeFormatError();
       const std::string_view designators = is_time_part ? "HMS" : "YMWD";
       if (rest_.empty() || designators.find(rest_[0]) == std::string_view::npos) {
         return MakeFormatError();
@@ -221,6 +225,7 @@ class IntervalParser {
   std::string_view rest_;
   TimeUnit default_unit_;
   bool is_minute_to_second_;
+  bool is_strict_;
 
   Int128 months_ = 0;
   Int128 days_ = 0;
@@ -236,8 +241,8 @@ bool DependsOnIntervalFields(std::string_view text) {
   return text.empty() || !IsLetter(text.back()) || text.find(':') != std::string_view::npos;
 }
 
-Result<Interval> ParseInterval(std::string_view text, int32_t modifier) {
-  return IntervalParser(text, modifier).Parse();
+Result<Interval> ParseInterval(std::string_view text, int32_t modifier, bool is_strict) {
+  return IntervalParser(text, modifier, is_strict).Parse();
 }
 
 }  // namespace snapshard::sql

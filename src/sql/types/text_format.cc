@@ -162,7 +162,8 @@ Result<Value> ParseScalar(Type type, std::string_view text, const SessionSetting
       return Value::FromInteger(value);
     }
     case kInterval: {
-      ASSIGN_OR_RETURN(const Interval interval, ParseInterval(text, type.modifier));
+      ASSIGN_OR_RETURN(const Interval interval,
+                       ParseInterval(text, type.modifier, settings.is_strict));
       return Value::FromInterval(interval);
     }
     case kJson:

@@ -22,6 +22,9 @@ struct SessionSettings {
   int64_t statement_timestamp = 0;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   DateOrder date_order = DateOrder::kMonthFirst;
+  // Not encoded. As AccessContext::is_strict, for a literal, a parameter or a field of COPY. A cast
+  // is never strict, because stored text can have the forms that release 0.5.0 accepted.
+  bool is_strict = false;
 
   SNAPSHARD_FIELDS(time_zone, transaction_timestamp, statement_timestamp, interval_style,
                    date_order)

@@ -45,7 +45,7 @@ class CopyInput final : public sql::RowSource {
         types_(types),
         table_name_(table_name),
         converter_(converter),
-        settings_(session.GetSettings()),
+        settings_(session.GetInputSettings()),
         reader_(format) {}
 
   Task<Status> ReadRows(sql::RowBatch& batch, size_t max_row_count) override {

@@ -45,7 +45,7 @@ Status ParseParameters(const pgwire::BindMessage& message, SessionState& session
         message.parameters.size(), message.statement_name, types.size());
   }
   portal.parameters.reserve(types.size());
-  const sql::SessionSettings settings = session.GetSettings();
+  const sql::SessionSettings settings = session.GetInputSettings();
   for (size_t index = 0; index < types.size(); ++index) {
     const std::optional<std::string_view> bytes = message.parameters[index];
     const pgwire::Format format = pgwire::GetColumnFormat(message.parameter_formats, index);

@@ -100,7 +100,7 @@ Task<Status> Session::PrepareSimpleStatement(const SimpleQuery& query, size_t st
       portal.prepared = *std::move(prepared);
       bool is_parsed = false;
       TryWithBoundedCost(kMaxUnpreemptedParseCost, [&] {
-        is_parsed = ParseLiterals(literals, state_.GetSettings(), portal);
+        is_parsed = ParseLiterals(literals, state_.GetInputSettings(), portal);
       });
       if (is_parsed) co_return Status();
     }

@@ -99,6 +99,9 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   if (latest.newest != nullptr && HasNewBuiltInOverload(session, latest) &&
       IsWithinAccessControl(session, latest))
     co_return MakeConcurrentSchemaChangeError();
+  const ScopedValue legacy_routine(session.is_in_legacy_routine, routine.id == sql::kInlineRoutineId
+                                                                     ? session.is_in_legacy_routine
+                                                                     : !routine.has_strict_body);
   const ScopedValue trigger_depth(session.trigger_depth,
                                   session.trigger_depth + (routine.IsTrigger() ? 1 : 0));
   const ScopedValue ddl_commands(session.ddl_commands, routine.IsEventTrigger()

@@ -71,6 +71,12 @@ class SessionState final : public sql::FunctionHost,
     return {variables.GetValues().time_zone, block.GetStartTimestamp(), statement_timestamp_,
             variables.GetValues().interval_style, variables.GetValues().date_order};
   }
+  // For the values that the client sends.
+  sql::SessionSettings GetInputSettings() {
+    sql::SessionSettings settings = GetSettings();
+    settings.is_strict = GetAccessContext().is_strict;
+    return settings;
+  }
   sql::EvaluationContext GetEvaluationContext(sql::RowView parameters = {}) {
     return {.parameters = parameters, .settings = GetSettings(), .host = this};
   }
@@ -159,7 +165,8 @@ class SessionState final : public sql::FunctionHost,
   RoutineFrame* routine_frame = nullptr;     // Of the innermost running call.
   std::vector<ObjectId> running_routine_ids;  // The outermost call first.
   const std::string* definer_role = nullptr;  // Within SECURITY DEFINER, it is the current role.
-  bool is_in_restricted_operation = false;    // See RunAsOwner().
+  bool is_in_legacy_routine = false;        // The innermost stored routine lacks `has_strict_body`.
+  bool is_in_restricted_operation = false;  // See RunAsOwner().
   // In a one-shot transaction, the statement whose last request lets the next one start early.
   std::weak_ptr<PortalRows> sending_statement;
 

@@ -26,8 +26,8 @@ void TransactionBlock::StartImplicit(int64_t timestamp) {
   const VariableValues& values = variables_.GetValues();
   state_ = State::kImplicit;
   if (pending_error_.IsOk()) row_lock_release_.reset();
-  effects_.modes =
-      initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default};
+  effects_.modes = initial_modes_ = {values.default_isolation_level, values.is_read_only_by_default,
+                                     values.is_deferrable_by_default};
   start_timestamp_ = timestamp;
 }
 
@@ -54,6 +54,13 @@ Status TransactionBlock::SetModes(const sql::ast::TransactionModes& modes) {
                        "transaction read-write mode must be set before any query");
     }
     effects_.modes.is_read_only = *modes.is_read_only;
+  }
+  if (modes.is_deferrable) {
+    if (is_fixed && effects_.modes.is_deferrable != *modes.is_deferrable) {
+      return MakeError(sql_state::kActiveSqlTransaction,
+                       "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+    }
+    effects_.modes.is_deferrable = *modes.is_deferrable;
   }
   return {};
 }

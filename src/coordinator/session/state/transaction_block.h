@@ -70,6 +70,9 @@ class TransactionBlock {
   bool HasSavepoints() const { return !savepoints_.empty(); }
   StageClock& GetStageClock() { return stage_clock_; }
   const Modes& GetModes() const { return effects_.modes; }
+  const Modes& GetModesBeforeSavepoints() const {
+    return savepoints_.empty() ? effects_.modes : savepoints_.front().mark.modes;
+  }
   int64_t GetStartTimestamp() const { return start_timestamp_; }
   // Whether Commit() was called and has not succeeded.
   bool IsCommitRequested() const { return is_commit_requested_; }

@@ -18,6 +18,7 @@ struct TransactionEffects {
   struct Modes {
     IsolationLevel isolation_level = IsolationLevel::kRepeatableRead;
     bool is_read_only = false;
+    bool is_deferrable = false;  // Only shown.
   };
 
   Modes modes;

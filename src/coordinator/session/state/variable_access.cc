@@ -12,6 +12,17 @@ namespace {
 
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
+constexpr std::string_view kDeferrableName = "transaction_deferrable";
+
+bool IsTransactionMode(std::string_view name) {
+  return name == kIsolationName || name == kReadOnlyName || name == kDeferrableName;
+}
+
+// Release 0.5.0 accepted any value of a name with a dot, and ignored it.
+bool IsIgnoredLegacyValue(std::string_view name, std::string_view text) {
+  return name.find('.') != std::string_view::npos && FindVariableDefinition(name) != nullptr &&
+         !VariableValues().SetText(name, text).IsOk();
+}
 
 bool IsOnStandby(const SessionState& session) {
   const auto& catalog = session.host.GetTransactionService().GetCachedCatalog();
@@ -63,6 +74,7 @@ Result<std::string_view> GetVariable(const SessionState& session, std::string_vi
   if (lower_case_name == kIsolationName) return GetIsolationLevelName(modes.isolation_level);
   if (lower_case_name == kReadOnlyName)
     return modes.is_read_only || IsOnStandby(session) ? "on" : "off";
+  if (lower_case_name == kDeferrableName) return modes.is_deferrable ? "on" : "off";
   if (lower_case_name == kStandbyVariableName) return IsOnStandby(session) ? "on" : "off";
   return session.variables.GetText(name);
 }
@@ -76,6 +88,7 @@ std::vector<std::pair<std::string_view, std::string_view>> ListVariables(
   for (const VariableDefinition& definition : GetVariableDefinitions()) add(definition.name);
   add(kIsolationName);
   add(kReadOnlyName);
+  add(kDeferrableName);
   std::ranges::sort(variables, {},
                     [](const auto& variable) { return ToLowerCase(variable.first); });
   return variables;
@@ -94,13 +107,17 @@ bool IsPrivilegedVariable(std::string_view name) {
 Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local) {
   const std::string lower_case_name = ToLowerCase(name);
-  if (lower_case_name == kIsolationName || lower_case_name == kReadOnlyName) {
+  if (text && !session.GetAccessContext().is_strict && IsIgnoredLegacyValue(name, *text))
+    co_return Status();
+  if (IsTransactionMode(lower_case_name)) {
     const std::string value(text.value_or(*GetVariable(session, "default_" + lower_case_name)));
     if (lower_case_name == kIsolationName) {
       co_return session.block.SetModes({.isolation_level = ToLowerCase(value)});
     }
-    CO_ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanOption(name, value));
-    co_return session.block.SetModes({.is_read_only = is_read_only});
+    CO_ASSIGN_OR_RETURN(const bool is_on, ParseBooleanOption(name, value));
+    if (lower_case_name == kDeferrableName)
+      co_return session.block.SetModes({.is_deferrable = is_on});
+    co_return session.block.SetModes({.is_read_only = is_on});
   }
   if (session.definer_role != nullptr &&
       (lower_case_name == "role" || lower_case_name == "session_authorization")) {
@@ -121,14 +138,15 @@ Task<Status> SetVariable(SessionState& session, std::string_view name,
   co_return session.variables.Set(name, text, is_local, is_superuser);
 }
 
-Status CheckStoredSetting(const sql::ast::SetVariable& change) {
+Status CheckStoredSetting(const sql::ast::SetVariable& change, bool is_strict) {
   if (change.kind != sql::ast::SetVariable::Kind::kSet) return {};
   const std::string name = ToLowerCase(change.name);
-  if (name == "role" || name == "session_authorization" || name == kIsolationName ||
-      name == kReadOnlyName)
+  if (name == kDeferrableName && !is_strict) return {};
+  if (name == "role" || name == "session_authorization" || IsTransactionMode(name))
     return MakeError(sql_state::kFeatureNotSupported, R"(storing parameter "{}" is not supported)",
                      name);
   ASSIGN_OR_RETURN(const std::string text, sql::JoinVariableItems(name, change.values));
+  if (!is_strict && IsIgnoredLegacyValue(name, text)) return {};
   return VariableValues(*VariableValues::GetDefaults()).SetText(name, text);
 }
 

@@ -29,6 +29,6 @@ bool IsPrivilegedVariable(std::string_view name);
 Task<Status> SetVariable(SessionState& session, std::string_view name,
                          std::optional<std::string_view> text, bool is_local);
 // Checks the parameter and the value of ALTER ROLE or ALTER DATABASE.
-Status CheckStoredSetting(const sql::ast::SetVariable& change);
+Status CheckStoredSetting(const sql::ast::SetVariable& change, bool is_strict);
 
 }  // namespace snapshard

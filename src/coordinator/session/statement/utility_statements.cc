@@ -9,6 +9,7 @@
 #include "coordinator/session/statement/database_statements.h"
 #include "coordinator/session/statement/full_vacuum.h"
 #include "coordinator/session/statement/lock_statements.h"
+#include "coordinator/session/statement/maintenance_options.h"
 #include "runtime/loop_computation.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/deferred_constraints.h"
@@ -56,13 +57,14 @@ Result<bool> ParseExplainOptions(const std::vector<ast::Option>& options) {
   return is_analyzed;
 }
 
-Status CheckRoutineSettings(const ast::Ddl& statement) {
+Status CheckRoutineSettings(const ast::Ddl& statement, bool is_strict) {
   std::span<const ast::SetVariable> settings;
   if (const auto* node = std::get_if<ast::CreateRoutine>(&statement.node))
     settings = node->options.settings;
   if (const auto* node = std::get_if<ast::AlterRoutine>(&statement.node))
     settings = node->options.settings;
-  for (const ast::SetVariable& setting : settings) RETURN_IF_ERROR(CheckStoredSetting(setting));
+  for (const ast::SetVariable& setting : settings)
+    RETURN_IF_ERROR(CheckStoredSetting(setting, is_strict));
   return {};
 }
 
@@ -92,7 +94,8 @@ class UtilityRunner {
     if (!block_.IsInBlock()) {
       SendWarning(sql_state::kNoActiveSqlTransaction, "there is no transaction in progress");
     }
-    const TransactionBlock::Modes modes = block_.GetModes();
+    const TransactionBlock::Modes modes =
+        commits ? block_.GetModes() : block_.GetModesBeforeSavepoints();
     if (commits) {
       CO_RETURN_IF_ERROR(co_await block_.Commit());
     } else {
@@ -328,9 +331,10 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Ddl& statement) {
     if (session_.IsReadOnly()) co_return MakeReadOnlyError("DDL");
+    const bool is_strict = session_.GetAccessContext().is_strict;
     if (const auto* setting = std::get_if<ast::AlterSetting>(&statement.node))
-      CO_RETURN_IF_ERROR(CheckStoredSetting(setting->change));
-    CO_RETURN_IF_ERROR(CheckRoutineSettings(statement));
+      CO_RETURN_IF_ERROR(CheckStoredSetting(setting->change, is_strict));
+    CO_RETURN_IF_ERROR(CheckRoutineSettings(statement, is_strict));
     if (block_.NeedsSnapshotForDdlOrLock()) CO_RETURN_IF_ERROR(co_await block_.TakeSnapshot());
     if (portal_.prepared->plan != nullptr)
       CO_RETURN_IF_ERROR(co_await FinishParameters(session_, portal_, *portal_.prepared));
@@ -377,13 +381,19 @@ class UtilityRunner {
 
   Task<Status> Run(const ast::Maintenance& statement) {
     portal_.command_tag = statement.command_tag;
-    if (statement.command_tag == "VACUUM") CO_RETURN_IF_ERROR(RefuseBlock("VACUUM"));
+    const bool is_strict = session_.GetAccessContext().is_strict;
+    if (is_strict) CO_RETURN_IF_ERROR(CheckMaintenanceOptions(statement));
+    if (statement.command_tag == "VACUUM" && (block_.IsInBlock() || position_.has_other_statements))
+      co_return MakeError(sql_state::kActiveSqlTransaction,
+                          "VACUUM cannot run inside a transaction block");
     if (statement.command_tag != "CHECKPOINT") session_.host.GetRowCountCache().ClearCounts();
-    for (const ast::QualifiedName& table : statement.tables) {
+    for (size_t index = 0; index < statement.tables.size(); ++index) {
       CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
-      CO_RETURN_IF_ERROR(
-          sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(), table)
-              .GetStatus());
+      CO_ASSIGN_OR_RETURN(const sql::Relation relation,
+                          sql::ResolveRelation(session_.GetCatalog(), session_.GetAccessContext(),
+                                               statement.tables[index]));
+      if (is_strict)
+        CO_RETURN_IF_ERROR(CheckAnalyzedColumns(relation, statement.column_lists[index]));
     }
     bool is_full = false;
     for (const ast::Option& option : statement.options) {
@@ -391,10 +401,6 @@ class UtilityRunner {
       CO_ASSIGN_OR_RETURN(is_full, ParseBooleanOption(option.name, option.value.value_or("true")));
     }
     if (!is_full) co_return Status();
-    if (position_.has_other_statements) {
-      co_return MakeError(sql_state::kActiveSqlTransaction,
-                          "VACUUM cannot run inside a transaction block");
-    }
     CO_RETURN_IF_ERROR(co_await EnsureSnapshot());
     CO_RETURN_IF_ERROR(co_await RunFullVacuum(session_, statement,
                                               [this](const ast::Ddl& ddl) { return Run(ddl); }));
@@ -504,6 +510,10 @@ class UtilityRunner {
     if (modes.isolation_level) {
       RETURN_IF_ERROR(variables.Set("default_transaction_isolation", *modes.isolation_level,
                                     /*is_local=*/false));
+    }
+    if (modes.is_deferrable) {
+      RETURN_IF_ERROR(variables.Set("default_transaction_deferrable",
+                                    *modes.is_deferrable ? "on" : "off", /*is_local=*/false));
     }
     if (!modes.is_read_only) return {};
     return variables.Set("default_transaction_read_only", *modes.is_read_only ? "on" : "off",

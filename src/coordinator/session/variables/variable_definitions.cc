@@ -9,6 +9,7 @@
 #include <set>
 
 #include "coordinator/session/variables/variables.h"
+#include "sql/types/identifier_list.h"
 #include "sql/types/text.h"
 
 namespace snapshard {
@@ -141,31 +142,55 @@ Result<std::string> ParseClientEncoding(const Definition& definition, std::strin
   return MakeUnsupportedValueError(definition, text);
 }
 
-// Splits a comma-separated list of identifiers, which are in lower case unless they are quoted.
 Result<std::vector<std::string>> SplitIdentifiers(const Definition& definition,
                                                   std::string_view text) {
-  std::vector<std::string> names;
-  std::string_view rest = sql::TrimWhitespace(text);
-  if (rest.empty()) return names;
-  do {
-    sql::ConsumeWhile(rest, sql::IsSpace);
-    std::string& name = names.emplace_back();
-    if (!rest.starts_with('"')) {
-      name = ToLowerCase(
-          sql::ConsumeWhile(rest, [](char byte) { return byte != ',' && !sql::IsSpace(byte); }));
-      if (name.empty()) return MakeInvalidValueError(definition, text);
+  std::optional<std::vector<std::string>> names = sql::SplitIdentifiers(text, ',');
+  if (!names) return MakeInvalidValueError(definition, text);
+  std::erase(*names, "");
+  return *std::move(names);
+}
+
+Result<std::string> ParseCheckAsserts(const Definition& definition, std::string_view text,
+                                      VariableValues& values) {
+  ASSIGN_OR_RETURN(values.checks_assertions, ParseBooleanOption(definition.name, text));
+  return values.checks_assertions ? "on" : "off";
+}
+
+Result<sql::ExtraChecks> ParseExtraChecks(const Definition& definition, std::string_view text) {
+  const bool has_all = boost::iequals(text, "all");
+  sql::ExtraChecks checks{has_all, has_all, has_all};
+  if (has_all || boost::iequals(text, "none")) return checks;
+  ASSIGN_OR_RETURN(const auto names, SplitIdentifiers(definition, ToLowerCase(text)));
+  for (const std::string& name : names) {
+    if (name == "shadowed_variables") {
+      checks.shadowed_variables = true;
+    } else if (name == "strict_multi_assignment") {
+      checks.strict_multi_assignment = true;
+    } else if (name == "too_many_rows") {
+      checks.too_many_rows = true;
+    } else {
+      return MakeInvalidValueError(definition, text);
     }
-    while (sql::ConsumeByte(rest, '"')) {
-      name += sql::ConsumeWhile(rest, [](char byte) { return byte != '"'; });
-      if (!sql::ConsumeByte(rest, '"')) return MakeInvalidValueError(definition, text);
-      if (rest.starts_with('"')) name += '"';
-    }
-    name.resize(sql::TruncateUtf8(name, sql::kMaxNameSize).size());
-    sql::ConsumeWhile(rest, sql::IsSpace);
-  } while (sql::ConsumeByte(rest, ','));
-  if (!rest.empty()) return MakeInvalidValueError(definition, text);
-  std::erase(names, "");
-  return names;
+  }
+  return checks;
+}
+
+Result<std::string> ParseExtraErrors(const Definition& definition, std::string_view text,
+                                     VariableValues& values) {
+  ASSIGN_OR_RETURN(values.extra_errors, ParseExtraChecks(definition, text));
+  return std::string(text);
+}
+
+Result<std::string> ParseExtraWarnings(const Definition& definition, std::string_view text,
+                                       VariableValues& /*values*/) {
+  RETURN_IF_ERROR(ParseExtraChecks(definition, text).GetStatus());
+  return std::string(text);
+}
+
+Result<std::string> ParseDefaultDeferrable(const Definition& definition, std::string_view text,
+                                           VariableValues& values) {
+  ASSIGN_OR_RETURN(values.is_deferrable_by_default, ParseBooleanOption(definition.name, text));
+  return values.is_deferrable_by_default ? "on" : "off";
 }
 
 Result<std::string> ParseSearchPath(const Definition& definition, std::string_view text,
@@ -252,7 +277,9 @@ constexpr Definition kDefinitions[] = {
     {"standard_conforming_strings", "on", ParseFixedBoolean, kReported},
     {"TimeZone", "UTC", ParseTimeZone, kReported},
 
+    {"check_function_bodies", "on", ParseBoolean},
     {"client_min_messages", "notice", ParseMessageLevel},
+    {"default_transaction_deferrable", "off", ParseDefaultDeferrable},
     {"default_transaction_isolation", "repeatable read", ParseDefaultIsolation},
     {"idle_in_transaction_session_timeout", "2h",
      ParseDuration<&VariableValues::idle_in_transaction_timeout>},
@@ -261,7 +288,10 @@ constexpr Definition kDefinitions[] = {
     {"log_min_duration_statement", "-1",
      ParseDuration<&VariableValues::slow_statement_duration, -1>},
     {"min_parallel_table_rows", "200000", ParseMinParallelRows},
+    {"plpgsql.check_asserts", "on", ParseCheckAsserts},
+    {"plpgsql.extra_errors", "none", ParseExtraErrors},
     {"role", "none", AcceptAnyText},
+    {"row_security", "on", ParseBoolean},
     {"search_path", R"("$user", public)", ParseSearchPath},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
     {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},
@@ -277,6 +307,7 @@ constexpr Definition kDefinitions[] = {
     {"lc_monetary", "C", AcceptOnlyDefault},
     {"lc_numeric", "C", AcceptOnlyDefault},
     {"lc_time", "C", AcceptOnlyDefault},
+    {"plpgsql.variable_conflict", "error", AcceptOnlyDefault},
     {"quote_all_identifiers", "off", ParseFixedBoolean},
     {"session_replication_role", "origin", AcceptOnlyDefault},
     {"transform_null_equals", "off", ParseFixedBoolean},
@@ -292,9 +323,7 @@ constexpr Definition kDefinitions[] = {
     {"wal_level", "logical"},
 
     // Applications and dumps set these. They cannot change a result, and have no effect.
-    {"check_function_bodies", "on", ParseBoolean},
     {"deadlock_timeout", "1s", AcceptAnyText},
-    {"default_transaction_deferrable", "off", ParseBoolean},
     {"effective_cache_size", "4GB", AcceptAnyText},
     {"enable_bitmapscan", "on", ParseBoolean},
     {"enable_hashagg", "on", ParseBoolean},
@@ -313,12 +342,12 @@ constexpr Definition kDefinitions[] = {
     {"maintenance_work_mem", "64MB", AcceptAnyText},
     {"max_parallel_workers_per_gather", "0", AcceptAnyText},
     {"plan_cache_mode", "auto", AcceptAnyText},
+    {"plpgsql.extra_warnings", "none", ParseExtraWarnings},
+    {"plpgsql.print_strict_params", "off", ParseBoolean},
     {"random_page_cost", "4", AcceptAnyText},
-    {"row_security", "on", ParseBoolean},
     {"synchronize_seqscans", "on", ParseBoolean},
     {"synchronous_commit", "on", AcceptAnyText},
     {"temp_buffers", "8MB", AcceptAnyText},
-    {"transaction_deferrable", "off", ParseFixedBoolean},
     {"xmloption", "content", AcceptAnyText},
 };
 

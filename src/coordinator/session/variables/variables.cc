@@ -104,8 +104,8 @@ Status VariableValues::SetText(std::string_view name, std::string_view text) {
                      kMaxVariableCount, kMaxVariableSize);
   }
   std::string canonical_text(text);
-  if (!IsCustomName(name)) {
-    const VariableDefinition* definition = FindVariableDefinition(name);
+  const VariableDefinition* definition = FindVariableDefinition(name);
+  if (definition != nullptr || !IsCustomName(name)) {
     if (definition == nullptr) return MakeUnknownVariableError(name);
     if (definition->parse == nullptr) {
       return MakeError(sql_state::kCantChangeRuntimeParameter,

@@ -16,6 +16,7 @@
 
 #include "common/status.h"
 #include "pgwire/backend_messages.h"
+#include "sql/catalog/access.h"
 #include "sql/types/value_io.h"
 
 namespace snapshard {
@@ -64,6 +65,9 @@ struct VariableValues {
   pgwire::Severity min_notice_severity = pgwire::Severity::kNotice;
   IsolationLevel default_isolation_level = IsolationLevel::kRepeatableRead;
   bool is_read_only_by_default = false;
+  bool is_deferrable_by_default = false;
+  bool checks_assertions = true;
+  sql::ExtraChecks extra_errors;
 };
 
 struct VariableDefinition {
