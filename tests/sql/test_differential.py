@@ -7,6 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from access_path_generator import AccessPathGenerator
 from case_file import Case, read_cases
 from differential import compare_sessions, execute_case
 from foreign_key_generator import ForeignKeyGenerator
@@ -28,6 +29,14 @@ QUERIES_PER_SEED = 300
 SCHEMAS_PER_SEED = 30
 STATEMENTS_PER_SCHEMA = 12
 INSERTION_ORDER_COUNT = 40
+ACCESS_PATH_STATEMENT_COUNT = 250
+ACCESS_PATH_PATTERNS = {
+    "IS NULL": r"Index Scan.* IS NULL",
+    "several lists": r"Index Scan.*ANY.*ANY",
+    "ranges of an OR": r"(?s)Append.*Index Scan[^=\n]*[<>]",
+    "LIKE with a parameter": r"Index Scan.*pattern bound",
+    "order prefix": r"Incremental Sort",
+}
 
 
 def create_group_marker(group_count):
@@ -95,6 +104,33 @@ def test_random_queries(seed, group_count, layout, get_cluster_url, reference_ur
                     outcomes.append(comparison.run_case(case))
         # Equal errors or empty results would compare nothing.
         assert sum(bool(outcome.rows) for outcome in outcomes) > QUERIES_PER_SEED / 3
+
+
+def read_plan(connection, case):
+    values = [None if value is None else value.encode() for value in case.parameters or []]
+    result = connection.exec_params(f"EXPLAIN {case.statement}".encode(), values)
+    return "".join(f"{result.get_value(row, 0).decode()}\n" for row in range(result.ntuples))
+
+
+@pytest.mark.parametrize("group_count, layout", [
+    pytest.param(group_count, layout, marks=create_group_marker(group_count))
+    for group_count, layout in [(1, "hashed"), (3, "hashed"), (3, "replicated"), (3, "parallel")]
+])
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_access_paths(seed, group_count, layout, get_cluster_url, reference_url):
+    generator = AccessPathGenerator(f"{seed} {group_count} {layout}")
+    used_paths = set()
+    with compare_sessions(get_cluster_url(group_count), reference_url, layout) as comparison:
+        is_partitioned = seed % 2 == 1 and layout != "replicated"
+        for statement in generator.generate_setup(is_partitioned):
+            assert comparison.run_case(Case("setup", statement)).sqlstate is None
+        for _ in range(ACCESS_PATH_STATEMENT_COUNT):
+            case = generator.generate_case()
+            assert comparison.run_case(case).sqlstate is None, case.statement
+            plan = read_plan(comparison.connection, case)
+            used_paths.update(name for name, pattern in ACCESS_PATH_PATTERNS.items()
+                              if re.search(pattern, plan))
+    assert used_paths == set(ACCESS_PATH_PATTERNS)
 
 
 def execute_and_roll_back(connection, statement):

@@ -112,10 +112,17 @@ class NodeDescriber : NodeFormatter {
     if (scan.row_key) return fmt::format("Row Lookup on {}", scan.table->name);
     std::vector<std::string> conditions;
     for (size_t index = 0; index < scan.prefix.size(); ++index) {
+      if (scan.MatchesNull(index)) {
+        conditions.push_back(FormatKey(scan, index, 1) + " IS NULL");
+        continue;
+      }
       const std::string value = Format(scan.prefix[index]);
       conditions.push_back(fmt::format("{} = {}", FormatKey(scan, index, 1),
                                        index == scan.array_index ? "ANY (" + value + ")" : value));
     }
+    for (size_t index = scan.prefix.size(); const ExpressionPtr& array : scan.further_arrays)
+      conditions.push_back(
+          fmt::format("{} = ANY ({})", FormatKey(scan, index++, 1), Format(array)));
     for (const Scan::Bound* bound : {&scan.lower, &scan.upper}) {
       if (bound->values.empty()) continue;
       const std::string values = Format(bound->values);
@@ -161,7 +168,8 @@ class NodeDescriber : NodeFormatter {
   }
 
   std::string operator()(const physical::Sort& sort) const {
-    return fmt::format("{}Sort: {}", sort.limit ? "Top-N " : "", Format(sort.keys));
+    return fmt::format("{}{}Sort: {}", sort.limit ? "Top-N " : "",
+                       sort.presorted_key_count > 0 ? "Incremental " : "", Format(sort.keys));
   }
   std::string operator()(const physical::Distinct& distinct) const {
     return (distinct.is_partial ? "Partial Distinct: " : "Distinct: ") + Format(distinct.keys);

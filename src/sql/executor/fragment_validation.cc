@@ -23,7 +23,8 @@ class NodeValidator {
   }
 
   bool operator()(const physical::Scan& scan) const {
-    const size_t bound_size = std::max(scan.lower.values.size(), scan.upper.values.size());
+    const size_t bound_size =
+        std::max({scan.lower.values.size(), scan.upper.values.size(), scan.further_arrays.size()});
     return node_.children.empty() && scan.prefix.size() + bound_size <= scan.key_orders.size() &&
            (!scan.array_index || *scan.array_index < scan.prefix.size()) &&
            (scan.task_range.empty() || scan.task_range.size() == 2) &&

@@ -7,6 +7,7 @@
 // a parameter, which an enclosing Apply sets. A node yields its input columns followed by those
 // that its comment names, unless the comment says otherwise.
 
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -114,12 +115,35 @@ struct Scan {
   // Empty, or for a scan of all keys the first key and the end of one task, without the StorageId.
   std::vector<ExpressionPtr> task_range;
 
+  // Bit i: prefix[i] is NULL, and matches NULL. Any other NULL in `prefix` matches no key.
+  uint32_t null_mask = 0;
+  // In place of bounds: arrays of alternatives for the key columns that follow a prefix with an
+  // array. The scan omits those with too many combinations, so a filter must test them too.
+  std::vector<ExpressionPtr> further_arrays;
+  // Bit i: further_arrays[i] has one element for each of that array, and combines only with it.
+  uint32_t parallel_array_mask = 0;
+  uint32_t max_entry_count = 0;  // Unless it is 0, a scan that finds more fails with 21000.
+
   // For EXPLAIN, and not encoded.
   std::shared_ptr<const TableDefinition> table;
   const IndexDefinition* index = nullptr;
 
+  bool MatchesNull(size_t key_index) const {
+    return key_index < 32 && (null_mask >> key_index & 1) != 0;
+  }
+  bool IsParallelArray(size_t further_index) const {
+    return further_index < 32 && (parallel_array_mask >> further_index & 1) != 0;
+  }
+  // Whether it looks up a value. A NULL does not count, because most rows can have it.
+  bool HasLookupKey() const { return std::ssize(prefix) > std::popcount(null_mask); }
+  bool HasKeyCondition() const {
+    return !prefix.empty() || !lower.values.empty() || !upper.values.empty();
+  }
+
   SNAPSHARD_FIELDS(partitions, storage_id, key_orders, prefix, array_index, lower, upper, row_key,
                    is_point, is_reverse, fetches_rows, is_repeated, columns, yields_key, task_range)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(null_mask), AddedIn<6>(further_arrays),
+                         AddedIn<6>(parallel_array_mask), AddedIn<6>(max_entry_count))
 };
 
 // Filter, Project and Values are the only nodes that accept Expression::kAsync.
@@ -193,7 +217,11 @@ struct Window {
 struct Sort {
   std::vector<OrderedPosition> keys;
   std::optional<RowLimit> limit;
+  // The input is in the order of this many `keys`. Past the `limit`, it is read only until they
+  // change.
+  uint32_t presorted_key_count = 0;
   SNAPSHARD_FIELDS(keys, limit)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(presorted_key_count))
 };
 
 // Keeps the first row for each value of `keys`, in the order of the input.

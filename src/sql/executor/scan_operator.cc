@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/executor/key_alternatives.h"
 #include "sql/executor/operator_factories.h"
 #include "sql/expression/evaluator.h"
 #include "sql/types/key_encoding.h"
@@ -61,17 +62,19 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     }
     StartKey(storage_ids_.empty() ? operation_.storage_id : storage_ids_[0], head_);
     Value value;
+    Value array;
     for (size_t index = 0; index < operation_.prefix.size(); ++index) {
       RETURN_IF_ERROR(EvaluateInto(*operation_.prefix[index], {}, state_.context, value));
-      if (value.IsNull()) return {};
+      if (value.IsNull() && !operation_.MatchesNull(index)) return {};
       const SortOrder order = operation_.key_orders[index];
       if (index == operation_.array_index) {
-        EncodeAlternatives(value, order);
+        array = std::move(value);
       } else {
         AppendKey(value, order,
                   index < operation_.array_index.value_or(UINT32_MAX) ? head_ : tail_);
       }
     }
+    if (operation_.array_index) RETURN_IF_ERROR(EncodeAlternatives(array));
     if (!operation_.is_point) {
       ASSIGN_OR_RETURN(const bool has_range, EncodeBounds());
       if (!has_range) return {};
@@ -80,20 +83,19 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     return {};
   }
 
-  void EncodeAlternatives(const Value& array, SortOrder order) {
-    if (array.GetKind() != ValueKind::kArray) return;
-    memory_charge_.SetSize(2 * array.GetMemorySize());
-    alternatives_.reserve(array.AsArray().elements.size());
-    for (const Value& element : array.AsArray().elements) {
-      AddWork(element.GetMemorySize());
-      if (!element.IsNull()) AppendKey(element, order, alternatives_.emplace_back());
+  Status EncodeAlternatives(const Value& array) {
+    KeyAlternatives keys(array, operation_.key_orders[*operation_.array_index]);
+    for (size_t index = 0; index < operation_.further_arrays.size(); ++index) {
+      ASSIGN_OR_RETURN(const Value next,
+                       Evaluate(*operation_.further_arrays[index], {}, state_.context));
+      if (!keys.Extend(tail_, next, operation_.key_orders[operation_.prefix.size() + index],
+                       operation_.IsParallelArray(index)))
+        break;
+      tail_.clear();
     }
-    std::ranges::sort(alternatives_, [](const std::string& left, const std::string& right) {
-      AddWork(left.size());
-      return left < right;
-    });
-    alternatives_.erase(std::ranges::unique(alternatives_).begin(), alternatives_.end());
+    alternatives_ = keys.TakeSortedKeys(memory_charge_);
     if (operation_.is_reverse) std::ranges::reverse(alternatives_);
+    return {};
   }
 
   // Returns false if the range is empty.
@@ -167,6 +169,12 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
     }
     CO_ASSIGN_OR_RETURN(const std::span<const KeyValue> entries,
                         co_await reader.ReadRows(max_row_count));
+    entry_count_ += entries.size();
+    if (operation_.max_entry_count != 0 && entry_count_ > operation_.max_entry_count) {
+      co_return MakeError(sql_state::kCardinalityViolation,
+                          "a scan has exceeded its limit of {} entries",
+                          operation_.max_entry_count);
+    }
     if (entries.empty()) {
       is_range_started_ = false;
       ++next_prefix_;
@@ -211,6 +219,7 @@ class ScanOperator final : public NodeOperator<physical::Scan> {
   MemoryCharge memory_charge_;
   std::string tail_;
   std::string prefix_;
+  size_t entry_count_ = 0;  // Of the ranges.
   size_t prefix_count_ = 0;
   size_t next_prefix_ = 0;
   std::string begin_suffix_;

@@ -1,5 +1,7 @@
 #include "sql/executor/sort_operator.h"
 
+#include <ranges>
+
 #include "sql/executor/operator_factories.h"
 
 namespace snapshard::sql {
@@ -33,6 +35,47 @@ class SortOperator final : public Operator {
   size_t column_count_;
   std::optional<RowReader> input_;
   bool is_sorted_ = false;
+};
+
+// Passes on the first `row_count` rows of a sorted input, and those that equal the last in `keys`.
+class SortedPrefixOperator final : public Operator {
+ public:
+  SortedPrefixOperator(const physical::Sort& sort, uint64_t row_count, OperatorSetup& setup)
+      : input_(setup.TakeInput(), setup.state),
+        column_count_(setup.GetColumnCount()),
+        remaining_row_count_(row_count) {
+    for (const OrderedPosition& key : sort.keys | std::views::take(sort.presorted_key_count))
+      keys_.push_back(key.position);
+  }
+
+  Task<Status> Produce(RowBatch& batch, size_t /*row_count_hint*/) override {
+    batch.Reset(column_count_);
+    if (input_.NeedsFetch()) {
+      const size_t needed_row_count = std::min<uint64_t>(remaining_row_count_, kBatchRowCount) + 1;
+      input_hint_ = std::min(kBatchRowCount, std::max(needed_row_count, 2 * input_hint_));
+      CO_RETURN_IF_ERROR(co_await input_.Fetch(input_hint_));
+    }
+    while (input_.HasRow()) {
+      const std::span<Value> row = input_.TakeRow();
+      if (remaining_row_count_ > 0) {
+        if (--remaining_row_count_ == 0) last_row_.assign(row.begin(), row.end());
+      } else if (last_row_.empty() || CompareKeys(row, keys_, last_row_, keys_) != 0) {
+        is_finished_ = true;
+        co_return {};
+      }
+      batch.MoveRow(row);
+    }
+    is_finished_ = input_.IsAtEnd();
+    co_return {};
+  }
+
+ private:
+  RowReader input_;
+  size_t column_count_;
+  std::vector<Position> keys_;
+  uint64_t remaining_row_count_;
+  size_t input_hint_ = 0;
+  Row last_row_;
 };
 
 // Streams through a hash table. Once that is full, the rows with other keys are numbered, sorted by
@@ -121,8 +164,11 @@ OperatorPtr MakeOperator(const physical::Sort& operation, OperatorSetup& setup) 
     const Result<EvaluatedLimit> limit = EvaluateLimit(*operation.limit, setup.state.context);
     if (limit.IsOk()) max_row_count = limit->GetEnd();
   }
+  OperatorPtr input = operation.presorted_key_count == 0
+                          ? setup.TakeInput()
+                          : std::make_unique<SortedPrefixOperator>(operation, max_row_count, setup);
   return CreateSortOperator(Sorter(operation.keys, setup.state.memory_budget_bytes, max_row_count),
-                            setup.TakeInput(), setup.GetColumnCount(), setup.state);
+                            std::move(input), setup.GetColumnCount(), setup.state);
 }
 
 OperatorPtr MakeOperator(const physical::Distinct& operation, OperatorSetup& setup) {

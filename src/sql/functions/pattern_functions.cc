@@ -2,6 +2,7 @@
 
 #include "common/computation.h"
 #include "sql/functions/function_set.h"
+#include "sql/functions/general_functions.h"
 #include "sql/functions/pattern_cost.h"
 #include "sql/functions/regular_expression.h"
 #include "sql/functions/string_functions.h"
@@ -76,6 +77,16 @@ void AddMatchOperator(FunctionSet& set, const std::string& name,
 Status CheckEscape(string_view escape) {
   if (CountCharacters(escape) <= 1) return {};
   return MakeError(sql_state::kInvalidEscapeSequence, "invalid escape string");
+}
+
+std::string GetPatternBound(string_view pattern, bool is_upper) {
+  std::string prefix;
+  for (size_t index = 0; index < pattern.size() && pattern[index] != '%' && pattern[index] != '_';
+       ++index) {
+    if (pattern[index] == '\\') ++index;
+    prefix += pattern.substr(index, 1);
+  }
+  return is_upper ? prefix + '\xff' : prefix;
 }
 
 // Rewrites `pattern` to use a backslash as its escape character.
@@ -252,6 +263,7 @@ void AddPatternFunctions(FunctionSet& set) {
   AddMatchOperator<MatchRegularExpression<false>>(set, "~");
   AddMatchOperator<MatchRegularExpression<true>>(set, "~*");
   set.Add<ConvertLikeEscape>("like_escape", {kText, kText}, kText);
+  set.Add<GetPatternBound>(kPatternBoundFunctionName, {kText, kBool}, kText);
   set.Add<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText);
   set.Add("substring", {kText, kText, kText}, kText,
           [](string_view text, string_view pattern, string_view escape) -> Result<Value> {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/cluster_version.h"
 #include "sql/expression/evaluator.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/late_evaluation.h"
@@ -18,6 +19,10 @@ constexpr double kOpenKeyValueCount = 30;
 constexpr double kMaxPrefixRowCount = 400;
 constexpr double kArrayElementCount = 10;
 constexpr double kBoundSelectivity = 0.1;
+// An index for IS NULL costs less than a whole table, but more than any other key condition.
+constexpr double kNullSelectivity = 0.2;
+constexpr double kOrderPrefixFraction =
+    0.02;  // Read for a LIMIT, if only the first keys are ordered.
 constexpr double kPartialIndexSelectivity = 0.01;
 constexpr double kLimitFraction = 0.001;
 // Only a unique key proves that there are fewer rows.
@@ -33,6 +38,7 @@ class PathBuilder {
         table_(*source.table),
         conjuncts_(conjuncts),
         preference_(preference),
+        is_trial_(analysis.IsTrial()),
         conditions_(FindKeyConditions(conjuncts, {source.columns.begin(), source.columns.end()},
                                       analysis)) {}
 
@@ -56,18 +62,23 @@ class PathBuilder {
     }
     for (const KeyCondition& condition : conditions_) {
       const std::optional<ColumnId> column = GetColumn(condition.keys[0]);
-      if (column && IsEquality(condition, false)) path.constant_columns.insert(*column);
+      if (column && (IsEquality(condition, false) || condition.is_null))
+        path.constant_columns.insert(*column);
     }
     const bool is_global = index != nullptr && index->is_global;
     path.route = ChooseRoute(is_global ? keys_[0] : GetDistributionKey());
-    const bool is_ordered = index != nullptr && !is_global && ChooseDirection(*index, path);
-    if (table_.IsPartitioned()) AddPartitions(is_ordered && !preference_.order.empty(), path);
+    const bool can_order = index != nullptr && !is_global;
+    const bool is_ordered = can_order && ChooseDirection(*index, preference_.order, path);
+    const bool has_order_prefix =
+        can_order && !is_ordered && preference_.accepts_order_prefix &&
+        ChooseDirection(*index, GetOrderPrefix(path.constant_columns), path);
+    if (table_.IsPartitioned()) AddPartitions(is_ordered || has_order_prefix, path);
 
     path.estimate.row_count = ApplySelectivity(row_count, path.remaining_conjuncts);
     double scanned_count = row_count;
-    if (is_ordered && preference_.has_limit) {
-      scanned_count =
-          std::max(row_count * kLimitFraction, std::min(row_count, kMinGuessedRowCount));
+    if ((is_ordered && preference_.has_limit) || (has_order_prefix && is_trial_)) {
+      scanned_count = std::max(row_count * (is_ordered ? kLimitFraction : kOrderPrefixFraction),
+                               std::min(row_count, kMinGuessedRowCount));
     }
     path.estimate.cost =
         scanned_count * (index == nullptr || index->is_clustered ? 1 : kRowFetchCost) +
@@ -77,7 +88,8 @@ class PathBuilder {
 
  private:
   static bool IsEquality(const KeyCondition& condition, bool is_array) {
-    return condition.comparison == Comparison::kEqual && condition.is_array == is_array;
+    return condition.comparison == Comparison::kEqual && condition.is_array == is_array &&
+           !condition.is_null;
   }
 
   const KeyCondition* FindEquality(const ExpressionPtr& key, bool allows_array) const {
@@ -88,6 +100,31 @@ class PathBuilder {
       if (!allows_array) break;
     }
     return nullptr;
+  }
+
+  const KeyCondition* FindNullTest(const ExpressionPtr& key) const {
+    const auto condition = std::ranges::find_if(conditions_, [&](const KeyCondition& entry) {
+      return entry.is_null && IsSameKey(entry.keys[0], key);
+    });
+    return condition == conditions_.end() ? nullptr : &*condition;
+  }
+
+  // Whether the next key of `scan` may be NULL.
+  bool CanLookUpNull(const IndexDefinition& index, const physical::Scan& scan) const {
+    if (scan.HasLookupKey()) return true;
+    if (index.is_global) return false;  // Its route needs a value.
+    const auto next = std::ranges::find(
+        keys_, nullptr, [&](const ExpressionPtr& key) { return FindNullTest(key); });
+    return is_trial_ ||
+           (next != keys_.end() && FindEquality(*next, /*allows_array=*/true) != nullptr);
+  }
+
+  // The first preferred key that is not constant.
+  Ordering GetOrderPrefix(const ColumnSet& constant_columns) const {
+    for (const OrderedColumn& key : preference_.order) {
+      if (!constant_columns.contains(key.column)) return {key};
+    }
+    return {};
   }
 
   ExpressionPtr GetDistributionKey() const {
@@ -109,7 +146,7 @@ class PathBuilder {
     scan.is_ordered = is_ordered;
     if (!is_ordered) path.order.clear();
     for (const KeyCondition& condition : conditions_) {
-      if (condition.keys.size() == 1 &&
+      if (condition.keys.size() == 1 && !condition.is_null &&
           GetColumn(condition.keys[0]) == source_.columns[*table_.partition_column])
         scan.conditions.push_back({condition.comparison, condition.values[0], condition.is_array});
     }
@@ -127,28 +164,51 @@ class PathBuilder {
     }
     for (const ExpressionPtr& key : keys_) {
       const KeyCondition* condition = FindEquality(key, !scan.array_index);
+      if (condition == nullptr && CanLookUpNull(index, scan)) condition = FindNullTest(key);
       if (condition == nullptr) break;
-      if (condition->is_array) scan.array_index = scan.prefix.size();
+      if (condition->is_array) {
+        scan.array_index = scan.prefix.size();
+        array_condition_ = condition;
+      }
+      if (condition->is_null) scan.null_mask |= uint32_t{1} << scan.prefix.size();
       scan.prefix.push_back(condition->values[0]);
       if (condition->is_exact) is_consumed_[condition->conjunct_index] = true;
-      row_count = std::clamp(row_count / kFirstKeyRowCount, kMinGuessedRowCount, kFirstKeyRowCount);
+      row_count = condition->is_null ? std::max(row_count * kNullSelectivity, kMinGuessedRowCount)
+                                     : std::clamp(row_count / kFirstKeyRowCount,
+                                                  kMinGuessedRowCount, kFirstKeyRowCount);
     }
-    scan.is_point = index.is_unique && scan.prefix.size() == keys_.size();
+    if (scan.array_index && GetActiveClusterVersion() >= 6) AddFurtherArrays(scan);
+    const size_t matched_key_count = scan.prefix.size() + scan.further_arrays.size();
+    scan.is_point = index.is_unique && scan.prefix.size() == keys_.size() && scan.null_mask == 0;
     if (scan.is_point) {
       row_count = 1;
-    } else if (!scan.prefix.empty()) {
-      const auto open_key_count =
-          static_cast<double>(keys_.size() - scan.prefix.size() - (index.is_unique ? 1 : 0));
+    } else if (scan.HasLookupKey()) {
+      const double open_key_count = std::max(
+          static_cast<double>(keys_.size() - matched_key_count) - (index.is_unique ? 1 : 0), 0.0);
       row_count =
           std::min(row_count * std::pow(kOpenKeyValueCount, open_key_count), kMaxPrefixRowCount);
     }
     if (scan.array_index) row_count *= kArrayElementCount;
-    if (scan.prefix.size() < keys_.size()) {
+    if (scan.prefix.size() < keys_.size() && scan.further_arrays.empty()) {
       for (const bool is_lower : {true, false}) {
         if (ApplyBound(is_lower, scan)) row_count = std::max(row_count * kBoundSelectivity, 5.0);
       }
     }
     return row_count;
+  }
+
+  // The arrays that one OR gives for several keys have an element for each of its branches.
+  void AddFurtherArrays(physical::Scan& scan) const {
+    const size_t conjunct_index = array_condition_->conjunct_index;
+    for (const ExpressionPtr& key : std::span(keys_).subspan(scan.prefix.size())) {
+      const KeyCondition* condition = FindEquality(key, /*allows_array=*/true);
+      if (condition == nullptr || key->type.is_array) break;
+      if (condition->is_array && condition->conjunct_index == conjunct_index &&
+          conjuncts_[conjunct_index]->kind == ExpressionKind::kOr)
+        scan.parallel_array_mask |= uint32_t{1} << scan.further_arrays.size();
+      scan.further_arrays.push_back(condition->is_array ? condition->values[0]
+                                                        : MakeKeyArray(condition->values));
+    }
   }
 
   // Uses the bound that covers the most key columns. Returns false if there is none.
@@ -175,16 +235,17 @@ class PathBuilder {
     return best != nullptr;
   }
 
-  // Sets the order of `path`, and returns whether it is the preferred one.
-  bool ChooseDirection(const IndexDefinition& index, AccessPath& path) const {
-    if (preference_.order.empty()) {
+  // Sets the order of `path`, and returns whether it is `order`.
+  bool ChooseDirection(const IndexDefinition& index, const Ordering& order,
+                       AccessPath& path) const {
+    if (order.empty()) {
       path.order = GetIndexOrder(index, path.scan, false);
       return false;
     }
     for (const bool is_reverse : {false, true}) {
       path.order = GetIndexOrder(index, path.scan, is_reverse);
       path.scan.is_reverse = is_reverse;
-      if (SatisfiesOrder(path.order, path.constant_columns, preference_.order)) return true;
+      if (SatisfiesOrder(path.order, path.constant_columns, order)) return true;
     }
     path.order = GetIndexOrder(index, path.scan, false);
     path.scan.is_reverse = false;
@@ -220,17 +281,20 @@ class PathBuilder {
   const TableDefinition& table_;
   const Conjuncts& conjuncts_;
   const OrderPreference& preference_;
+  bool is_trial_;
   std::vector<KeyCondition> conditions_;
   // These belong to the path that is being built.
   std::vector<ExpressionPtr> keys_;
   std::vector<bool> is_consumed_;
+  const KeyCondition* array_condition_ = nullptr;  // That of Scan::array_index.
 };
 
 // Whether `path` looks up every key that `other` does, and more. Its range is then a part of the
 // other's, whatever their guessed sizes are.
 bool NarrowsRange(const AccessPath& path, const AccessPath& other) {
-  return !other.scan.is_point && path.scan.prefix.size() > other.scan.prefix.size() &&
-         !path.scan.array_index && !path.scan.index->is_global &&
+  return !other.scan.is_point && path.scan.HasLookupKey() &&
+         path.scan.prefix.size() > other.scan.prefix.size() && !path.scan.array_index &&
+         !path.scan.index->is_global &&
          std::ranges::all_of(path.remaining_conjuncts, [&](const ExpressionPtr& conjunct) {
            return std::ranges::count(other.remaining_conjuncts, conjunct) > 0;
          });
@@ -268,7 +332,7 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
                                                StatementAnalysis& analysis) {
   constexpr size_t kMaxBranchCount = 8;
   const auto disjunction = std::ranges::find(conjuncts, ExpressionKind::kOr, &Expression::kind);
-  if (!path.scan.prefix.empty() || disjunction == conjuncts.end() ||
+  if (path.scan.HasLookupKey() || disjunction == conjuncts.end() ||
       (*disjunction)->arguments.size() > kMaxBranchCount ||
       (*disjunction)->Has(Expression::kVolatile)) {
     return {};
@@ -276,6 +340,8 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
   // Each scan keeps the written order, in which a conjunct can guard the later ones.
   Conjuncts exclusions;  // Reject the rows of the earlier branches.
   std::vector<Conjuncts> scans;
+  bool has_range = false;
+  double cost = 0;
   for (const ExpressionPtr& branch : (*disjunction)->arguments) {
     Conjuncts& scan = scans.emplace_back(conjuncts.begin(), disjunction);
     std::ranges::move(SplitConjuncts(branch), std::back_inserter(scan));
@@ -283,7 +349,12 @@ std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
     const auto branch_start = scan.begin() + (disjunction - conjuncts.begin());
     scan.insert(MayNeedGuard(*branch, analysis) ? branch_start : scan.end(), exclusions.begin(),
                 exclusions.end());
-    if (ChooseAccessPath(source, scan, {}, analysis).scan.prefix.empty()) return {};
+    const AccessPath branch_path = ChooseAccessPath(source, scan, {}, analysis);
+    has_range |= !branch_path.scan.HasLookupKey();
+    cost += branch_path.estimate.cost;
+    if (has_range &&
+        (!analysis.IsTrial() || !branch_path.scan.HasKeyCondition() || cost >= path.estimate.cost))
+      return {};
     exclusions.push_back(MakeNot(MakeBooleanTest(branch, true)));
   }
   return scans;

@@ -24,13 +24,15 @@ struct AccessPath {
 struct OrderPreference {
   Ordering order;
   bool has_limit = false;  // Only the first few rows in that order are read.
+  // The consumer sorts the rows that share a prefix of `order`, and stops after its limit.
+  bool accepts_order_prefix = false;
 };
 
 AccessPath ChooseAccessPath(const TableReference& source, const Conjuncts& conjuncts,
                             const OrderPreference& preference, StatementAnalysis& analysis);
 
-// If `path` looks up no key but each branch of an OR can, returns the conjuncts of disjoint scans
-// that together yield the same rows.
+// If `path` looks up no key but each branch of an OR can, or in a trial reads a range at a lower
+// total cost, returns the conjuncts of disjoint scans that together yield the same rows.
 std::vector<Conjuncts> SplitIndexedDisjunction(const TableReference& source,
                                                const Conjuncts& conjuncts, const AccessPath& path,
                                                StatementAnalysis& analysis);

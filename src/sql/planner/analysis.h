@@ -156,6 +156,10 @@ class StatementAnalysis {
   }
   bool NeedsApply(const ExpressionPtr& expression);
 
+  // Whether scans may use an index that is only faster if few rows match. See trial_plan.h.
+  bool IsTrial() const { return is_trial_; }
+  void StartTrial() { is_trial_ = true; }
+
   // Has either all tables that the statement scans or none.
   RowCounts& GetTableRowCounts() { return table_row_counts_; }
   // The estimated sizes of the WITH queries that have been optimized, by index.
@@ -169,6 +173,7 @@ class StatementAnalysis {
                    absl::FunctionRef<bool(const Subquery&)> matches) const;
 
   BoundStatement& statement_;
+  bool is_trial_ = false;
   HashMap<ColumnId, size_t> subquery_indexes_;
   HashMap<ColumnId, ColumnSet> subquery_outer_columns_;
   HashMap<uint32_t, ColumnSet> common_table_outer_columns_;

@@ -121,8 +121,8 @@ AccessPath ChooseScanPath(const PlanNode& node, StatementAnalysis& analysis) {
                           analysis);
 }
 
-bool HasKeyCondition(const physical::Scan& scan) {
-  return !scan.prefix.empty() || !scan.lower.values.empty() || !scan.upper.values.empty();
+bool HasSelectiveCondition(const physical::Scan& scan) {
+  return scan.HasLookupKey() || !scan.lower.values.empty() || !scan.upper.values.empty();
 }
 
 // Whether the first keys of a local index are `columns`, apart from those of the clustered index,
@@ -436,7 +436,7 @@ class JoinOrderer {
       const auto entry = row_counts.find(source->table->storage_id);
       if (entry == row_counts.end()) continue;
       const physical::Scan scan = ChooseScanPath(input, analysis_).scan;
-      if (HasKeyCondition(scan) || HasOrderingIndex(*source, order_columns_)) {
+      if (HasSelectiveCondition(scan) || HasOrderingIndex(*source, order_columns_)) {
         max_indexed_row_count = std::max(max_indexed_row_count, entry->second);
       } else if (relations_[start].estimate.cost >= entry->second) {  // Not an indexed OR.
         full_scan_row_counts[start] = entry->second;

@@ -1,5 +1,6 @@
 #include "sql/planner/key_conditions.h"
 
+#include "common/cluster_version.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
 #include "sql/functions/general_functions.h"
@@ -13,12 +14,6 @@ using enum ExpressionKind;
 Comparison MakeInclusive(Comparison comparison) {
   if (comparison == Comparison::kLess) return Comparison::kLessOrEqual;
   return comparison == Comparison::kGreater ? Comparison::kGreaterOrEqual : comparison;
-}
-
-ExpressionPtr MakeArray(std::vector<ExpressionPtr> elements) {
-  const Type type = Type::ArrayOf(elements[0]->type.WithoutModifier());
-  return FoldConstants(
-      MakeExpression({.kind = kArray, .type = type, .arguments = std::move(elements)}));
 }
 
 // Whether `key` converts an integer to another number type, without changing any comparison.
@@ -54,6 +49,7 @@ class ConditionFinder {
     if (conjunct.kind == kOr) return AddDisjunction(conjunct, conditions);
     if (conjunct.kind == kCall && conjunct.function.definition->name == "~~")
       return AddPatternRange(conjunct, conditions);
+    if (conjunct.kind == kIsNull) return AddNullTest(conjunct.arguments[0], conditions);
     const bool is_array = conjunct.kind == kAny && conjunct.function.definition == nullptr &&
                           conjunct.comparison == Comparison::kEqual;
     const bool is_comparison = (conjunct.kind == kComparison || conjunct.kind == kRowComparison) &&
@@ -90,6 +86,13 @@ class ConditionFinder {
     return CanRunOnDataNode(*value) && !UsesTable(value) && !analysis_.HasCorrelatedSubquery(value);
   }
 
+  // IS NULL of a record tests its fields.
+  void AddNullTest(const ExpressionPtr& key, std::vector<KeyCondition>& conditions) {
+    if (!UsesTable(key) || key->type.Is(TypeId::kRecord) || GetActiveClusterVersion() < 6) return;
+    conditions.push_back(
+        {.keys = {SkipRelabeling(key)}, .values = {MakeConstant({}, key->type)}, .is_null = true});
+  }
+
   static void AddIntegerCondition(KeyCondition condition, std::vector<KeyCondition>& conditions) {
     condition.keys[0] = SkipRelabeling(condition.keys[0]->arguments[0]);
     condition.comparison = MakeInclusive(condition.comparison);
@@ -103,10 +106,10 @@ class ConditionFinder {
   void AddPatternRange(const Expression& like, std::vector<KeyCondition>& conditions) {
     const ExpressionPtr& key = SkipRelabeling(like.arguments[0]);
     const Expression& pattern = *like.arguments[1];
-    if (pattern.kind != kConstant || pattern.value.IsNull() || !UsesTable(key) ||
-        !(key->type.Is(TypeId::kText) || key->type.Is(TypeId::kVarchar))) {
-      return;
-    }
+    if (!UsesTable(key) || !(key->type.Is(TypeId::kText) || key->type.Is(TypeId::kVarchar))) return;
+    if (pattern.kind != kConstant)
+      return AddUnknownPatternRange(key, like.arguments[1], conditions);
+    if (pattern.value.IsNull()) return;
     const std::string_view text = pattern.value.AsString();
     std::string bound(text.substr(0, text.find_first_of("%_\\")));
     const auto add_bound = [&](Comparison comparison) {
@@ -123,6 +126,21 @@ class ConditionFinder {
     add_bound(Comparison::kLess);
   }
 
+  // A pattern without a literal prefix gives the range of all keys.
+  void AddUnknownPatternRange(const ExpressionPtr& key, const ExpressionPtr& pattern,
+                              std::vector<KeyCondition>& conditions) {
+    if (!analysis_.IsTrial() || !IsKnownValue(pattern)) return;
+    const BoundFunction function{
+        FindOverloads(kPatternBoundFunctionName)[0], {TypeId::kText, TypeId::kBool}, TypeId::kText};
+    for (const bool is_upper : {false, true}) {
+      conditions.push_back(
+          {.comparison = is_upper ? Comparison::kLess : Comparison::kGreaterOrEqual,
+           .keys = {key},
+           .values = {MakeCall(function, {pattern, MakeBoolConstant(is_upper)})},
+           .is_exact = false});
+    }
+  }
+
   // Every branch must restrict the same key: to one value, or on the same side of the same value.
   void AddDisjunction(const Expression& disjunction, std::vector<KeyCondition>& conditions) {
     std::vector<std::vector<KeyCondition>> branches;
@@ -130,7 +148,8 @@ class ConditionFinder {
       std::vector<KeyCondition>& found = branches.emplace_back();
       for (const ExpressionPtr& conjunct : SplitConjuncts(branch)) AddConditions(*conjunct, found);
       std::erase_if(found, [](const KeyCondition& entry) {
-        return entry.is_array || entry.keys.size() > 1 || entry.keys[0]->type.is_array;
+        return entry.is_array || entry.is_null || entry.keys.size() > 1 ||
+               entry.keys[0]->type.is_array;
       });
       if (found.empty()) return;
     }
@@ -151,7 +170,7 @@ class ConditionFinder {
         values.push_back(match->values[0]);
       }
       if (values.size() < branches.size()) continue;
-      if (combined.is_array) combined.values[0] = MakeArray(std::move(values));
+      if (combined.is_array) combined.values[0] = MakeKeyArray(std::move(values));
       conditions.push_back(std::move(combined));
     }
   }
@@ -161,6 +180,12 @@ class ConditionFinder {
 };
 
 }  // namespace
+
+ExpressionPtr MakeKeyArray(std::vector<ExpressionPtr> elements) {
+  const Type type = Type::ArrayOf(elements[0]->type.WithoutModifier());
+  return FoldConstants(
+      MakeExpression({.kind = kArray, .type = type, .arguments = std::move(elements)}));
+}
 
 std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
                                             const ColumnSet& table_columns,

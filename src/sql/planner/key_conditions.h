@@ -15,8 +15,12 @@ struct KeyCondition {
   std::vector<ExpressionPtr> keys;
   std::vector<ExpressionPtr> values;
   bool is_array = false;  // The key equals an element of the value.
+  bool is_null = false;   // IS NULL. The comparison is kEqual, and the value NULL.
   bool is_exact = true;   // Otherwise the conjunct implies it, and must still be evaluated.
 };
+
+// Requires: `elements` is not empty.
+ExpressionPtr MakeKeyArray(std::vector<ExpressionPtr> elements);
 
 std::vector<KeyCondition> FindKeyConditions(const Conjuncts& conjuncts,
                                             const ColumnSet& table_columns,

@@ -13,6 +13,7 @@
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/predicate_pushdown.h"
 #include "sql/planner/scan_splitting.h"
+#include "sql/planner/trial_plan.h"
 #include "sql/planner/volatility.h"
 
 namespace snapshard::sql {
@@ -137,9 +138,12 @@ bool AreRowCountsUsable(const RowCounts& row_counts) {
          std::ranges::max(counts) > kMinTableRowCount;
 }
 
+enum class PlanKind : uint8_t { kPlain, kLocksOnDemand, kTrial };
+
 Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catalog,
-                                 const RowCounts& row_counts, bool locks_on_demand = false) {
+                                 const RowCounts& row_counts, PlanKind kind = PlanKind::kPlain) {
   StatementAnalysis analysis(statement);
+  if (kind == PlanKind::kTrial) analysis.StartTrial();
   if (AreRowCountsUsable(row_counts)) analysis.GetTableRowCounts() = row_counts;
   RETURN_IF_ERROR(CheckSubqueryCount(analysis));
   const auto optimize = [&](PlanNode& root) {
@@ -156,7 +160,7 @@ Result<ExecutablePlan> BuildPlan(BoundStatement& statement, const Catalog& catal
   const bool runs_row_by_row = HasDependentCalls(statement);
   PlanBuilder builder(analysis, catalog);
   builder.GetPlan().runs_row_by_row = runs_row_by_row;
-  builder.GetPlan().locks_on_demand = locks_on_demand;
+  builder.GetPlan().locks_on_demand = kind == PlanKind::kLocksOnDemand;
   builder.GetPlan().locks_after_calls = runs_row_by_row && LocksAfterCalls(statement);
   return builder.BuildStatement();
 }
@@ -166,7 +170,7 @@ Result<std::shared_ptr<const ExecutablePlan>> BuildOnDemandPlan(BoundStatement& 
                                                                 const RowCounts& row_counts) {
   MarkPartlyReadLocks(statement, /*has_row_limit=*/true);
   ASSIGN_OR_RETURN(ExecutablePlan plan,
-                   BuildPlan(statement, catalog, row_counts, /*locks_on_demand=*/true));
+                   BuildPlan(statement, catalog, row_counts, PlanKind::kLocksOnDemand));
   PreventReadAhead(plan);
   return std::make_shared<const ExecutablePlan>(std::move(plan));
 }
@@ -203,8 +207,16 @@ Result<std::shared_ptr<const ExecutablePlan>> PlanStatement(BoundStatement state
   MarkPartlyReadLocks(statement, /*has_row_limit=*/LocksAfterCalls(statement));
   std::optional<BoundStatement> locking_query;
   if (LocksWithoutWriting(statement)) locking_query = statement;
+  std::optional<BoundStatement> trial_query;
+  if (MayBenefitFromTrial(statement)) trial_query = statement;
   ASSIGN_OR_RETURN(ExecutablePlan plan, BuildPlanWithFallback(statement, catalog, row_counts));
+  std::optional<ExecutablePlan> trial;
+  if (trial_query) {
+    ASSIGN_OR_RETURN(trial, BuildPlan(*trial_query, catalog, {}, PlanKind::kTrial));
+    if (!HasNarrowerScans(*trial, plan)) trial.reset();
+  }
   ParallelizePlan(plan, row_counts, options);
+  if (trial) plan = CombineWithFallback(*std::move(trial), std::move(plan));
   if (locking_query) {
     const bool is_single_row = YieldsAtMostOneRow(plan.root);
     plan.max_row_count = is_single_row ? MakeBigint(1) : FindMaxRowCount(locking_query->root);

@@ -2,9 +2,11 @@
 
 #include <cmath>
 
+#include "common/cluster_version.h"
 #include "sql/planner/estimation.h"
 #include "sql/planner/foreign_keys.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/trial_plan.h"
 
 namespace snapshard::sql {
 namespace {
@@ -75,6 +77,7 @@ Subplan BuildPath(PlanBuilder& builder, const TableReference& source, AccessPath
   for (const ExpressionPtr& conjunct : path.remaining_conjuncts) {
     builder.GetAnalysis().AddReferences(conjunct, columns);
   }
+  if (builder.GetAnalysis().IsTrial()) path.scan.max_entry_count = kMaxTrialEntryCount;
   Subplan plan;
   if (path.scan.index != nullptr && path.scan.index->is_global) {
     plan = BuildGlobalIndexScan(builder, source, path, columns, physical::ApplyKind::kInner,
@@ -275,8 +278,7 @@ Subplan BuildNode(const Filter& operation, const BuildArguments& arguments) {
       const AccessPath path =
           ChooseAccessPath(scan->source, used, request.preference, builder.GetAnalysis());
       const bool uses_keys =
-          !path.scan.prefix.empty() || !path.scan.lower.values.empty() ||
-          !path.scan.upper.values.empty() ||
+          path.scan.HasKeyCondition() ||
           !SplitIndexedDisjunction(scan->source, used, path, builder.GetAnalysis()).empty();
       return uses_keys ? path.estimate.cost : HUGE_VAL;
     };
@@ -317,6 +319,32 @@ Subplan BuildNode(const Project& operation, const BuildArguments& arguments) {
   return plan;
 }
 
+// Whether `node` only filters and projects one table, on its groups.
+bool IsPlainScan(const PlanBuilder& builder, const PlanNode& node) {
+  if (std::holds_alternative<TableScan>(node.operation)) return true;
+  const auto is_self_contained = [&](const ComputedColumn& column) {
+    return builder.IsSelfContained(column.expression);
+  };
+  const auto* filter = std::get_if<Filter>(&node.operation);
+  const auto* project = std::get_if<Project>(&node.operation);
+  return ((filter != nullptr && builder.IsSelfContained(filter->condition)) ||
+          (project != nullptr && std::ranges::all_of(project->columns, is_self_contained))) &&
+         IsPlainScan(builder, node.children[0]);
+}
+
+// Returns the number of leading keys of `order` by which `plan` is sorted, or 0 if all of those are
+// constant.
+uint32_t CountPresortedKeys(const Subplan& plan, const Ordering& order) {
+  Ordering prefix;
+  uint32_t count = 0;
+  for (const OrderedColumn& key : order) {
+    prefix.push_back(key);
+    if (!SatisfiesOrder(plan.order, plan.constant_columns, prefix)) break;
+    if (!plan.constant_columns.contains(key.column)) count = prefix.size();
+  }
+  return count;
+}
+
 Subplan BuildNode(const Sort& operation, const BuildArguments& arguments) {
   const auto& [builder, node, request] = arguments;
   Request child_request{.columns = builder.AddReferences(node, request.columns)};
@@ -326,16 +354,26 @@ Subplan BuildNode(const Sort& operation, const BuildArguments& arguments) {
       child_request.preference.order.push_back({*GetColumn(key.expression), key.order});
     }
     child_request.preference.has_limit = request.preference.has_limit;
+    child_request.preference.accepts_order_prefix =
+        request.limit && GetActiveClusterVersion() >= 6 && IsPlainScan(builder, node.children[0]);
   }
   Subplan plan = builder.Build(node.children[0], child_request);
   const Ordering order = ComputeOrdering(builder, plan, operation.keys);
-  if (!SatisfiesOrder(plan.order, plan.constant_columns, order)) {
+  const bool needs_sort = !SatisfiesOrder(plan.order, plan.constant_columns, order);
+  uint32_t presorted_key_count = 0;
+  if (needs_sort) {
+    if (child_request.preference.accepts_order_prefix && plan.site == Site::kDataNodes)
+      presorted_key_count = CountPresortedKeys(plan, order);
     ColumnSet columns = request.columns;
     for (const OrderedColumn& key : order) columns.insert(key.column);
     plan.ForgetOrder();
     builder.KeepColumns(plan, columns);
   }
   AddSort(builder, plan, order, request.limit);
+  // A sort that has moved to the coordinator gets the groups' rows in any order.
+  if (auto* sort = std::get_if<physical::Sort>(&plan.node.operation);
+      sort != nullptr && needs_sort && plan.site == Site::kDataNodes)
+    sort->presorted_key_count = presorted_key_count;
   return plan;
 }
 

@@ -153,7 +153,7 @@ class ScanSplitter {
 
 bool ReadsWholeTable(const physical::Scan& scan) {
   return (scan.index == nullptr || scan.index->is_clustered) && !scan.row_key &&
-         scan.prefix.empty() && scan.lower.values.empty() && scan.upper.values.empty();
+         !scan.HasKeyCondition();
 }
 
 bool IgnoresRowOrder(const physical::Aggregate::Call& call) {
@@ -212,9 +212,10 @@ double CountScannedRows(const PhysicalNode& root, const RowCounts& row_counts) {
     const auto entry = row_counts.find(scan->storage_id);
     return entry != row_counts.end() && ReadsWholeTable(*scan) ? std::max(entry->second, 1.0) : 1;
   }
-  if (std::holds_alternative<physical::Limit>(root.operation) &&
-      !std::holds_alternative<physical::Sort>(root.children[0].operation))
-    return 1;
+  if (std::holds_alternative<physical::Limit>(root.operation)) {
+    const auto* sort = std::get_if<physical::Sort>(&root.children[0].operation);
+    if (sort == nullptr || sort->presorted_key_count > 0) return 1;
+  }
   const bool uses_lookups = std::holds_alternative<physical::Apply>(root.operation) ||
                             std::holds_alternative<physical::AdaptiveJoin>(root.operation);
   double row_count = 1;

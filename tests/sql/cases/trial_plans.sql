@@ -1,0 +1,29 @@
+-- A trial reads at most 2,048 entries on each group. These conditions match fewer, or far more.
+CREATE TABLE orders (id int PRIMARY KEY, deleted_at int, paid_at int, region int, code text);
+CREATE INDEX ON orders (deleted_at);
+CREATE INDEX ON orders (paid_at DESC);
+CREATE INDEX ON orders (region);
+CREATE INDEX ON orders (code);
+INSERT INTO orders SELECT g, CASE WHEN g < 4 THEN g END, CASE WHEN g > 3 THEN g END, g / 8000, 'c' || g FROM generate_series(1, 9000) g;
+
+-- let condition: deleted_at IS NULL ; paid_at IS NULL ; paid_at < 9 OR paid_at > 8990 ; paid_at < 9 OR paid_at > 20 ; id < 5 OR id > 50
+SELECT count(*), sum(id) FROM orders WHERE ${condition};
+SELECT id FROM orders WHERE (${condition}) AND id % 700 = 1;
+-- let order: region ; region DESC ; paid_at
+SELECT id FROM orders ORDER BY ${order}, code DESC LIMIT 3;
+PREPARE count_codes(text) AS SELECT count(*), min(id) FROM orders WHERE code LIKE $1;
+-- let pattern: 'c42%' ; 'c%' ; '%42' ; NULL
+EXECUTE count_codes(${pattern});
+
+-- A trial that gives up leaves its transaction intact, also in a cursor and in a routine.
+-- let isolation: READ COMMITTED ; REPEATABLE READ ; SERIALIZABLE
+BEGIN ISOLATION LEVEL ${isolation}; UPDATE orders SET region = region + 1 WHERE id = 7; SELECT sum(region) FROM orders WHERE deleted_at IS NULL; DELETE FROM orders WHERE id = 8; COMMIT; SELECT sum(region) FROM orders WHERE deleted_at IS NULL;
+BEGIN;
+DECLARE live_orders CURSOR FOR SELECT id FROM orders WHERE deleted_at IS NULL ORDER BY code;
+DELETE FROM orders WHERE id = 10;
+FETCH 3 FROM live_orders;
+SELECT count(*) FROM orders WHERE deleted_at IS NULL;
+COMMIT;
+CREATE FUNCTION close_order(order_id int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE open_count bigint; BEGIN UPDATE orders SET deleted_at = 1 WHERE id = order_id; SELECT count(*) INTO open_count FROM orders WHERE deleted_at IS NULL; UPDATE orders SET region = open_count WHERE id = order_id; RETURN open_count; END $$;
+SELECT close_order(20), close_order(21);
+SELECT region FROM orders WHERE id IN (20, 21);
