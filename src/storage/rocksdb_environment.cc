@@ -26,6 +26,8 @@ Counter read_counter("store_file_reads_total",
 Counter page_cache_miss_counter("store_page_cache_misses_total",
                                 "Those of an event loop that had to be repeated on a worker.");
 
+constexpr size_t kMaxTailReadSize = size_t{64} << 10;
+
 thread_local bool is_page_cache_only = false;
 
 IOStatus ConvertErrno(const std::string& path) {
@@ -67,6 +69,14 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     if (options.io_activity == rocksdb::Env::IOActivity::kCompaction) hooks_.count_background_io();
     return IOStatus::OK();
+  }
+
+  // Unless this succeeds, RocksDB reads the range into a buffer. When it opens a file, that range
+  // has every partition of the index and the filter, or 4% of the file.
+  IOStatus Prefetch(uint64_t offset, size_t size, const rocksdb::IOOptions&,
+                    rocksdb::IODebugContext*) override {
+    const bool is_large_tail = offset + size == file_size_ && size > kMaxTailReadSize;
+    return is_large_tail ? IOStatus::OK() : IOStatus::NotSupported();
   }
 
   void Hint(AccessPattern pattern) override {

@@ -19,7 +19,7 @@ Gauge pending_compaction_gauge("store_pending_compaction_bytes",
                                "RocksDB's estimate of the data that awaits compaction.");
 Gauge block_cache_gauge("store_block_cache_bytes", "Size of RocksDB's block cache.");
 Gauge table_memory_gauge("store_table_memory_bytes",
-                         "Memory of the indexes and filters of table files.");
+                         "Memory of the open table files, which the block cache gives up.");
 Gauge table_file_gauge("store_table_file_bytes", "Size of the table files.");
 Gauge disk_size_gauge("store_disk_bytes", "Size of the store's file system.");
 Gauge disk_available_gauge("store_disk_available_bytes", "Free space on that file system.");

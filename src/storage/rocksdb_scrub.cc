@@ -1,7 +1,9 @@
 #include "storage/rocksdb_scrub.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/file_system.h>
+#include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
@@ -12,6 +14,7 @@
 
 #include "storage/io_progress.h"
 #include "storage/rocksdb_manifest.h"
+#include "storage/rocksdb_settings.h"
 #include "storage/shared_database.h"
 
 namespace snapshard {
@@ -99,7 +102,10 @@ Status VerifyTableFile(const std::shared_ptr<rocksdb::FileSystem>& file_system, 
                        uint64_t largest_sequence_number) {
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.no_block_cache = true;
+  // VerifySstFileChecksum() omits the partitions of a filter, unless it has to pin them.
+  table_options.block_cache = rocksdb::NewLRUCache(/*capacity=*/0, /*num_shard_bits=*/0);
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  table_options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
   rocksdb::Options options;
   options.env = environment.get();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));

@@ -1,10 +1,12 @@
 #include "storage/rocksdb_settings.h"
 
-#include <rocksdb/cache.h>
+#include <rocksdb/advanced_cache.h>
+#include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 
@@ -15,7 +17,12 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kWriteBufferSize = size_t{32} << 20;
-constexpr int kBloomBitsPerKey = 10;
+// The size of a partition of a filter or an index. The top levels, which stay in memory, then take
+// about 60 bytes for each MB of table files (journal/large-stores.md).
+constexpr size_t kPartitionSize = size_t{16} << 10;
+// RocksDB runs more than one only while compaction is falling behind.
+constexpr int kMaxCompactionCount = 4;
+constexpr int kFileOpeningThreadCount = 8;
 // A non-blocking scan gives up after this many deletion markers and overwritten values in a row.
 constexpr uint64_t kMaxNonBlockingSkipCount = 2000;
 
@@ -52,6 +59,18 @@ class FlushFailureListener final : public rocksdb::EventListener {
   }
 };
 
+class CacheLimitListener final : public rocksdb::EventListener {
+ public:
+  explicit CacheLimitListener(size_t cache_size) : cache_size_(cache_size) {}
+
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo&) override {
+    LimitBlockCache(*database, cache_size_);
+  }
+
+ private:
+  const size_t cache_size_;
+};
+
 rocksdb::DBOptions BuildSharedOptions() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -62,8 +81,8 @@ rocksdb::DBOptions BuildSharedOptions() {
   // Keeps file deletion off the thread that happens to destroy the last iterator.
   options.avoid_unnecessary_blocking_io = true;
   options.allow_concurrent_memtable_write = false;
-  options.max_background_jobs = 2;
-  options.max_file_opening_threads = 1;
+  options.max_background_jobs = kMaxCompactionCount + 1;  // One is for flushes.
+  options.max_file_opening_threads = kFileOpeningThreadCount;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<ErrorLogger>();
@@ -82,6 +101,12 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(store_options.cache_size, /*num_shard_bits=*/4);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  // Partitions are always in the block cache. With cache_index_and_filter_blocks, each miss in a
+  // file of release 0.5.0, which has no partitions, would read megabytes.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.decouple_partitioned_filters = true;
+  table.metadata_block_size = kPartitionSize;
   table.checksum = rocksdb::kXXH3;
   // The footer has a checksum, and a block's checksum covers its file and offset.
   table.format_version = 6;
@@ -93,6 +118,8 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
   options.write_buffer_size = kWriteBufferSize;
   options.max_write_buffer_number = 4;
   options.level_compaction_dynamic_level_bytes = true;
+  // A store of 2 TB then has about 5,000 files, of up to 512 MiB, and a MANIFEST of 1 MB.
+  options.target_file_size_multiplier = 2;
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   return options;
@@ -102,8 +129,18 @@ rocksdb::ColumnFamilyOptions BuildFamilyOptions(const RocksDbOptions& store_opti
 
 rocksdb::Options BuildDatabaseOptions(const RocksDbOptions& store_options) {
   rocksdb::Options options(BuildSharedOptions(), BuildFamilyOptions(store_options));
+  options.listeners.push_back(std::make_shared<CacheLimitListener>(store_options.cache_size));
   if (store_options.adjust_options) store_options.adjust_options(options);
   return options;
+}
+
+void LimitBlockCache(rocksdb::DB& database, size_t cache_size) {
+  uint64_t reader_size = 0;
+  database.GetAggregatedIntProperty(rocksdb::DB::Properties::kEstimateTableReadersMem,
+                                    &reader_size);
+  const auto table_factory = database.GetOptions().table_factory;
+  table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache->SetCapacity(
+      cache_size - std::min(reader_size, cache_size / 2));
 }
 
 rocksdb::ReadOptions BuildReadOptions(ReadMode mode) {

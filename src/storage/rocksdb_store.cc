@@ -168,8 +168,10 @@ class RocksDbStore final : public KeyValueStore {
   Result<bool> Read(Keyspace keyspace, std::string_view key, ReadMode mode,
                     std::string& value) override {
     const PageCacheOnlyScope scope(mode == ReadMode::kNonBlocking);
-    const rocksdb::Status status =
-        database_->Get(BuildReadOptions(mode), GetFamily(families_, keyspace), key, &value);
+    const uint64_t failure_count = read_failure_count_;
+    const rocksdb::Status status = CheckReadFailures(
+        database_->Get(BuildReadOptions(mode), GetFamily(families_, keyspace), key, &value),
+        failure_count);
     if (status.IsNotFound()) return false;
     RETURN_IF_ERROR(ConvertStatus(status));
     return true;
@@ -332,12 +334,15 @@ class RocksDbStore final : public KeyValueStore {
     const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
         {rocksdb::kDefaultColumnFamilyName, options}, {"rows", options}, {"history", options}};
     rocksdb::DB* database = nullptr;
+    const uint64_t failure_count = read_failure_count_;
     const rocksdb::Status status =
         rocksdb::DB::Open(options, database_directory_, descriptors, &families_, &database);
     // The directory exists, so the missing path is a file that another one names.
     RETURN_IF_ERROR(ConvertStatus(
         status.IsPathNotFound() ? rocksdb::Status::Corruption(status.ToString()) : status));
     database_.reset(database);
+    RETURN_IF_ERROR(ConvertStatus(CheckReadFailures(status, failure_count)));
+    LimitBlockCache(*database_, options_.cache_size);
     shared_database_.SetDatabase(database);
     reclaimer_.emplace(*database_);
     RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
@@ -372,6 +377,15 @@ class RocksDbStore final : public KeyValueStore {
     const rocksdb::Status status = database_->GetApproximateSizes(
         approximation, GetFamily(families_, keyspace), &bounds, 1, &size);
     return status.ok() ? size : 0;
+  }
+
+  // RocksDB ignores the failed read of a filter. The node must stop nevertheless, so that its next
+  // start decides whether the store is damaged. `failure_count` is from before the call.
+  rocksdb::Status CheckReadFailures(rocksdb::Status status, uint64_t failure_count) const {
+    if (read_failure_count_ == failure_count || !(status.ok() || status.IsNotFound()))
+      return status;
+    return rocksdb::Status::IOError(database_directory_.string(),
+                                    "the read of a table file has failed");
   }
 
   Status ConvertStatus(const rocksdb::Status& status) {
@@ -421,9 +435,14 @@ class RocksDbStore final : public KeyValueStore {
   const Path directory_ = database_directory_.parent_path();
   const RocksDbOptions options_;
   IoCounter background_io_count_ = 0;
+  std::atomic<uint64_t> read_failure_count_ = 0;
   const std::unique_ptr<rocksdb::Env> environment_ = CreateRocksDbEnvironment({
       .read_file = options_.read_file,
-      .handle_read_failure = [this] { CreateMarker(kReadFailureMarkerName); },
+      .handle_read_failure =
+          [this] {
+            CreateMarker(kReadFailureMarkerName);
+            ++read_failure_count_;
+          },
       .count_background_io = [this] { ++background_io_count_; },
   });
   std::unique_ptr<rocksdb::DB> database_;

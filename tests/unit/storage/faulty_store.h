@@ -25,6 +25,7 @@ namespace snapshard {
 class FaultyStore {
  public:
   static constexpr size_t kBlockSize = 256;
+  static constexpr size_t kPartitionSize = 32;  // Each index and filter has several.
   static constexpr size_t kFileSize = 4 * kBlockSize;
 
   struct Database {
@@ -50,7 +51,9 @@ class FaultyStore {
     options_.adjust_options = [](rocksdb::Options& options) {
       options.disable_auto_compactions = true;
       options.level_compaction_dynamic_level_bytes = false;
-      options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->block_size = kBlockSize;
+      auto& table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+      table.block_size = kBlockSize;
+      table.metadata_block_size = kPartitionSize;
     };
     factory_ = CreateRocksDbFactory(GetSystemFileSystem(), options_);
   }
