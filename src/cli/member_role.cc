@@ -222,6 +222,7 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
                                                     : PacingPolicy::kManagerBatchGridPeriod,
                                                 loop.GetTime());
   };
+  options.max_seeding_bytes_per_second = uint64_t{config.seeding_mb_per_s} << 20;
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;

@@ -64,6 +64,7 @@ struct Config {
   uint32_t store_flush_mb = 0;    // 0 selects the replicated log's default.
   uint32_t scrub_interval_s = 86400;
   uint32_t scrub_mb_per_s = 8;
+  uint32_t seeding_mb_per_s = 128;
   uint32_t query_memory_mb = 0;          // 0 selects it from the machine.
   uint32_t spill_limit_mb = 0;           // 0 leaves only the limit of the volume.
   uint32_t second_standby_wait_ms = 20;  // See ReplicationOptions.

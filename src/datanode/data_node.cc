@@ -136,6 +136,15 @@ class Member final : public DataNode, private ReplicatedStateMachine {
     state_->RequestFlush();
     state_->CreateCheckpoint(directory, std::move(done));
   }
+  void CreateUnverifiedCheckpoint(const Path& directory,
+                                  Function<void(Result<LogIndex>)> done) override {
+    state_->RequestFlush();
+    state_->CreateUnverifiedCheckpoint(directory, std::move(done));
+  }
+  Status VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const Path& path) const override {
+    return state_->VerifyCheckpointFile(file_system, name, path);
+  }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override {
     CHECK(!primary_);
     read_workers_.CallAfterSubmittedJobs([this, directory, done = std::move(done)]() mutable {

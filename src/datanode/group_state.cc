@@ -719,28 +719,33 @@ void GroupState::FinishWriteBack(WriteBackJob& job) {
   StartWriteBack();
 }
 
-void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
+void GroupState::CreateUnverifiedCheckpoint(const Path& directory,
+                                            Function<void(Result<LogIndex>)> done) {
   const auto create_checkpoint = [this, directory]() -> Result<LogIndex> {
     // No batch is written in between, because only this worker writes.
     RETURN_IF_ERROR(store_->CreateUnverifiedCheckpoint(directory));
     ASSIGN_OR_RETURN(const Progress progress, LoadProgress(/*includes_prepares=*/false));
     return progress.replay_index;
   };
+  RunBlockingCall(*worker_, create_checkpoint, std::move(done));
+}
+
+void GroupState::CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) {
   // The verification reads the whole store, and spills and commits must not wait for that.
   if (verification_worker_ == nullptr)
     verification_worker_ = environment_.loop.CreateWorker({.name = "verify-store"});
   RunBlockingCall(
       *verification_worker_, [this] { return store_->VerifyChecksums(); },
-      [this, create_checkpoint, done = std::move(done)](const Status& status) mutable {
+      [this, directory, done = std::move(done)](const Status& status) mutable {
         if (!status.IsOk()) return done(status);
-        RunBlockingCall(*worker_, create_checkpoint, std::move(done));
+        CreateUnverifiedCheckpoint(directory, std::move(done));
       });
 }
 
 void GroupState::InstallCheckpoint(const Path& directory, Function<void(Status)> done) {
   is_installing_ = true;
   const auto install_checkpoint = [this, directory]() -> Result<Progress> {
-    RETURN_IF_ERROR(store_->InstallCheckpoint(directory));
+    RETURN_IF_ERROR(store_->InstallVerifiedCheckpoint(directory));
     return LoadProgress();
   };
   RunBlockingCall(*worker_, install_checkpoint,

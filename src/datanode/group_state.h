@@ -86,6 +86,11 @@ class GroupState {
   void RequestFlush();
   void StartErasure(Function<void(Status)> done);
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
+  void CreateUnverifiedCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done);
+  Status VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const Path& path) const {
+    return store_->VerifyCheckpointFile(file_system, name, path);
+  }
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done);
 
   // `listener` may be null.

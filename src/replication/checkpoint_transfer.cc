@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/cluster_version.h"
+#include "common/logging.h"
+#include "common/metrics.h"
 #include "files/free_space.h"
 #include "replication/log_format.h"
 #include "runtime/blocking_call.h"
@@ -12,6 +15,9 @@ namespace {
 
 constexpr size_t kMaxOutstandingChunkCount = 4;
 
+Counter received_counter("replication_seeding_received_bytes_total",
+                         "Bytes of checkpoints that this member has received.");
+
 struct Chunk {
   ChunkRequest request;
   uint64_t checksum = 0;
@@ -20,36 +26,13 @@ struct Chunk {
   SNAPSHARD_FIELDS(request, checksum, bytes)
 };
 
-using FileEntries = std::vector<CheckpointManifest::FileEntry>;
-
-Result<FileEntries> ListFiles(FileSystem& file_system, const Path& directory) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
-  FileEntries files;
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(directory / name, OpenMode::kExisting));
-    ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-    files.push_back({name, size});
-  }
-  return files;
-}
-
+// The read bypasses the page cache, from which a whole store would displace the active rows.
 Result<Chunk> ReadChunk(FileSystem& file_system, const Path& path, const ChunkRequest& request) {
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const auto file,
+                   file_system.GetUncachedView().OpenFile(path, OpenMode::kExisting));
   ASSIGN_OR_RETURN(std::string bytes, file->Read(request.offset, request.size));
   const uint64_t checksum = ComputeChecksum(bytes);
   return Chunk{request, checksum, std::move(bytes)};
-}
-
-// Each chunk is flushed, so that a burst of dirty pages does not delay the log's flushes.
-Status WriteChunk(FileSystem& file_system, const Path& path, const Chunk& chunk) {
-  if (chunk.bytes.size() != chunk.request.size || ComputeChecksum(chunk.bytes) != chunk.checksum) {
-    return MakeError(sql_state::kDataCorrupted, "the chunk at offset {} of {} is damaged",
-                     chunk.request.offset, path.string());
-  }
-  const OpenMode mode = chunk.request.offset == 0 ? OpenMode::kCreate : OpenMode::kExisting;
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, mode));
-  RETURN_IF_ERROR(file->Write(chunk.request.offset, chunk.bytes));
-  return file->Sync();
 }
 
 Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& manifest) {
@@ -58,125 +41,195 @@ Status ValidateRequest(const ChunkRequest& request, const CheckpointManifest& ma
                    request.size, request.file_index);
 }
 
-Status GetStatusOf(const Status& status) { return status; }
-template <typename T>
-Status GetStatusOf(const Result<T>& result) {
-  return result.GetStatus();
-}
-
 }  // namespace
 
-CheckpointEndpoint::CheckpointEndpoint(NodeEnvironment& environment, Worker& worker, Path directory,
-                                       Done done)
-    : file_system_(environment.file_system),
-      worker_(worker),
-      directory_(std::move(directory)),
-      done_(std::move(done)) {}
+CheckpointEndpoint::CheckpointEndpoint(TransferContext context, Path directory, Done done)
+    : context_(context), directory_(std::move(directory)), done_(std::move(done)) {}
 
-void CheckpointEndpoint::Finish(const Status& status) { std::exchange(done_, nullptr)(status); }
+void CheckpointEndpoint::Finish(const Status& status) {
+  std::exchange(done_, nullptr)(Status(status));  // `status` may be a member.
+}
 
 template <typename Job, typename Next>
 void CheckpointEndpoint::RunFileJob(Job job, Next next) {
   RunBlockingCall(
-      worker_,
-      [&file_system = file_system_, directory = directory_, job = std::move(job)] {
-        return job(file_system, directory);
-      },
-      lifetime_.Guard([this, next = std::move(next)](const auto& result) {
-        if (!GetStatusOf(result).IsOk()) return Finish(GetStatusOf(result));
-        next(result);
-      }));
+      context_.worker,
+      [&file_system = context_.environment.file_system, directory = directory_,
+       job = std::move(job)] { return job(file_system, directory); },
+      lifetime_.Guard(std::move(next)));
 }
 
-CheckpointSender::CheckpointSender(NodeEnvironment& environment, Worker& worker, Path directory,
+CheckpointSender::CheckpointSender(TransferContext context, Path directory,
                                    std::unique_ptr<Link> link, Done done)
-    : CheckpointEndpoint(environment, worker, std::move(directory), std::move(done)) {
+    : CheckpointEndpoint(context, std::move(directory), std::move(done)) {
   link_ = std::move(link);
   link_->SetHandler(*this);
 }
 
 void CheckpointSender::Start(LogPosition position) {
-  RunFileJob(&ListFiles, [this, position](const Result<FileEntries>& files) {
-    manifest_ = {position, *files};
-    link_->Send(manifest_);
-  });
+  RunFileJob(
+      [includes_fingerprints = GetActiveClusterVersion() >= 6](
+          FileSystem& file_system, const Path& directory) -> Result<std::vector<CheckpointFile>> {
+        if (auto files = ListCheckpointFiles(file_system, directory, includes_fingerprints);
+            files.IsOk())
+          return files;
+        // As in a scrub, only a second failure counts as damage.
+        auto files = ListCheckpointFiles(file_system, directory, includes_fingerprints);
+        if (files.IsOk()) return files;
+        return MakeError(sql_state::kDataCorrupted, "{}", files.GetStatus().GetError().message);
+      },
+      [this, position](const Result<std::vector<CheckpointFile>>& files) {
+        if (!files.IsOk()) return Finish(files.GetStatus());
+        manifest_ = {position, *files};
+        link_->Send(manifest_);
+      });
 }
 
 void CheckpointSender::HandleMessage(std::string_view message) {
   const Result<ChunkRequest> request = Decode<ChunkRequest>(message);
-  const Status status = request.IsOk() ? ValidateRequest(*request, manifest_) : request.GetStatus();
-  if (!status.IsOk()) return Finish(status);
+  if (!request.IsOk() || !ValidateRequest(*request, manifest_).IsOk())
+    return Finish(
+        MakeError(sql_state::kProtocolViolation, "invalid request for a checkpoint chunk"));
+  if (request->reports_damage) {
+    return VerifyFile(request->file_index,
+                      MakeError(sql_state::kIoError, "the receiver's copy of {} is damaged",
+                                manifest_.files[request->file_index].name));
+  }
   RunFileJob(
       [request = *request, name = manifest_.files[request->file_index].name](
           FileSystem& file_system, const Path& directory) {
         return ReadChunk(file_system, directory / name, request);
       },
-      [this](const Result<Chunk>& chunk) { link_->Send(*chunk); });
+      [this, file_index = request->file_index](const Result<Chunk>& chunk) {
+        if (!chunk.IsOk()) return VerifyFile(file_index, chunk.GetStatus());
+        if (!is_verifying_) link_->Send(*chunk);
+      });
 }
 
-CheckpointReceiver::CheckpointReceiver(NodeEnvironment& environment, Worker& worker, Path directory,
-                                       NodeId source, size_t chunk_size, uint64_t reserved_size,
-                                       Done done)
-    : CheckpointEndpoint(environment, worker, std::move(directory), std::move(done)),
-      chunk_size_(chunk_size),
-      required_size_(reserved_size) {
-  link_ = environment.network.Connect(source, Service::kCheckpoint, *this);
+void CheckpointSender::VerifyFile(uint64_t file_index, Status cause) {
+  if (std::exchange(is_verifying_, true)) return;
+  RunFileJob(
+      [&state_machine = context_.state_machine, name = manifest_.files[file_index].name](
+          FileSystem& file_system, const Path& directory) {
+        return state_machine.VerifyCheckpointFile(file_system.GetUncachedView(), name,
+                                                  directory / name);
+      },
+      [this, cause = std::move(cause)](const Status& status) {
+        if (status.IsOk()) return Finish(cause);
+        Finish(MakeError(sql_state::kDataCorrupted, "{}", status.GetError().message));
+      });
+}
+
+CheckpointReceiver::CheckpointReceiver(TransferContext context, Path directory, NodeId source,
+                                       DownloadOptions options,
+                                       Function<void(uint64_t)> handle_progress, Done done)
+    : CheckpointEndpoint(context, std::move(directory), std::move(done)),
+      options_(options),
+      handle_progress_(std::move(handle_progress)),
+      pacing_timer_(context.environment.loop.CreateTimer([this] { RequestChunks(); })) {
+  link_ = context.environment.network.Connect(source, Service::kCheckpoint, *this);
 }
 
 void CheckpointReceiver::HandleMessage(std::string_view message) {
+  if (!damage_.IsOk()) return;
   const Status status = has_manifest_ ? HandleChunk(message) : HandleManifest(message);
   if (!status.IsOk()) Finish(status);
 }
 
 Status CheckpointReceiver::HandleManifest(std::string_view message) {
   ASSIGN_OR_RETURN(manifest_, Decode<CheckpointManifest>(message));
-  for (const CheckpointManifest::FileEntry& file : manifest_.files) {
+  for (const CheckpointFile& file : manifest_.files) {
     if (Path(file.name).has_parent_path()) {
       return MakeError(sql_state::kProtocolViolation, "invalid checkpoint file name {}", file.name);
     }
-    required_size_ += file.size;
   }
   has_manifest_ = true;
-  RunFileJob([](FileSystem& file_system,
-                const Path& directory) { return file_system.CreateDirectories(directory); },
-             [this](const Status&) { RequestChunks(); });
-  return {};
-}
-
-Status CheckpointReceiver::HandleChunk(std::string_view message) {
-  ASSIGN_OR_RETURN(Chunk chunk, Decode<Chunk>(message));
-  RETURN_IF_ERROR(ValidateRequest(chunk.request, manifest_));
-  std::string name = manifest_.files[chunk.request.file_index].name;
-  const uint64_t required_size = std::exchange(required_size_, required_size_ - chunk.request.size);
   RunFileJob(
-      [name = std::move(name), chunk = std::move(chunk), required_size](
-          FileSystem& file_system, const Path& directory) -> Status {
-        // Checked for each chunk, because other nodes write to the volume too.
-        RETURN_IF_ERROR(CheckAvailableSize(file_system, directory, required_size));
-        return WriteChunk(file_system, directory / name, chunk);
+      [files = manifest_.files](FileSystem& file_system, const Path& directory) {
+        return PrepareDownload(file_system, directory, files);
       },
-      [this](const Status&) {
-        --outstanding_count_;
-        RequestChunks();
+      [this](const Result<DownloadOffsets>& offsets) {
+        offsets.IsOk() ? StartDownload(*offsets) : Finish(offsets.GetStatus());
       });
   return {};
 }
 
-void CheckpointReceiver::RequestChunks() {
-  ChunkRequest& request = next_request_;
-  for (; outstanding_count_ < kMaxOutstandingChunkCount &&
-         request.file_index < manifest_.files.size();
-       ++outstanding_count_) {
-    const uint64_t file_size = manifest_.files[request.file_index].size;
-    request.size = std::min<uint64_t>(chunk_size_, file_size - request.offset);
-    link_->Send(request);
-    request.offset += request.size;
-    if (request.offset == file_size) request = {.file_index = request.file_index + 1};
+void CheckpointReceiver::StartDownload(DownloadOffsets offsets) {
+  offsets_ = std::move(offsets);
+  for (size_t index = 0; index < offsets_.size(); ++index) {
+    total_size_ += manifest_.files[index].size;
+    stored_size_ += offsets_[index].value_or(manifest_.files[index].size);
   }
-  if (outstanding_count_ > 0) return;
-  RunFileJob([](FileSystem& file_system,
-                const Path& directory) { return file_system.SyncDirectory(directory); },
-             [this](const Status& status) { Finish(status); });
+  LogInfo("fetching {} of the {} bytes of a checkpoint from {}", GetRemainingSize(), total_size_,
+          link_->GetPeer().GetName());
+  RequestChunks();
+}
+
+Status CheckpointReceiver::HandleChunk(std::string_view message) {
+  ASSIGN_OR_RETURN(Chunk chunk, Decode<Chunk>(message));
+  const ChunkRequest request = chunk.request;
+  RETURN_IF_ERROR(ValidateRequest(request, manifest_));
+  received_counter.Increment(chunk.bytes.size());
+  const uint64_t required_size =
+      options_.reserved_size + GetRemainingSize() -
+      std::min(GetRemainingSize(), std::exchange(unstored_size_, unstored_size_ + request.size));
+  RunFileJob(
+      [&state_machine = context_.state_machine, file = manifest_.files[request.file_index],
+       chunk = std::move(chunk),
+       required_size](FileSystem& file_system, const Path& directory) -> Status {
+        if (chunk.bytes.size() != chunk.request.size ||
+            ComputeChecksum(chunk.bytes) != chunk.checksum) {
+          return MakeError(sql_state::kDataCorrupted, "the chunk at offset {} of {} is damaged",
+                           chunk.request.offset, file.name);
+        }
+        // Checked for each chunk, because other nodes write to the volume too.
+        RETURN_IF_ERROR(CheckAvailableSize(file_system, directory, required_size));
+        return StoreChunk(file_system, directory, file, chunk.request.offset, chunk.bytes,
+                          [&](const std::string& name, const Path& path) {
+                            return state_machine.VerifyCheckpointFile(file_system, name, path);
+                          });
+      },
+      [this, request](const Status& status) { HandleChunkStored(request, status); });
+  return {};
+}
+
+void CheckpointReceiver::HandleChunkStored(const ChunkRequest& request, const Status& status) {
+  if (!damage_.IsOk()) return;
+  if (status.HasCode(sql_state::kDataCorrupted) &&
+      manifest_.files[request.file_index].fingerprint) {
+    damage_ = status;
+    return link_->Send(ChunkRequest{.file_index = request.file_index, .reports_damage = true});
+  }
+  if (!status.IsOk()) return Finish(status);
+  --outstanding_count_;
+  unstored_size_ -= request.size;
+  stored_size_ += request.size;
+  handle_progress_(stored_size_);
+  RequestChunks();
+}
+
+void CheckpointReceiver::RequestChunks() {
+  if (!damage_.IsOk()) return;
+  const TimePoint now = context_.environment.loop.GetTime();
+  while (outstanding_count_ < kMaxOutstandingChunkCount && file_index_ < offsets_.size()) {
+    std::optional<uint64_t>& offset = offsets_[file_index_];
+    if (!offset) {
+      ++file_index_;
+      continue;
+    }
+    if (now < next_request_time_) return pacing_timer_->Start(next_request_time_ - now);
+    const uint64_t file_size = manifest_.files[file_index_].size;
+    const uint64_t size = std::min<uint64_t>(options_.chunk_size, file_size - *offset);
+    link_->Send(ChunkRequest{file_index_, *offset, size});
+    ++outstanding_count_;
+    *offset += size;
+    if (offset == file_size) offset.reset();
+    // A late request is made up for by one chunk at most.
+    const Duration interval =
+        std::chrono::nanoseconds(size * 1'000'000'000 / options_.max_bytes_per_second);
+    next_request_time_ = std::max(next_request_time_, now - interval) + interval;
+  }
+  if (outstanding_count_ == 0) Finish({});
 }
 
 }  // namespace snapshard::replication

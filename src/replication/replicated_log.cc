@@ -234,7 +234,7 @@ GroupMember::GroupMember(NodeEnvironment& environment, const ReplicationOptions&
       raft_(*this, environment.node_id.index, std::move(opened.recovered), options),
       store_(environment.loop, LogDirectory(environment), options, std::move(opened.tail),
              [this](const Status& status) { Stop(status); }),
-      seeding_(environment, raft_, state_machine, options.max_batch_size, *this),
+      seeding_(environment, raft_, state_machine, options, *this),
       scrubber_(environment, options.scrub, raft_, store_, log_repair_, state_machine),
       // In the last phase, so that a batch includes what the state machine proposes in kBatch.
       batch_call_(environment.loop, TurnPhase::kOutput, [this] { ProduceBatch(); }),
@@ -356,6 +356,8 @@ void GroupMember::HandleLinkClosed(MemberIndex peer_index) {
 
 void GroupMember::HandlePeerMessage(MemberIndex peer_index, const Message& message) {
   if (!is_stopped_ && log_repair_.HandleMessage(peer_index, message)) return;
+  if (const auto* request = std::get_if<AppendRequest>(&message.body))
+    seeding_.SetPrimaryBaseIndex(request->needs_checkpoint ? request->previous.index : 0);
   Step([&] {
     raft_.HandleMessage(peer_index, message);
     retention_.HandleMessage(now_, peer_index, message, raft_.GetLog().GetLast().index);
@@ -461,12 +463,12 @@ void GroupMember::ReplayEvictedEntries() {
 
 void GroupMember::RepairStore() {
   const std::optional<MemberIndex> source = raft_.FindRepairSource();
-  if (store_repair_.UpdateState(now_,
-                                {.is_damaged = IsStoreDamaged(),
-                                 .is_permitted = source.has_value(),
-                                 .is_in_progress = seeding_.IsFetching() || IsRebuildingState()})) {
-    seeding_.Fetch(*source);
-  }
+  const bool starts_repair = store_repair_.UpdateState(
+      now_, {.is_damaged = IsStoreDamaged(),
+             .is_permitted = source.has_value(),
+             .is_in_progress = seeding_.IsFetching() || IsRebuildingState()});
+  // A repeated call replaces a source that has stalled.
+  if (source && (starts_repair || seeding_.IsFetching())) seeding_.Fetch(*source);
   raft_.SetStoreHealth(store_repair_.GetHealth());
   if (IsRebuildingState()) {
     raft_.TransferPrimary(std::nullopt);
@@ -507,6 +509,7 @@ void GroupMember::RunMaintenance() {
   read_failures_->PopAll(failures);
   for (const auto& [extent, status] : failures) scrubber_.RecordLogRead(extent, status);
   log_repair_.Poll();
+  seeding_.RemoveUnneededDownload();
   SampleDiskUsage();
   TruncateLog();
   eraser_.Poll(FindFirstSegmentHolder(), IsStoreDamaged());
@@ -604,9 +607,7 @@ void GroupMember::Stop(const Status& reason) {
 namespace snapshard {
 
 Status ReplicatedLog::RemoveTransfers(NodeEnvironment& environment) {
-  const Path transfer_directory = replication::Seeding::GetRootDirectory(environment);
-  RETURN_IF_ERROR(environment.file_system.Remove(transfer_directory));
-  return environment.file_system.CreateDirectories(transfer_directory);
+  return replication::Seeding::PrepareRootDirectory(environment);
 }
 
 Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::Open(NodeEnvironment& environment,

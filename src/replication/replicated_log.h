@@ -60,8 +60,20 @@ class ReplicatedStateMachine {
   // other callbacks, any thread may call `done`. A later call or InstallCheckpoint() may drop it.
   virtual void StartErasure(Function<void(Status)> done) { done({}); }
   // Writes a copy of the state as files in the new directory `directory`, and reports its index,
-  // which is at least GetDurableIndex(). Apply() continues meanwhile.
+  // which is at least GetDurableIndex(). Apply() continues meanwhile. A file whose name ends in
+  // ".sst" must differ in its size or its last 4 KiB from each other such file of any member.
   virtual void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) = 0;
+  // The same, except that it may leave damage for VerifyCheckpointFile() to find.
+  virtual void CreateUnverifiedCheckpoint(const Path& directory,
+                                          Function<void(Result<LogIndex>)> done) {
+    CreateCheckpoint(directory, std::move(done));
+  }
+  // Returns XX001 if `path` is a damaged copy of the checkpoint's file `name`. It is called on a
+  // worker, at any time. Each file passes it before InstallCheckpoint().
+  virtual Status VerifyCheckpointFile(FileSystem& /*file_system*/, const std::string& /*name*/,
+                                      const Path& /*path*/) const {
+    return {};
+  }
   // Atomically and durably replaces the state by the checkpoint in `directory`, and consumes the
   // directory. Its index may be below the applied one. No other call is made until `done`, apart
   // from GetDurableIndex(), IsStalled(), LacksFreeSpace(), ScrubFiles() and GetFileSize().
@@ -118,6 +130,7 @@ struct ReplicationOptions {
   std::function<Duration()> get_batch_delay;
   PlacementOptions placement;
   ScrubOptions scrub;
+  uint64_t max_seeding_bytes_per_second = uint64_t{128} << 20;  // Of a download.
 
   // Sizes in bytes. Each segment is twice as large as the previous one, up to the maximum.
   size_t initial_segment_size = size_t{256} << 10;
@@ -164,8 +177,8 @@ class ReplicatedLog {
   static Result<std::unique_ptr<ReplicatedLog>> Open(NodeEnvironment& environment,
                                                      const ReplicationOptions& options,
                                                      ReplicatedStateMachine& state_machine);
-  // Removes the checkpoints of an earlier process, as Open() does. They may fill the disk, so a
-  // member calls this before it opens its store.
+  // Removes the checkpoints of an earlier process, as Open() does. An interrupted download stays
+  // unless the disk is nearly full. A member therefore calls this before it opens its store.
   static Status RemoveTransfers(NodeEnvironment& environment);
 
   virtual ~ReplicatedLog() = default;

@@ -100,6 +100,16 @@ class KeyValueStore {
   // Atomically and durably replaces the contents by the checkpoint in `directory`, and consumes the
   // directory. Requires: no concurrent call.
   virtual Status InstallCheckpoint(const Path& directory) = 0;
+  // The same without reading the files again, each of which has passed VerifyCheckpointFile().
+  virtual Status InstallVerifiedCheckpoint(const Path& directory) {
+    return InstallCheckpoint(directory);
+  }
+  // Returns XX001 if `path` is a damaged copy of a checkpoint's file `name`. Thread-safe even
+  // during InstallCheckpoint().
+  virtual Status VerifyCheckpointFile(FileSystem& /*file_system*/, const std::string& /*name*/,
+                                      const Path& /*path*/) const {
+    return {};
+  }
 
  protected:
   // Returns 0 if the size is unknown.

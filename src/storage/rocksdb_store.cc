@@ -271,6 +271,28 @@ class RocksDbStore final : public KeyValueStore {
 
   Status InstallCheckpoint(const Path& directory) override {
     RETURN_IF_ERROR(RocksDbStore(file_system_, directory, options_).OpenAndVerify());
+    return ReplaceDatabase(directory);
+  }
+
+  // Opening verifies the MANIFEST, and that it names these table files.
+  Status InstallVerifiedCheckpoint(const Path& directory) override {
+    RETURN_IF_ERROR(RocksDbStore(file_system_, directory, options_).OpenDatabase());
+    return ReplaceDatabase(directory);
+  }
+
+  Status VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const Path& path) const override {
+    if (!name.ends_with(".sst") && !IsManifestPath(name)) return {};
+    ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
+    return VerifyCheckpointFiles({{name, file_size}},
+                                 [&](const std::string& /*name*/, uint64_t offset, size_t size) {
+                                   return file->Read(offset, size);
+                                 });
+  }
+
+ private:
+  Status ReplaceDatabase(const Path& directory) {
     ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory));
     for (const std::string& name : names) {
       ASSIGN_OR_RETURN(auto file, file_system_.OpenFile(directory / name, OpenMode::kExisting));
@@ -283,7 +305,6 @@ class RocksDbStore final : public KeyValueStore {
     return OpenDatabase();
   }
 
- private:
   // Fails while there is one that only RemoveRetainedStores() may remove.
   Status RemoveOtherDirectories() {
     ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));

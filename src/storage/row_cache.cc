@@ -194,6 +194,16 @@ class RowCache final : public KeyValueStore {
     return store_->InstallCheckpoint(directory);
   }
 
+  Status InstallVerifiedCheckpoint(const Path& directory) override {
+    ResetTables();
+    return store_->InstallVerifiedCheckpoint(directory);
+  }
+
+  Status VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const Path& path) const override {
+    return store_->VerifyCheckpointFile(file_system, name, path);
+  }
+
  private:
   PageTable& GetTable(Keyspace keyspace) { return *tables_[GetIndex(keyspace)]; }
 

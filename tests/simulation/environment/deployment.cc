@@ -36,6 +36,7 @@ ReplicationOptions GenerateReplicationOptions(Random& random) {
                         .returns_to_preferred_member = true,
                         .prefers_last_member = segment_size % 3 == 1},
           .scrub = {.interval = std::chrono::seconds(1 << random.GenerateBelow(4))},
+          .max_seeding_bytes_per_second = segment_size << 5,
           .initial_segment_size = 512,
           .max_segment_size = segment_size,
           .flush_request_size = segment_size << random.GenerateBelow(3),

@@ -149,11 +149,29 @@ void FaultInjector::Supervise() {
   });
   for (SimulatedNode* node : deployment_.GetNodes()) {
     if (!node->IsRunning() && !held_down_nodes_.contains(node->GetId())) StartNode(*node);
+    InterruptSeeding(node->GetId());
     if (promotes_recovered_members_) PromoteIfRecovered(node->GetId());
     if (node->GetId().role != NodeRole::kCoordinator && random_.IsOneIn(100)) {
       old_images_[node->GetId()] = node->GetDisk().CreateImage();
     }
   }
+}
+
+// A download is short, so the random faults would rarely hit it.
+void FaultInjector::InterruptSeeding(NodeId receiver) {
+  SimulatedNode& node = deployment_.GetNode(receiver);
+  const auto is_download = [](const Path& path) {
+    return path.native().starts_with("/data/transfers/from-");
+  };
+  if (!node.IsRunning() || node.IsPaused() ||
+      std::ranges::none_of(node.GetDisk().ListFiles("/data/transfers"), is_download) ||
+      !random_.IsOneIn(4)) {
+    return;
+  }
+  ++fault_counts_["interrupt a download"];
+  receiver.index = random_.GenerateBelow(kMemberCount);
+  SimulatedNode& member = deployment_.GetNode(receiver);
+  random_.IsOneIn(3) ? TransferPrimary(member) : InterruptNode(member);
 }
 
 void FaultInjector::PromoteIfRecovered(NodeId member) {

@@ -53,6 +53,7 @@ class FaultInjector {
   Duration GenerateDuration();
   void ScheduleUndo(Function<void()> undo);
   void Supervise();
+  void InterruptSeeding(NodeId receiver);
   void PromoteIfRecovered(NodeId member);
   void StartNode(SimulatedNode& node);
   void EndFaults();

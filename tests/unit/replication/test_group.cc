@@ -14,6 +14,19 @@ namespace {
 // Makes a checkpoint span several chunks.
 constexpr size_t kPaddingSize = 5000;
 
+std::string GetTableFileName(int number) { return fmt::format("{:06}.sst", number); }
+
+// As in real stores, the members' files have equal names and different contents.
+std::string BuildTableFile(const GroupHistory& history, uint16_t creator, int number,
+                           LogIndex index) {
+  const std::string tag =
+      fmt::format("{} {} {};", creator, number, number + 1 == history.table_file_count ? index : 0);
+  std::string contents;
+  while (contents.size() < kTableFileSize) contents += tag;
+  contents.resize(kTableFileSize - 16);
+  return contents + fmt::format("{:016x}", ComputeChecksum(contents));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<simulation::Application>> HashingMember::Open(
@@ -74,6 +87,7 @@ void HashingMember::CreateCheckpoint(const Path& directory, Function<void(Result
         RETURN_IF_ERROR(environment_.file_system.CreateDirectories(directory));
         RETURN_IF_ERROR(
             environment_.file_system.OpenFile(directory / "empty", OpenMode::kCreate).GetStatus());
+        RETURN_IF_ERROR(WriteTableFiles(directory, state.index));
         RETURN_IF_ERROR(SaveState(directory, history_.are_checkpoints_outdated ? State() : state));
         return state.index;
       },
@@ -95,6 +109,7 @@ void HashingMember::InstallState(const Path& directory, Function<void(Status)> d
       [this, directory]() -> Result<State> {
         CHECK_OK(environment_.file_system.OpenFile(directory / "empty", OpenMode::kExisting)
                      .GetStatus());
+        RETURN_IF_ERROR(CheckTableFiles(directory));
         const State state = *LoadState(directory);
         RETURN_IF_ERROR(SaveState(environment_.data_directory, state));
         RETURN_IF_ERROR(simulation::RemoveLatentDamage(environment_.file_system));
@@ -106,10 +121,49 @@ void HashingMember::InstallState(const Path& directory, Function<void(Status)> d
           state_ = *state;
           durable_index_ = state->index;
           ++history_.install_count;
+          if (history_.damaged_member == environment_.node_id.index)
+            history_.damaged_member.reset();
         }
         is_installing_ = false;
         done(state.GetStatus());
       });
+}
+
+Status HashingMember::WriteTableFiles(const Path& directory, LogIndex index) {
+  const uint16_t creator = environment_.node_id.index;
+  for (int number = 0; number < history_.table_file_count; ++number) {
+    std::string contents = BuildTableFile(history_, creator, number, index);
+    if (history_.damaged_member == creator && number == history_.table_file_count / 2)
+      contents[0] ^= 1;
+    RETURN_IF_ERROR(
+        ReplaceFile(environment_.file_system, directory / GetTableFileName(number), contents));
+  }
+  return ReplaceFile(environment_.file_system, directory / "origin",
+                     Encode(std::pair(creator, index)));
+}
+
+Status HashingMember::VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                                           const Path& path) const {
+  if (!name.ends_with(".sst")) return {};
+  ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(file_system, path));
+  const std::string_view body = std::string_view(contents).substr(0, kTableFileSize - 16);
+  if (contents.ends_with(fmt::format("{:016x}", ComputeChecksum(body)))) return {};
+  return MakeError(sql_state::kDataCorrupted, "{} has an invalid checksum", name);
+}
+
+// A fault can damage a file after its verification, but no file may stem from another checkpoint.
+Status HashingMember::CheckTableFiles(const Path& directory) {
+  FileSystem& file_system = environment_.file_system;
+  CHECK_EQ(file_system.ListDirectory(directory)->size(), history_.table_file_count + size_t{3});
+  const auto [creator, index] =
+      *Decode<std::pair<uint16_t, LogIndex>>(*ReadWholeFile(file_system, directory / "origin"));
+  for (int number = 0; number < history_.table_file_count; ++number) {
+    const std::string name = GetTableFileName(number);
+    RETURN_IF_ERROR(VerifyCheckpointFile(file_system, name, directory / name));
+    CHECK(*ReadWholeFile(file_system, directory / name) ==
+          BuildTableFile(history_, creator, number, index));
+  }
+  return {};
 }
 
 Status HashingMember::SaveState(const Path& directory, State state) {

@@ -10,6 +10,8 @@
 
 namespace snapshard::replication {
 
+inline constexpr size_t kTableFileSize = 10'000;
+
 // What all members of all times have applied. A member that disagrees fails an assertion.
 struct GroupHistory {
   // Element i is the hash of the payloads up to index i.
@@ -18,6 +20,10 @@ struct GroupHistory {
   int install_count = 0;
   // Each checkpoint holds the empty state, although its creator reports the applied index.
   bool are_checkpoints_outdated = false;
+  // Of a checkpoint. The last one changes with each entry, and the others never.
+  int table_file_count = 2;
+  // This member's checkpoints have a damaged table file, until it installs one.
+  std::optional<uint16_t> damaged_member;
   Duration install_duration{};
   uint64_t store_size = 0;  // As each member reports it, in bytes.
 };
@@ -51,9 +57,13 @@ class HashingMember final : public simulation::Application, private ReplicatedSt
   Status ScrubFiles(uint64_t max_bytes_per_second) override;
   uint64_t GetFileSize() override { return history_.store_size; }
   void CreateCheckpoint(const Path& directory, Function<void(Result<LogIndex>)> done) override;
+  Status VerifyCheckpointFile(FileSystem& file_system, const std::string& name,
+                              const Path& path) const override;
   void InstallCheckpoint(const Path& directory, Function<void(Status)> done) override;
 
   void InstallState(const Path& directory, Function<void(Status)> done);
+  Status WriteTableFiles(const Path& directory, LogIndex index);
+  Status CheckTableFiles(const Path& directory);
   Status SaveState(const Path& directory, State state);
   Result<State> LoadState(const Path& directory);
 
