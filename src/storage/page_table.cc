@@ -10,8 +10,10 @@
 namespace snapshard {
 namespace {
 
-constexpr size_t kPageOverhead = 176;  // A Page and its share of the index, in bytes.
+constexpr size_t kPageOverhead = 176;           // A Page and its share of the index, in bytes.
+constexpr size_t kHiddenDeletionOverhead = 48;  // An element of the set, in bytes.
 constexpr size_t kPageCountPerLock = 64;
+constexpr size_t kHiddenDeletionCountPerLock = 1024;
 constexpr size_t kMaxRunPageCount = 32;  // Bounds the time for which PutRun() excludes readers.
 constexpr size_t kCacheLineSize = 64;
 
@@ -35,6 +37,10 @@ size_t FindOffset(std::string_view records, std::string_view key) {
 
 bool HasDirtyRecord(std::string_view records) {
   return !VisitCacheRecords(records, [](const CacheRecord& record) { return !record.is_dirty; });
+}
+
+bool HasOnlyDeletions(std::string_view records) {
+  return VisitCacheRecords(records, [](const CacheRecord& record) { return !record.value; });
 }
 
 std::string MergeRecords(std::string_view newer, std::string_view older) {
@@ -90,11 +96,12 @@ PageTable::Presence PageTable::Find(std::string_view key, std::string& value) co
   return page.is_complete ? Presence::kAbsent : Presence::kUnknown;
 }
 
-bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& records) const {
+bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& records) {
   records.clear();
   const SearchKey begin(range.begin);
   const SearchKey end(range.end);
-  const std::shared_lock index_lock(index_mutex_);
+  std::shared_lock index_lock(index_mutex_);
+  bool has_deleted_page = false;
   auto slot = range.is_reverse ? std::prev(index_.lower_bound(end)) : FindSlot(range.begin);
   std::optional<bool> is_complete;
   for (size_t count = 0;; ++count) {
@@ -111,7 +118,10 @@ bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& rec
     }
     is_complete = page.is_complete;
     // A long scan does not protect pages from eviction.
-    if (page_count <= 2) page.is_referenced.store(true, std::memory_order_relaxed);
+    if (page_count <= 2 || page.records.empty())
+      page.is_referenced.store(true, std::memory_order_relaxed);
+    if (page.has_dirty_record && page.is_complete && HasOnlyDeletions(page.records))
+      has_deleted_page = true;
     std::string_view part = page.records;
     if (has_end) part = part.substr(0, FindOffset(part, range.end));
     if (has_begin) part.remove_prefix(FindOffset(part, range.begin));
@@ -119,13 +129,50 @@ bool PageTable::CopyRecords(KeyRange& range, size_t page_count, std::string& rec
     if (range.is_reverse ? has_begin : has_end) break;
     slot = range.is_reverse ? std::prev(slot) : next;
   }
+  index_lock.unlock();
+  if (has_deleted_page) HideDeletions(range);
   return *is_complete;
+}
+
+void PageTable::HideDeletions(const KeyRange& range) {
+  const std::unique_lock index_lock(index_mutex_, std::try_to_lock);
+  if (!index_lock.owns_lock() || is_writing_back_) return;
+  const std::lock_guard lock(hidden_deletions_mutex_);
+  for (auto slot = FindSlot(range.begin); slot != index_.end() && slot->page->begin < range.end;) {
+    Page& page = *slot->page;
+    if (!page.is_complete || !HasOnlyDeletions(page.records)) {
+      ++slot;
+      continue;
+    }
+    VisitCacheRecords(page.records, [&](const CacheRecord& record) {
+      hidden_deletions_.emplace_hint(hidden_deletions_.end(), record.key);
+      hidden_size_ += kHiddenDeletionOverhead + record.key.size();
+      return true;
+    });
+    ReplaceRecords(page, {});
+    page.has_dirty_record = false;
+    page.hides_deletions = true;
+    const bool is_redundant = slot != index_.begin() && std::prev(slot)->page->hides_deletions;
+    slot = is_redundant ? Index::const_iterator(RemovePage(slot)) : std::next(slot);
+  }
+}
+
+void PageTable::UnhideDeletion(const Page& page, std::string_view key) {
+  if (!page.hides_deletions) return;
+  const std::lock_guard lock(hidden_deletions_mutex_);
+  if (hidden_deletions_.erase(std::string(key)) > 0)
+    hidden_size_ -= kHiddenDeletionOverhead + key.size();
 }
 
 void PageTable::Install(const KeyRange& range, std::string_view stored_records,
                         uint64_t generation) {
   const std::lock_guard index_lock(index_mutex_);
   if (generation != generation_) return;
+  // Another reader has completed such a page meanwhile. `stored_records` can have its deleted rows.
+  for (auto slot = FindSlot(range.begin); slot != index_.end() && slot->page->begin < range.end;
+       ++slot) {
+    if (slot->page->hides_deletions) return;
+  }
   SplitAt(range.begin);
   SplitAt(range.end);
   std::string cached_records;
@@ -197,7 +244,12 @@ size_t PageTable::PutRun(std::string_view& records) {
   }
   Page& page = *slot->page;
   std::unique_lock page_lock(page.mutex);
-  ReplaceRecords(page, MergeRecords(records.substr(0, records.size() - rest.size()), page.records));
+  const std::string_view run = records.substr(0, records.size() - rest.size());
+  VisitCacheRecords(run, [&](const CacheRecord& record) {
+    UnhideDeletion(page, record.key);
+    return page.hides_deletions;
+  });
+  ReplaceRecords(page, MergeRecords(run, page.records));
   page.has_dirty_record = true;
   const bool overflows = page.records.size() > page_size_;
   page_lock.unlock();
@@ -208,6 +260,7 @@ size_t PageTable::PutRun(std::string_view& records) {
 }
 
 void PageTable::PutRecord(Page& page, std::string_view key, std::string_view record) {
+  UnhideDeletion(page, key);
   const size_t offset = FindOffset(page.records, key);
   std::string_view rest = std::string_view(page.records).substr(offset);
   size_t replaced_size = 0;
@@ -240,8 +293,9 @@ void PageTable::SplitLargePage(std::string_view key) {
     const std::string begin = slot->page->begin;
     const std::string copy(records);
     const bool is_complete = slot->page->is_complete;
+    const bool hides_deletions = slot->page->hides_deletions;
     RemovePage(slot);
-    return AddPages(begin, copy, page_size_ * 7 / 8, is_complete);
+    return AddPages(begin, copy, page_size_ * 7 / 8, is_complete, hides_deletions);
   }
   std::optional<std::string_view> middle_key;
   std::string_view last_key;
@@ -256,6 +310,16 @@ void PageTable::SplitLargePage(std::string_view key) {
 
 ChangeSample PageTable::SampleDirtyRecords(KeyRange range) const {
   ChangeSample sample;
+  for (KeyRange rest = range; !IsEmpty(rest);) {
+    const std::lock_guard lock(hidden_deletions_mutex_);
+    auto key = hidden_deletions_.lower_bound(rest.begin);
+    for (size_t count = 0;
+         count < kHiddenDeletionCountPerLock && key != hidden_deletions_.end() && *key < rest.end;
+         ++count, ++key) {
+      if (sample.CountWrite()) sample.DescribeWrite(*key, std::nullopt);
+    }
+    rest.begin = key == hidden_deletions_.end() ? rest.end : *key;
+  }
   while (dirty_size_ > 0 && !IsEmpty(range)) {
     const std::shared_lock index_lock(index_mutex_);
     auto slot = FindSlot(range.begin);
@@ -301,6 +365,14 @@ bool PageTable::SamplePages(KeyRange range, KeySampler& sampler) const {
 
 void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> visitor) {
   if (dirty_size_ == 0) return;
+  {
+    const std::lock_guard index_lock(index_mutex_);
+    is_writing_back_ = true;
+  }
+  auto hidden_key = hidden_deletions_.begin();
+  const auto visit_hidden_deletion = [&] {
+    visitor({*hidden_key++, std::nullopt, /*is_dirty=*/true});
+  };
   std::string records;
   std::optional<std::string> last_key;
   std::string key;
@@ -316,12 +388,15 @@ void PageTable::VisitDirtyRecords(absl::FunctionRef<void(const CacheRecord&)> vi
     VisitCacheRecords(records, [&](const CacheRecord& record) {
       if (record.is_dirty && (!visited_key || CompareKeys(record.key, *visited_key) > 0)) {
         visited_key = record.key;
+        while (hidden_key != hidden_deletions_.end() && *hidden_key < record.key)
+          visit_hidden_deletion();
         visitor(record);
       }
       return true;
     });
     if (visited_key) last_key = std::string(*visited_key);
   } while (!key.empty());
+  while (hidden_key != hidden_deletions_.end()) visit_hidden_deletion();
 }
 
 void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {
@@ -333,6 +408,7 @@ void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {
   }
   const KeyRangeSet deleted_keys({deleted_ranges.begin(), deleted_ranges.end()});
   VisitPages("", [&](Page& page) {
+    page.hides_deletions = false;
     if (!page.has_dirty_record && deleted_ranges.empty()) return true;
     FilterRecords(page, [&](const CacheRecord& record) {
       return page.is_complete && record.value && !deleted_keys.ContainsKey(record.key);
@@ -343,7 +419,11 @@ void PageTable::MarkClean(std::span<const KeyRange> deleted_ranges) {
     page.has_dirty_record = false;
     return true;
   });
-  dirty_size_ = 0;
+  dirty_size_ = hidden_size_ = 0;
+  absl::btree_set<std::string> written_deletions;  // Freed after the locks have been released.
+  const std::scoped_lock locks(index_mutex_, hidden_deletions_mutex_);
+  hidden_deletions_.swap(written_deletions);
+  is_writing_back_ = false;
 }
 
 void PageTable::Evict() {
@@ -351,7 +431,7 @@ void PageTable::Evict() {
   // The rest of this revolution and the next one clear the reference bits.
   for (int count = 0; lock.owns_lock() && count < 3 && GetCleanSize() > capacity_; ++count) {
     eviction_key_ = VisitPages(std::move(eviction_key_), [&](Page& page) {
-      if (page.is_complete && !page.is_referenced.exchange(false)) {
+      if (page.is_complete && !page.hides_deletions && !page.is_referenced.exchange(false)) {
         page.is_complete = false;
         FilterRecords(page, [](const CacheRecord& record) { return record.is_dirty; });
       }
@@ -386,10 +466,12 @@ void PageTable::FilterRecords(Page& page, absl::FunctionRef<bool(const CacheReco
   ReplaceRecords(page, kept_records);
 }
 
-void PageTable::AddPage(std::string_view begin, std::string_view records, bool is_complete) {
+void PageTable::AddPage(std::string_view begin, std::string_view records, bool is_complete,
+                        bool hides_deletions) {
   auto page = std::make_unique<Page>();
   page->begin = begin;
   page->is_complete = is_complete;
+  page->hides_deletions = hides_deletions;
   page->has_dirty_record = HasDirtyRecord(records);
   size_ += kPageOverhead + begin.size() + page->records.capacity();
   ReplaceRecords(*page, records);
@@ -397,15 +479,15 @@ void PageTable::AddPage(std::string_view begin, std::string_view records, bool i
 }
 
 void PageTable::AddPages(std::string_view begin, std::string_view records, size_t min_size,
-                         bool is_complete) {
+                         bool is_complete, bool hides_deletions) {
   for (std::string_view rest = records; !rest.empty();) {
     const size_t size = records.size() - rest.size();
     const std::string_view key = CacheRecord::TakeFrom(rest).key;
     if (size == 0 || size < min_size) continue;
-    AddPage(std::exchange(begin, key), records.substr(0, size), is_complete);
+    AddPage(std::exchange(begin, key), records.substr(0, size), is_complete, hides_deletions);
     records.remove_prefix(size);
   }
-  AddPage(begin, records, is_complete);
+  AddPage(begin, records, is_complete, hides_deletions);
 }
 
 PageTable::Index::iterator PageTable::RemovePage(Index::const_iterator slot) {
@@ -418,14 +500,14 @@ void PageTable::SplitAt(std::string_view key) {
   if (page.begin == key) return;
   const std::string_view records = page.records;
   const size_t offset = FindOffset(records, key);
-  AddPage(key, records.substr(offset), page.is_complete);
+  AddPage(key, records.substr(offset), page.is_complete, page.hides_deletions);
   ReplaceRecords(page, records.substr(0, offset));
 }
 
 void PageTable::RemoveIfRedundant(std::string_view begin) {
   const std::lock_guard index_lock(index_mutex_);
   const auto slot = FindSlot(begin);
-  if (slot != index_.begin() && slot->page->records.empty() &&
+  if (slot != index_.begin() && slot->page->records.empty() && !slot->page->hides_deletions &&
       slot->page->is_complete == std::prev(slot)->page->is_complete) {
     RemovePage(slot);
   }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -21,6 +22,9 @@ namespace snapshard {
 // The cached part of one keyspace. Pages partition the keys. A complete page has every entry of its
 // range; any other page has only the dirty records, and the underlying store has the rest.
 //
+// A scan that meets a complete page with only deletions hides them: they move to a set of their
+// own, and the emptied pages merge. Such a page stays complete until the underlying store has them.
+//
 // Thread-safe, except that one thread at a time calls Put(), VisitDirtyRecords() and MarkClean().
 // A page is changed under its own lock, and only a change of the partition excludes all readers.
 class PageTable {
@@ -34,7 +38,7 @@ class PageTable {
 
   // Truncates `range` to at most `page_count` pages of one kind, replaces `records` by their
   // records within `range`, and returns whether the pages are complete. Requires: !IsEmpty(range).
-  bool CopyRecords(KeyRange& range, size_t page_count, std::string& records) const;
+  bool CopyRecords(KeyRange& range, size_t page_count, std::string& records);
 
   // Makes `range` complete. `stored_records` is what the underlying store had for it at some time
   // after GetGeneration() returned `generation`. Has no effect if they may be outdated.
@@ -56,7 +60,7 @@ class PageTable {
   // Whether a page can be installed without displacing another one soon.
   bool HasRoom() const { return GetCleanSize() < capacity_ - capacity_ / 8; }
   size_t GetCleanSize() const;
-  size_t GetDirtySize() const { return dirty_size_; }
+  size_t GetDirtySize() const { return std::max<size_t>(dirty_size_, hidden_size_); }
 
  private:
   struct Page {
@@ -66,6 +70,7 @@ class PageTable {
     std::string records;
     bool is_complete = false;
     bool has_dirty_record = false;
+    bool hides_deletions = false;  // Its range may have keys of hidden_deletions_.
     std::atomic<bool> is_referenced = true;
     std::string begin;  // Its range ends where the next page begins.
   };
@@ -97,12 +102,14 @@ class PageTable {
   void ReplaceRecords(Page& page, std::string_view records);
   void FilterRecords(Page& page, absl::FunctionRef<bool(const CacheRecord&)> keep);
   void PutRecord(Page& page, std::string_view key, std::string_view record);
+  void UnhideDeletion(const Page& page, std::string_view key);
 
   // These require the exclusive lock on the index.
-  void AddPage(std::string_view begin, std::string_view records, bool is_complete);
+  void AddPage(std::string_view begin, std::string_view records, bool is_complete,
+               bool hides_deletions = false);
   // Divides `records` into pages of at least `min_size` bytes, except for the last one.
-  void AddPages(std::string_view begin, std::string_view records, size_t min_size,
-                bool is_complete);
+  void AddPages(std::string_view begin, std::string_view records, size_t min_size, bool is_complete,
+                bool hides_deletions = false);
   Index::iterator RemovePage(Index::const_iterator slot);
   void SplitAt(std::string_view key);
   void SplitLargePage(std::string_view key);
@@ -111,6 +118,8 @@ class PageTable {
   // them from `records`, and returns their count. Requires: !records.empty().
   size_t PutRun(std::string_view& records);
   void SplitLargePages(std::span<const std::string_view> keys);
+  // Has no effect if it would have to wait for a lock, or during a write-back.
+  void HideDeletions(const KeyRange& range);
   void RemoveIfRedundant(std::string_view begin);
   // Calls `visitor` with each locked page from that of `key` on, until it returns false. Returns
   // the key at which to continue, which is empty after the last page.
@@ -122,7 +131,14 @@ class PageTable {
   Index index_;
   std::atomic<size_t> size_ = 0;
   std::atomic<size_t> dirty_size_ = 0;
+  std::atomic<size_t> hidden_size_ = 0;   // Of hidden_deletions_, in bytes.
   std::atomic<uint64_t> generation_ = 0;  // Counts the calls to MarkClean().
+
+  // From VisitDirtyRecords() to the end of MarkClean(). Guarded by index_mutex_.
+  bool is_writing_back_ = false;
+  mutable std::mutex hidden_deletions_mutex_;
+  // The keys of dirty deletions that no page has. It does not change during a write-back.
+  absl::btree_set<std::string> hidden_deletions_;
 
   std::mutex eviction_mutex_;
   std::string eviction_key_;  // The hand of the CLOCK algorithm.

@@ -11,6 +11,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "storage/deleted_run.h"
 #include "storage/io_progress.h"
 #include "storage/rocksdb_environment.h"
 #include "storage/rocksdb_erasure.h"
@@ -193,6 +194,8 @@ class RocksDbStore final : public KeyValueStore {
            visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
       range.is_reverse ? iterator->Prev() : iterator->Next();
     }
+    // Only max_skippable_internal_keys causes this status.
+    if (iterator->status().IsIncomplete()) return GetDeletedRunStatus();
     return ConvertStatus(iterator->status());
   }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/metrics.h"
+#include "storage/deleted_run.h"
 #include "storage/page_table.h"
 
 namespace snapshard {
@@ -22,6 +23,9 @@ constexpr size_t kSequentialRowCount = 4096;
 // cache does it for one miss in kAdmissionPeriod.
 constexpr size_t kAdmittedRowCount = 1024;
 constexpr uint64_t kAdmissionPeriod = 2048;
+
+// A scan admits a chunk with this many dirty deletions and no more rows, even to a full cache.
+constexpr size_t kMinAdmittedDeletionCount = 4;
 
 Counter read_counter("store_row_cache_reads_total", "Reads of a key or of a chunk of a scan.");
 Counter miss_counter("store_row_cache_misses_total", "Those of them that the row cache lacked.");
@@ -110,16 +114,30 @@ class RowCache final : public KeyValueStore {
     if (mode == ReadMode::kSequential && row_count >= kMaxChunkRowCount) {
       row_count = kSequentialRowCount;
     }
-    const bool admits = mode != ReadMode::kNonBlocking && table.HasRoom();
+    const uint64_t generation = table.GetGeneration();
+    const size_t start_hash = std::hash<std::string>()(range.is_reverse ? range.end : range.begin);
     std::string stored_records;
-    RETURN_IF_ERROR(ReadStoredChunk(keyspace, range, mode, admits, row_count, stored_records));
+    const Status status = store_->ReadChunk(keyspace, range, mode, row_count, stored_records);
+    if (IsDeletedRun(status)) deleted_run_hash_ = start_hash;
+    RETURN_IF_ERROR(status);
+    size_t deletion_count = 0;
+    size_t live_count = 0;
     const std::string dirty_records = std::exchange(records, {});
     records.reserve(dirty_records.size() + stored_records.size());
     // The stored records may have ended the range before some of the dirty ones.
     VisitMergedCacheRecords(dirty_records, stored_records, [&](const CacheRecord& record) {
-      if (!record.is_dirty || Contains(range, record.key)) record.AppendTo(records);
+      if (record.is_dirty && !Contains(range, record.key)) return true;
+      record.AppendTo(records);
+      ++(record.value ? live_count : deletion_count);
       return true;
     });
+    // Deleted entries take no room once they are cached, and otherwise each scan skips them again.
+    const bool is_mostly_deleted =
+        deletion_count >= std::max(live_count, kMinAdmittedDeletionCount) ||
+        (mode != ReadMode::kNonBlocking && deleted_run_hash_ == start_hash);
+    if (is_mostly_deleted || (mode != ReadMode::kNonBlocking && table.HasRoom()))
+      InstallChunk(table, range, stored_records, generation);
+    if (is_mostly_deleted && mode != ReadMode::kNonBlocking) table.Evict();
     return {};
   }
 
@@ -239,20 +257,18 @@ class RowCache final : public KeyValueStore {
     if (IsEmpty(chunk) || table.CopyRecords(chunk, CountPages(kAdmittedRowCount), records)) {
       return {};
     }
-    RETURN_IF_ERROR(ReadStoredChunk(keyspace, chunk, ReadMode::kSequential, /*admits=*/true,
-                                    kAdmittedRowCount, records));
+    const uint64_t generation = table.GetGeneration();
+    RETURN_IF_ERROR(
+        store_->ReadChunk(keyspace, chunk, ReadMode::kSequential, kAdmittedRowCount, records));
+    InstallChunk(table, chunk, records, generation);
     table.Evict();
     return {};
   }
 
-  Status ReadStoredChunk(Keyspace keyspace, KeyRange& chunk, ReadMode mode, bool admits,
-                         size_t row_count, std::string& records) {
-    const uint64_t generation = GetTable(keyspace).GetGeneration();
-    RETURN_IF_ERROR(store_->ReadChunk(keyspace, chunk, mode, row_count, records));
-    if (!admits) return {};
-    GetTable(keyspace).Install(chunk, records, generation);
+  void InstallChunk(PageTable& table, const KeyRange& chunk, std::string_view stored_records,
+                    uint64_t generation) {
+    table.Install(chunk, stored_records, generation);
     UpdateSizeGauge();
-    return {};
   }
 
   Status WriteDirtyRecords(const PerKeyspace<std::vector<KeyRange>>& deleted_ranges) {
@@ -285,6 +301,9 @@ class RowCache final : public KeyValueStore {
   PerKeyspace<std::optional<PageTable>> tables_;
   std::atomic<uint64_t> miss_count_ = 0;
   std::atomic<bool> is_admission_due_ = false;
+  // Of the first key of the last non-blocking scan that gave up in deleted entries. Its blocking
+  // repetition admits the chunk.
+  std::atomic<size_t> deleted_run_hash_ = 0;
 };
 
 }  // namespace
