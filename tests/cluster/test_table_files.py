@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 from pathlib import Path
 
 import psycopg
@@ -169,3 +170,47 @@ def test_three_damaged_members_keep_serving_their_intact_rows(stopped_cluster):
         for member in MEMBERS:
             cluster.run("start", member, check=False)
     assert fetch_last_row() == [(row_count,)]
+
+
+def test_copy_of_a_store_resumes_from_a_standby_after_a_crash(stopped_cluster):
+    cluster, directories, row_count = stopped_cluster
+    cluster.config_file.write_text("seeding_mb_per_s = 2\n" + cluster.config_file.read_text())
+    cluster.run("up")
+    cluster.wait_until_recovered()
+    cluster.kill(MEMBERS[2])
+    shutil.rmtree(directories[2])
+    cluster.run("start", MEMBERS[2])
+    received_name = "snapshard_replication_seeding_received_bytes_total"
+
+    def has_received_half():
+        metrics = cluster.get_metrics(MEMBERS[2])
+        return 0 < metrics["snapshard_replication_seeding_remaining_bytes"] < metrics[received_name]
+
+    wait_until(has_received_half)
+    source = cluster.wait_for_primary(0)["name"]
+    cluster.run("switchover", MEMBERS[1] if source == MEMBERS[0] else MEMBERS[0])
+    cluster.kill(MEMBERS[2])
+    cluster.run("start", MEMBERS[2])
+    cluster.wait_until_recovered()
+
+    missing_size, total_size, last_source = re.findall(
+        r"fetching (\d+) of the (\d+) bytes of a checkpoint from ([\w-]+)",
+        cluster.read_log(MEMBERS[2]))[-1]
+    assert last_source == source
+    assert int(missing_size) < 0.6 * int(total_size)
+    assert cluster.get_metrics(MEMBERS[2])[received_name] == int(missing_size)
+    cluster.run("switchover", MEMBERS[2])
+    assert cluster.connect().execute("SELECT count(*) FROM entries").fetchone()[0] == row_count
+
+
+def test_source_of_a_copy_learns_of_its_damage_from_the_receiver(stopped_cluster):
+    cluster, directories, row_count = stopped_cluster
+    flip_bit(find_table_files(directories[0])[0][1], 100)
+    shutil.rmtree(directories[2])
+    cluster.run("up")
+    cluster.wait_until_recovered()
+    wait_until(lambda: not any(list_metric_values(cluster, "replication_is_damaged")))
+    assert list_metric_values(cluster, "replication_damage_detections_total") == [1, 0, 0]
+    assert "cannot fetch a checkpoint: XX001" in cluster.read_log(MEMBERS[2])
+    cluster.run("switchover", MEMBERS[2])
+    assert cluster.connect().execute("SELECT count(*) FROM entries").fetchone()[0] == row_count
