@@ -17,10 +17,10 @@ using namespace std::chrono_literals;
 namespace protocol = data_protocol;
 
 // Small enough that the tests flush the store, truncate the log and seed from checkpoints.
-constexpr ReplicationOptions kReplicationOptions{.initial_segment_size = 4096,
-                                                 .max_segment_size = 4096,
-                                                 .flush_request_size = 512,
-                                                 .max_retained_size = 16384};
+const ReplicationOptions kReplicationOptions{.initial_segment_size = 4096,
+                                             .max_segment_size = 4096,
+                                             .flush_request_size = 512,
+                                             .max_retained_size = 16384};
 
 constexpr RowCacheOptions kRowCacheOptions{
     .capacity = 20'000, .max_dirty_size = 2000, .page_size = 128};
