@@ -7,4 +7,6 @@ Fix: none yet. Two were considered, and not built:
 - Without the limit of 32, [a batch needs a round trip per request](sequential_retry_slows_bulk_update.md), and holds its hot rows 10 times as long.
 - Rolling the later requests back and sending them again [lost rows](withdrawn_bulk_insert_loses_rows.md) in interactive pipelines, which have no trials or claims to undo.
 
+A third was [built and dropped](../../transaction-layer.md#lock-order).
+
 Test: `tests/regressions/hot_rows/requests_after_the_32nd_deadlock_in_one_order.py`.

@@ -223,6 +223,13 @@ bool IsDataError(const Status& status) {
   return std::ranges::count(kOtherClasses, status.GetError().code.GetText().substr(0, 2)) == 0;
 }
 
+void FailAttempt(Attempt& attempt, WaitContext& context, AbortCause cause,
+                 std::string_view reason) {
+  std::ignore = attempt.Fail(cause, MakeError(sql_state::kSerializationFailure,
+                                              "could not serialize access due to {}", reason));
+  context.progress.NotifyAll();
+}
+
 // Withdraws the proposals while another group waits.
 void LimitOpenProposals(Attempt& attempt, WaitContext& context) {
   if (!HasRunningRequest(attempt) || std::ranges::none_of(attempt.participants, HasOpenProposal))
@@ -323,11 +330,8 @@ void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
   const bool locks_paused_rows = MustLockPausedRows(attempt);
   if (const auto next_order = FindLockInversion(attempt, locks_paused_rows)) {
     attempt.required_lock_order = *next_order;
-    std::ignore = attempt.Fail(
-        AbortCause::kLockInversion,
-        MakeError(sql_state::kSerializationFailure,
-                  "could not serialize access due to row locks that were requested in parallel"));
-    return context.progress.NotifyAll();
+    return FailAttempt(attempt, context, AbortCause::kLockInversion,
+                       "row locks that were requested in parallel");
   }
   if (attempt.scopes.HasUnlockedRead()) {
     // No snapshot sees an undecided version, so it would make that read outdated.
@@ -376,11 +380,7 @@ void RevokeClaims(Attempt& attempt, WaitContext& context) {
       std::ranges::none_of(attempt.participants, IsWaitingInTrial) ||
       attempt.plan.history.CountAborts(AbortCause::kRevokedClaim) >= kMaxRevocationCount)
     return;
-  std::ignore =
-      attempt.Fail(AbortCause::kRevokedClaim,
-                   MakeError(sql_state::kSerializationFailure,
-                             "could not serialize access due to an older transaction's row lock"));
-  context.progress.NotifyAll();
+  FailAttempt(attempt, context, AbortCause::kRevokedClaim, "an older transaction's row lock");
 }
 
 void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
@@ -394,11 +394,7 @@ void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
     }
     return;
   }
-  std::ignore = attempt.Fail(
-      AbortCause::kOther,
-      MakeError(sql_state::kSerializationFailure,
-                "could not serialize access due to the abort of an earlier holder of a row lock"));
-  context.progress.NotifyAll();
+  FailAttempt(attempt, context, AbortCause::kOther, "the abort of an earlier holder of a row lock");
 }
 
 void PassContendedLocksOn(Attempt& attempt) {

@@ -194,22 +194,21 @@ Status DistributedTransaction::CheckCatalogIsUnchanged(const SharedSnapshot& sna
   return attempt_.Fail(AbortCause::kOutdatedCatalog, MakeConcurrentSchemaChangeError());
 }
 
-void DistributedTransaction::SetIdle(bool is_idle) {
+void DistributedTransaction::ReleaseRetainedLocks(bool includes_rows) {
   // The rows of a client's retry have their own timeout.
-  if (is_idle && attempt_.plan.history.retry_count > 0) {
-    retained_locks_.ReleaseRows();
-    retained_locks_.ReleaseGlobalLocks();
-  }
+  if (includes_rows && attempt_.plan.history.retry_count > 0) retained_locks_.ReleaseRows();
+  retained_locks_.ReleaseGlobalLocks();
+}
+
+void DistributedTransaction::SetIdle(bool is_idle) {
+  if (is_idle) ReleaseRetainedLocks(/*includes_rows=*/true);
   locks_.SetIdle(is_idle);
 }
 
 Status DistributedTransaction::RollBackToCommand(CommandId command_id) {
   // A transaction is no longer one-shot once it reports an error or waits for its client.
-  if (!attempt_.scopes.IsOneShot() && attempt_.plan.history.retry_count > 0) {
-    // Within a computation, it is a routine's rollback, and the statement may need the rows again.
-    if (Computation::GetCurrent() == nullptr) retained_locks_.ReleaseRows();
-    retained_locks_.ReleaseGlobalLocks();
-  }
+  // Within a computation, it is a routine's rollback, and the statement may need the rows again.
+  if (!IsOneShot()) ReleaseRetainedLocks(/*includes_rows=*/Computation::GetCurrent() == nullptr);
   RETURN_IF_ERROR(attempt_.GetStatus());
   locks_.RollBackToCommand(command_id);
   attempt_.scopes.ForgetWaits(command_id);
@@ -290,23 +289,20 @@ void DistributedTransaction::ClearInterrupt() {
 }
 
 Task<Status> DistributedTransaction::Commit() {
-  // Without votes, nothing else shows that the catalog of a provisional snapshot is current.
-  if (commit_.IsActive() && attempt_.scopes.IsProvisional() && attempt_.participants.empty())
-    return ConfirmAndCommit();
-  if (attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead)) return CommitAfterPredecessors();
+  if (NeedsConfirmationToCommit() || attempt_.key_accesses.HasKind(KeyAccess::Kind::kRead))
+    return WaitAndCommit();
   return commit_.Commit(catalog_change_);
 }
 
-// The manager validates reads when their commit arrives, so it must not defer that commit.
-Task<Status> DistributedTransaction::CommitAfterPredecessors() {
-  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
-  co_return co_await commit_.Commit(catalog_change_);
+// Without votes, nothing else shows that the catalog of a provisional snapshot is current.
+bool DistributedTransaction::NeedsConfirmationToCommit() const {
+  return commit_.IsActive() && attempt_.scopes.IsProvisional() && attempt_.participants.empty();
 }
 
-Task<Status> DistributedTransaction::ConfirmAndCommit() {
-  CHECK(attempt_.scopes.IsOneShot());
-  CO_RETURN_IF_ERROR(CheckReads());
-  CO_RETURN_IF_ERROR(co_await ConfirmSnapshotAndCatalog());
+Task<Status> DistributedTransaction::WaitAndCommit() {
+  if (NeedsConfirmationToCommit()) CO_RETURN_IF_ERROR(co_await ConfirmSnapshotAndCatalog());
+  // The manager validates reads when their commit arrives, so it must not defer that commit.
+  CO_RETURN_IF_ERROR(co_await WaitForPredecessors());
   co_return co_await commit_.Commit(catalog_change_);
 }
 

@@ -149,8 +149,9 @@ class DistributedTransaction final : public Transaction {
   Task<Status> WaitForOutstandingLocks();
   // Fails the attempt unless they commit.
   Task<Status> WaitForPredecessors();
-  Task<Status> ConfirmAndCommit();
-  Task<Status> CommitAfterPredecessors();
+  bool NeedsConfirmationToCommit() const;
+  Task<Status> WaitAndCommit();
+  void ReleaseRetainedLocks(bool includes_rows);
   void StartAttempt(TransactionStart start);
   Task<Status> BeginNextAttempt(RetryPlan plan);
 

@@ -9,7 +9,7 @@ namespace {
 
 // Further probes are dropped. Forgetting one instead would let it multiply in a cycle.
 constexpr size_t kMaxProbeCountPerSecond = 4096;
-// The oldest transaction must finish, although it may meet a cycle in every run.
+// The oldest transaction must finish, although it may meet a cycle in every execution.
 constexpr uint32_t kMaxInitiatorSubstitutionCount = 8;
 
 }  // namespace
@@ -59,7 +59,7 @@ void ProbeForwarder::RecordMember(data_protocol::Probe& probe, bool has_reordere
     probe.substitute_age = std::max(probe.substitute_age, age_);
   if (probe.initiator.age != age_ || !probe.is_victim_protected) return;
   if (probe.substitute_age == kInvalidTransactionId) {
-    probe.has_reordered_locks = false;  // A further run of the victim would meet the same cycle.
+    probe.has_reordered_locks = false;  // A restart of the victim would meet the same cycle.
     return;
   }
   probe.victim = {.age = probe.substitute_age};
@@ -89,10 +89,10 @@ void ProbeForwarder::ForwardProbe(data_protocol::Probe probe, TimePoint now) {
   // A one-shot attempt waits for the row instead of failing, so it needs no proof of a cycle.
   if (CanYieldReservation(probe) && attempt_.scopes.IsOneShot())
     return retained_locks_.ReleaseRows();
-  // A statement that waits between two runs has only the locks of earlier statements.
-  const bool is_between_runs = is_in_statement_ && context_.reserving_client != nullptr;
-  const bool has_reordered_locks = !is_between_runs && (attempt_.has_overlapping_requests ||
-                                                        probe.target_id == kInvalidTransactionId);
+  // A statement that waits for its restart has only the locks of earlier statements.
+  const bool awaits_restart = is_in_statement_ && context_.reserving_client != nullptr;
+  const bool has_reordered_locks = !awaits_restart && (attempt_.has_overlapping_requests ||
+                                                       probe.target_id == kInvalidTransactionId);
   if (!probe.has_found_cycle) RecordMember(probe, has_reordered_locks);
   if (probe.victim == data_protocol::Probe::Wait{.age = age_}) {
     if (!has_reordered_locks) return;  // It has released them since the first lap.

@@ -19,7 +19,7 @@ class ProbeForwarder {
   ~ProbeForwarder();
 
   void ForwardProbe(data_protocol::Probe probe, TimePoint now);
-  // These enclose the runs of a READ COMMITTED statement.
+  // These enclose the executions of a READ COMMITTED statement.
   void StartStatement(bool has_earlier_locks);
   void EndStatement() { is_in_statement_ = is_protected_ = false; }
 

@@ -78,6 +78,11 @@ constexpr std::string_view kTransferFunction = R"(
     RETURN false;
   END ')";
 
+constexpr std::string_view kRewriteFunction = R"(
+  CREATE FUNCTION rewrite(account_id int, old_balance int) RETURNS void LANGUAGE plpgsql AS ' BEGIN
+    UPDATE accounts SET balance = old_balance WHERE id = account_id;
+  END ')";
+
 std::string MakeTriggerDefinition(std::string_view timing) {
   return fmt::format(
       "CREATE TRIGGER count_entry {} INSERT ON entries FOR EACH ROW EXECUTE FUNCTION count_entry()",
@@ -109,6 +114,12 @@ class RoutineWorkload {
     AddClient(100, &RoutineWorkload::RunBatchLock);
     AddClient(400, &RoutineWorkload::RunAudit);
     AddClient(600, &RoutineWorkload::RunMigration);
+  }
+
+  // Adds transactions that call a function for each account, and so conflict on several rows.
+  void AddBatchClients() {
+    EXPECT_EQ(cluster_.LogIn()->RunQuery(kRewriteFunction), "CREATE FUNCTION;Z;");
+    for (int count = 0; count < 2; ++count) AddClient(200, &RoutineWorkload::RunRewrite);
   }
 
   // Requires that the faults have ended.
@@ -188,6 +199,16 @@ class RoutineWorkload {
                     ChooseEntrySource(), id)};
     co_return HasSucceeded(
         co_await RunTransaction(connection, "recomputation", ChooseLevel(), std::move(texts)));
+  }
+
+  // If it committed after an outdated read, it would undo a transfer.
+  Task<bool> RunRewrite(WireConnection& connection) {
+    constexpr std::string_view kFirstStatements[] = {"SELECT 1", "SELECT pg_advisory_xact_lock(1)",
+                                                     "LOCK TABLE batches IN ROW SHARE MODE"};
+    Texts texts = {std::string(kFirstStatements[random_.GenerateBelow(3)]),
+                   "SELECT rewrite(id, balance) FROM (TABLE accounts ORDER BY id) sorted"};
+    const std::string_view level = kLevels[1 + random_.GenerateBelow(2)];
+    co_return HasSucceeded(co_await RunTransaction(connection, "rewrite", level, std::move(texts)));
   }
 
   // The trigger's insertion then meets a duplicate that is locked, but not modified.
@@ -271,13 +292,14 @@ class RoutineWorkload {
   ClientSet clients_;
 };
 
-void RunSeeds(uint64_t seed_count, bool has_faults) {
+void RunSeeds(uint64_t seed_count, bool has_faults, bool has_batches = false) {
   EventCounts counts;
   ForEachSeed(seed_count, [&](uint64_t seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     SqlCluster cluster(GenerateClusterOptions(seed));
     FaultInjector faults(cluster.deployment);
     RoutineWorkload workload(cluster, counts);
+    if (has_batches) workload.AddBatchClients();
     if (has_faults) {
       InjectRandomFaults(cluster, faults, counts, /*gap_factor=*/4);
     } else {
@@ -291,6 +313,11 @@ void RunSeeds(uint64_t seed_count, bool has_faults) {
 TEST(RandomRoutineTest, KeepsTheLedgerUnderFaults) { RunSeeds(12, /*has_faults=*/true); }
 
 TEST(RandomRoutineTest, KeepsTheLedgerWithoutFaults) { RunSeeds(8, /*has_faults=*/false); }
+
+TEST(RandomRoutineTest, KeepsTheLedgerBesideRetriedBatches) {
+  RunSeeds(4, /*has_faults=*/false, /*has_batches=*/true);
+  RunSeeds(4, /*has_faults=*/true, /*has_batches=*/true);
+}
 
 }  // namespace
 }  // namespace snapshard::simulation
