@@ -23,9 +23,11 @@ constexpr std::string_view kSchema = R"(
 )";
 constexpr std::string_view kSetting = "SET min_parallel_table_rows = 500";
 
-constexpr struct {
+struct Report {
   std::string_view text, expected_result;
-} kReports[] = {
+};
+
+constexpr Report kReports[] = {
     {"SELECT count(*), sum(abs(e.amount) - p.amount) FROM entries e JOIN payments p"
      " ON p.id = e.payment_id",
      "600,0"},
@@ -38,10 +40,22 @@ constexpr struct {
      "600,0"},
 };
 
+// The further entries make a trial give up on one group, while the others return their rows.
+constexpr std::string_view kTrialSchema = R"(
+  ALTER TABLE entries ADD deleted_at int, ADD archived_at int;
+  CREATE INDEX ON entries (deleted_at);
+  CREATE INDEX ON entries (archived_at);
+  INSERT INTO entries SELECT 0, g, NULL, 0, NULL, 1 FROM generate_series(600, 2699) g
+)";
+constexpr Report kTrialReports[] = {
+    {"SELECT count(*), sum(amount) FROM entries WHERE archived_at IS NULL", "600,0"},
+    {"SELECT count(*), sum(amount) FROM entries WHERE deleted_at IS NULL", "2700,0"},
+};
+
 class ReportWorkload {
  public:
-  ReportWorkload(SqlCluster& cluster, EventCounts& counts)
-      : cluster_(cluster), clients_(cluster, counts) {
+  ReportWorkload(SqlCluster& cluster, EventCounts& counts, std::span<const Report> reports)
+      : cluster_(cluster), reports_(reports), clients_(cluster, counts) {
     for (int count = 0; count < 2; ++count)
       clients_.AddClient(milliseconds(20), std::bind_front(&ReportWorkload::RunTransfer, this));
     clients_.AddClient(milliseconds(200), std::bind_front(&ReportWorkload::RunReport, this));
@@ -66,7 +80,7 @@ class ReportWorkload {
   }
 
   Task<bool> RunReport(WireConnection& connection) {
-    const auto& report = kReports[random_.GenerateBelow(std::size(kReports))];
+    const auto& report = reports_[random_.GenerateBelow(reports_.size())];
     const std::vector<Statement> statements = {{std::string(kSetting)}, {std::string(report.text)}};
     // A random fault seldom falls into a report, which is short.
     const auto handover_timer = clients_.GetLoop().CreateTimer([this] {
@@ -84,6 +98,7 @@ class ReportWorkload {
   }
 
   SqlCluster& cluster_;
+  std::span<const Report> reports_;
   Random& random_ = cluster_.simulation.GetRandom();
   ClientSet clients_;
 };
@@ -107,7 +122,33 @@ TEST(RandomParallelReportTest, ReadsOneSnapshotUnderFaults) {
     SqlCluster cluster(GenerateClusterOptions(seed));
     FaultInjector faults(cluster.deployment);
     ASSERT_NO_FATAL_FAILURE(CreateTables(cluster));
-    ReportWorkload workload(cluster, counts);
+    ReportWorkload workload(cluster, counts, kReports);
+    InjectRandomFaults(cluster, faults, counts, /*gap_factor=*/4);
+    EXPECT_TRUE(workload.FinishClients());
+  });
+  fmt::print("totals: {}\n", counts);
+}
+
+void CreateTrialTables(SqlCluster& cluster) {
+  const std::unique_ptr<SqlClient> client = cluster.LogIn();
+  ASSERT_THAT(client->RunQuery(fmt::format("{};{}", kSchema, kTrialSchema)),
+              testing::EndsWith("INSERT 0 2100;Z;"));
+  const auto explain = [&](std::string_view command, const Report& report) {
+    return client->RunQuery(fmt::format("{} {}", command, report.text));
+  };
+  ASSERT_THAT(explain("EXPLAIN ANALYZE", kTrialReports[0]), testing::HasSubstr("CTE trial"));
+  ASSERT_THAT(explain("EXPLAIN", kTrialReports[1]), testing::HasSubstr("CTE trial"));
+  ASSERT_THAT(explain("EXPLAIN ANALYZE", kTrialReports[1]), testing::HasSubstr("Table Scan"));
+}
+
+TEST(RandomTrialTest, ReadsOneSnapshotUnderFaults) {
+  EventCounts counts;
+  ForEachSeed(3, [&](uint64_t seed) {
+    SCOPED_TRACE(seed);
+    SqlCluster cluster(GenerateClusterOptions(seed));
+    FaultInjector faults(cluster.deployment);
+    ASSERT_NO_FATAL_FAILURE(CreateTrialTables(cluster));
+    ReportWorkload workload(cluster, counts, kTrialReports);
     InjectRandomFaults(cluster, faults, counts, /*gap_factor=*/4);
     EXPECT_TRUE(workload.FinishClients());
   });
