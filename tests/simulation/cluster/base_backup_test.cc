@@ -2,6 +2,7 @@
 
 #include "archive/attempt_lease.h"
 #include "archive/backup_expiry.h"
+#include "files/whole_file.h"
 #include "simulation/base_cluster/random_resizes.h"
 #include "simulation/cluster/archived_run.h"
 
@@ -145,6 +146,42 @@ TEST(BaseBackupTest, PeriodicOnesShareOnlyStoredAndRecentChunks) {
   EXPECT_EQ(part.files[0].chunks->backup_number, part.number);
   FinishSource(cluster, run);
   run.CheckLatestPointHasAllTransfers();
+}
+
+// Two members number their files independently.
+TEST(BaseBackupTest, AFileWithTheSameNameAndSizeIsSharedOnlyIfItsContentsAreEqual) {
+  Simulation simulation(SimulationOptions{});
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  SimulatedNode& node = simulation.AddNode(
+      GetDataNodeId(0, 0), [](NodeEnvironment&) { return std::make_unique<int>(); });
+  CHECK_OK(node.Start());
+  NodeEnvironment& environment = node.GetEnvironment();
+  MemoryObjectStore store;
+  const archive::GroupArchive group(store, 1, node.GetId());
+  const Path directory = environment.data_directory / "checkpoint";
+  CHECK_OK(environment.file_system.CreateDirectories(directory));
+  archive::CheckpointUploader uploader(environment, group, directory, {.object_size = 4},
+                                       [] { return true; });
+  std::map<std::string, std::string> files = {
+      {"a", "replaced 1"}, {"b", "unchanged"}, {"c", ""}, {"d", "replaced 1"}};
+  archive::Manifest part;
+  for (const archive::BackupNumber number : {1, 2}) {
+    if (number == 2) files["a"] = files["d"] = "replaced 2";
+    for (const auto& [name, contents] : files)
+      CHECK_OK(ReplaceFile(environment.file_system, directory / name, contents));
+    const archive::Manifest previous_part = std::exchange(part, {.number = number});
+    Task<Status> task = uploader.UploadFiles(part, previous_part.files);
+    task.Start();
+    CHECK(simulation.RunUntil([&] { return task.IsDone(); }, 10s));
+    CHECK_OK(task.TakeResult());
+    std::map<std::string, std::string> stored_files;
+    CHECK_OK(VisitChunks(group, part, [&](const archive::StoredChunk& chunk) {
+      stored_files[chunk.file_name] += chunk.bytes;
+      return Status();
+    }));
+    EXPECT_EQ(stored_files, files);
+  }
+  EXPECT_EQ(group.ListChunkKeys(2)->size(), 6);
 }
 
 TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
