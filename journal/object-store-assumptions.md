@@ -23,6 +23,15 @@ A base backup was a daily full copy in serial uploads: 260,000 requests for 2 TB
 | Which parts share | Only a periodic one, with its direct predecessor | Any earlier part: a concurrent expiry could remove its chunks |
 | Damage | A file is uploaded again after seven base backups, or if a chunk is not listed. `archive backup` shares nothing | Reading each shared chunk back, which costs the bandwidth that sharing saves |
 
+One group with 75 MB, against a mock store that takes 200 ms for each chunk, on an overloaded machine. The second base backup follows 2% more rows. Three alternating runs, from the first chunk to the manifest:
+
+| | 0.5.0 | Now | Cause |
+|---|---|---|---|
+| First base backup, 26 chunks | 8.1, 6.7 and 13.7 s | 2.0, 1.9 and 2.1 s | Four uploads at a time |
+| Second one | 77 MB in 28 chunks: 7.0, 10.1 and 7.2 s | 1.6 MB in 4 chunks: 0.5, 0.5 and 0.4 s | Shared files |
+
+That table is append-only and was not compacted in between, which is the best case. The times exclude the hashing before the first chunk.
+
 ## What stands in the way
 
 - Each base backup still reads the store twice, to hash and to verify it. Reusing the verdict for shared files needs a verifier that takes single files.
