@@ -18,7 +18,8 @@ With two, the votes tie, and it showed in both cases of the new script at the fi
 | **Pad once a second the connections that can carry replication** | 1.6 s without a commit (manager, input over 900 bytes dropped) and 2.2 s (data, MTU 9,000, output over 8,990). 85d957d2: all 14 s observed in both |
 
 The fault is now the same as a silent host, for any threshold. The padding consists of heartbeat frames, so 0.5.0 accepts it, and no cluster version is needed.
-It costs one segment a second in each direction, for each pair of hosts that share a group.
+It costs one segment a second in each direction, for each trunk between hosts that share a group.
+The first version padded only trunks between two relays or two members of a group. It missed those between a relay and a node that is alone on its host, where the study's script still took 3 to 7 s.
 
 **The cost in availability:** if all hosts drop large packets, an idle cluster now stops within seconds, where it used to stop at its first large message.
 For that case the kernel has a remedy. Three hosts dropped all packets over 1,400 bytes for 25 s, under inserts of 2,000 rows, on 85d957d2, one run each:
@@ -66,7 +67,7 @@ aborts nothing, and `/ready` never fails on more than half of them for this reas
 What remains:
 
 - With pauses below 40 ms, or below 70% of the time, a coordinator delays others like a distant client. Enough such clients in one row's queue, or long enough transactions, still exceed 10 s.
-- Advisory and table locks wait at the manager, and do not trigger the expiry.
+- A session-level advisory lock on a slow coordinator is lost as soon as another coordinator waits for it.
 - The other transactions of a slow coordinator are aborted too, as often as it blocks a row again.
 
 ## Readiness

@@ -91,8 +91,9 @@ bool NodeLinkPolicy::RequiresEncryption(NodeId peer) const {
 }
 
 bool NodeLinkPolicy::MayCarryReplication(NodeId peer, Service service) const {
-  if (service == Service::kChannel) return routing::Topology::AreInSameGroup(node_id_, peer);
-  return service == Service::kPeerRelay && config_.GetTopology()->DoHostsShareGroup(node_id_, peer);
+  const bool is_trunk =
+      service == Service::kChannel || service == Service::kRelay || service == Service::kPeerRelay;
+  return is_trunk && config_.GetTopology()->DoHostsShareGroup(node_id_, peer);
 }
 
 std::optional<uint64_t> NodeLinkPolicy::FindListeningIncarnation(NodeId peer) const {

@@ -152,8 +152,10 @@ void Topology::AppendRelay(NodeId end, RouteKind kind, Route& route) const {
 
 bool Topology::DoHostsShareGroup(NodeId left, NodeId right) const {
   return std::ranges::any_of(GetNodesOfHost(left), [&](NodeId member) {
-    return std::ranges::any_of(GetNodesOfHost(right),
-                               [&](NodeId other) { return AreInSameGroup(member, other); });
+    return std::ranges::any_of(GetNodesOfHost(right), [&](NodeId other) {
+      return member.role != NodeRole::kCoordinator && member.role == other.role &&
+             member.group == other.group;
+    });
   });
 }
 

@@ -52,10 +52,6 @@ class Topology {
     return AreOnDifferentHosts(node, source) && AreOnDifferentHosts(node, destination);
   }
 
-  static bool AreInSameGroup(NodeId left, NodeId right) {
-    return left.role != NodeRole::kCoordinator && left.role == right.role &&
-           left.group == right.group;
-  }
   // Whether one group has members on both nodes' hosts.
   bool DoHostsShareGroup(NodeId left, NodeId right) const;
 

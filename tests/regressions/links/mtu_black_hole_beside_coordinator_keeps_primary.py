@@ -35,18 +35,20 @@ def run_transactions(url, commit_times):
 
 def measure_outage(role, mtu, action, drops_input):
     faulty_host, *hosts = links_support.HOSTS[:7]
-    member_hosts = {"manager_hosts": hosts[:3], "data_hosts": hosts[:3], f"{role}_hosts": [faulty_host, *hosts[3:5]]}
+    # The data members replicate through the relay of manager-0, which is of another group.
+    member_hosts = {"manager_hosts": [faulty_host, *hosts[:2]], "data_hosts": [hosts[2] if role == "manager" else faulty_host, *hosts[3:5]]}
     with links_support.start_multi_host_cluster(1, coordinator_hosts=[faulty_host, hosts[5]], event_loop_count=1, mtu=mtu, **member_hosts) as cluster:
         support.connect(cluster.urls[0]).execute("CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE entries (amount int); "
                                                  "CREATE TABLE documents (body text); INSERT INTO documents VALUES (repeat('x', 10000))")
-        cluster.run_command("switchover", "manager-0" if role == "manager" else "data-0-0")
+        for name in ("manager-0" if role == "manager" else "manager-1", "data-0-0"):
+            cluster.run_command("switchover", name)
         commit_times = []
         threading.Thread(target=run_transactions, args=(cluster.urls[1], commit_times), daemon=True).start()
         assert support.wait_until(lambda: len(commit_times) >= 10), "no transaction has committed before the fault"
         if drops_input:
             links_support.add_filter_rule(faulty_host, f"iifname eth0 ip saddr != {links_support.CLIENT_HOST} {action}")
         else:
-            for host in hosts:
+            for host in {*hosts[:2], *hosts[3:]}:
                 links_support.add_filter_rule(host, f"ip saddr {faulty_host} {action}")
         fault_time = time.monotonic()
         support.wait_until(lambda: commit_times[-1] > fault_time + 3, MAX_OUTAGE_S + 4)
@@ -55,8 +57,22 @@ def measure_outage(role, mtu, action, drops_input):
         return outage_s
 
 
+def has_primary_remained(action):
+    """Without a large message, which could stall a replication link by chance. The data members' trunks end at the relay of manager-0."""
+    faulty_host, *hosts = links_support.HOSTS[:5]
+    with links_support.start_multi_host_cluster(1, coordinator_hosts=[faulty_host], data_hosts=[faulty_host, *hosts[2:]],
+                                                manager_hosts=[faulty_host, *hosts[:2]], event_loop_count=1) as cluster:
+        for name in ("manager-1", "data-0-0"):
+            cluster.run_command("switchover", name)
+        for host in hosts[2:]:
+            links_support.add_filter_rule(host, f"ip saddr {faulty_host} {action}")
+        return not support.wait_until(lambda: not cluster.get_nodes(name="data-0-0", state="primary"), MAX_OUTAGE_S)
+
+
 def reproduce(is_control):
     violations = []
+    if has_primary_remained("drop" if is_control else "meta length > 1400 drop"):
+        violations.append("an idle primary has kept its role on the faulty host")
     for role, mtu, max_packet_size, drops_input in [("manager", 1500, 900, True), ("data", 9000, 8990, False)]:
         outage_s = measure_outage(role, mtu, "drop" if is_control else f"meta length > {max_packet_size} drop", drops_input)
         if outage_s > MAX_OUTAGE_S:
