@@ -15,11 +15,11 @@ With two, the votes tie, and it showed in both cases of the new script at the fi
 | Pad Raft's heartbeats | Not built. Raft does not know the segment size, a channel's window can be below a jumbo frame, and it needs a new message |
 | Pad every connection | Not built. A coordinator host of a large cluster has a thousand, and an MTU can be 60,000 |
 | Pad once a handshake has failed | Not built. It adds traffic just when the network is congested, and another thread may own the replication connection |
-| **Pad once a second the connections that can carry replication** | 1.6 s without a commit (manager, input over 900 bytes dropped) and 2.2 s (data, MTU 9,000, output over 8,990). 85d957d2: all 14 s observed in both |
+| **Pad once a second the connections that can carry replication** | 2.1 to 2.4 s without a commit (manager, input over 900 bytes dropped) and 2.4 s (data, MTU 9,000, output over 8,990). 85d957d2: 13 to 14 s of the 14 s observed |
 
 The fault is now the same as a silent host, for any threshold. The padding consists of heartbeat frames, so 0.5.0 accepts it, and no cluster version is needed.
 It costs one segment a second in each direction, for each trunk between hosts that share a group.
-The first version padded only trunks between two relays or two members of a group. It missed those between a relay and a node that is alone on its host, where the study's script still took 3 to 7 s.
+The first version padded only trunks between two relays or two members of a group. It missed those between a relay and a node that is alone on its host, where the study's script still took 4 to 7 s, and the whole 30 s in 1 of 16 attempts. Now its 32 attempts take 2.1 to 2.7 s.
 
 **The cost in availability:** if all hosts drop large packets, an idle cluster now stops within seconds, where it used to stop at its first large message.
 For that case the kernel has a remedy. Three hosts dropped all packets over 1,400 bytes for 25 s, under inserts of 2,000 rows, on 85d957d2, one run each:
@@ -49,8 +49,8 @@ The longest time without a commit of the healthy coordinator, simulated, with 48
 
 | Pause, run | Version 5 | Version 6 |
 |---|--:|--:|
-| 60 ms, 0.2 ms | 5.4 s | 3.0 s |
-| 90 ms, 10 ms | 4.9 s | 4.3 s |
+| 60 ms, 0.2 ms | 5.4 s | 5.5 s |
+| 90 ms, 10 ms | 4.9 s | 5.4 s |
 | 200 ms, 0.2 ms | 15.2 s | 2.8 s |
 | 500 ms, 1 ms | 15.1 s | 3.3 s |
 | 1.2 s, 1 ms | 16.9 s | 2.5 s |
@@ -63,6 +63,9 @@ node's links, because it sampled whether the peer was paused at each heartbeat c
 
 The thresholds are chosen against needless aborts. Pauses below 40 ms do not count, so a host with ten runnable threads per core is not slow. The judgement is relative, so a CPU quota on all coordinators
 aborts nothing, and `/ready` never fails on more than half of them for this reason.
+
+The first version aborted every slow holder after 0.5 s. A CPU-bound coordinator that shared its core with 16 busy loops then lost a transaction, even when all nodes shared that core: the idle coordinator
+is scheduled at once, and so has no stalls. With 4 and 8 busy loops nothing was aborted. Now stalls below 150 ms abort only after a wait of 4 s. With 5 s, a transaction and its retry together waited 8.9 s in one of 14 seeds.
 
 What remains:
 

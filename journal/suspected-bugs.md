@@ -23,8 +23,6 @@ Model-labelled suspicions from reading the code or from a single run. None has a
 
 ## Stops, hangs and needless failures
 
-- **Seen twice in recorded histories:** two of three coordinators committed nothing for 27 s while the manager primary's host dropped packets of over 1,400 bytes, and it did not hand over. Both faults began within 2 s
-  after another manager had returned, so this may be the [limit of that fix](bugs/links/mtu_black_hole_keeps_manager_primary.md). It breaks P5. Eight directed attempts did not reproduce it.
 - With one member damaged, one log lost and the third shorter, a group stops even if the missing entries were uncommitted.
 - Two reads that crash primaries in turn, or one that does so after widely varying times above 30 s, are repeated until they are canceled.
 - A cluster of 70 nodes does not start on half a core. With under 40 file descriptors, a starting node can abort.

@@ -1,6 +1,5 @@
 #include "datanode/slow_lock_holders.h"
 
-#include <algorithm>
 #include <set>
 
 #include "common/logging.h"
@@ -8,12 +7,10 @@
 namespace snapshard::datanode {
 namespace {
 
-// It is below the timeout of a wait for a predecessor, after which the retry starts a new wait.
-constexpr Duration kMinWaiterAge = std::chrono::milliseconds(500);
-
 // A transaction waits in a lock's queue, among the claims of a row, or for its predecessors.
-void AddBlockerLinks(const LocalTransaction& waiter, TransactionTable& transactions,
-                     std::set<uint64_t>& link_ids) {
+std::set<uint64_t> ListBlockerLinks(const LocalTransaction& waiter,
+                                    TransactionTable& transactions) {
+  std::set<uint64_t> link_ids;
   const LockRequest& request = waiter.lock_request;
   if (request.is_linked() && LockTable::FindBlocker(request) != nullptr) {
     for (const LockOwner* blocker : LockTable::ListBlockers(request))
@@ -28,36 +25,37 @@ void AddBlockerLinks(const LocalTransaction& waiter, TransactionTable& transacti
     if (const LocalTransaction* predecessor = transactions.Find(id))
       link_ids.insert(predecessor->owner.link_id);
   }
+  return link_ids;
 }
 
 }  // namespace
 
-std::vector<uint16_t> DisconnectSlowLockHolders(std::span<const uint16_t> slow_indexes,
-                                                TimePoint now, TransactionTable& transactions,
-                                                CoordinatorLinks& links) {
-  if (slow_indexes.empty()) return {};
+std::vector<uint16_t> DisconnectSlowLockHolders(
+    const group_protocol::SlowCoordinatorTimeouts& slow_coordinators, TimePoint now,
+    TransactionTable& transactions, CoordinatorLinks& links) {
+  if (slow_coordinators.empty()) return {};
   std::map<uint64_t, uint16_t> slow_links;  // The coordinator index of each.
   for (const auto& [link_id, link] : links) {
     const uint16_t index = link->GetPeer().index;
-    if (std::ranges::count(slow_indexes, index) > 0) slow_links.emplace(link_id, index);
+    if (slow_coordinators.contains(index)) slow_links.emplace(link_id, index);
   }
-
-  std::set<uint64_t> blocker_link_ids;
-  const auto add_blocker_links = [&](const LocalTransaction& waiter) {
-    const uint64_t link_id = waiter.owner.link_id;
-    if (now - waiter.start_time >= kMinWaiterAge && links.contains(link_id) &&
-        !slow_links.contains(link_id))
-      AddBlockerLinks(waiter, transactions, blocker_link_ids);
-  };
-  for (const TransactionId id : transactions.ListAllIds())
-    add_blocker_links(*transactions.Find(id));
-  for (const auto& [link_id, link] : links) link->VisitReservations(add_blocker_links);
 
   std::set<uint16_t> blocker_indexes;
-  for (const auto& [link_id, index] : slow_links) {
-    if (blocker_link_ids.contains(link_id) && blocker_indexes.insert(index).second)
-      LogWarning("closing the links of coordinator-{}: it is slow and blocks others", index);
-  }
+  const auto check_waiter = [&](const LocalTransaction& waiter) {
+    if (!links.contains(waiter.owner.link_id) || slow_links.contains(waiter.owner.link_id)) return;
+    for (const uint64_t link_id : ListBlockerLinks(waiter, transactions)) {
+      const auto link = slow_links.find(link_id);
+      if (link == slow_links.end()) continue;
+      const uint16_t index = link->second;
+      if (now - waiter.start_time >= std::chrono::milliseconds(slow_coordinators.at(index)) &&
+          blocker_indexes.insert(index).second)
+        LogWarning("closing the links of coordinator-{}: it is slow and blocks others", index);
+    }
+  };
+  for (const TransactionId id : transactions.ListUnresolvedIds())
+    check_waiter(*transactions.Find(id));
+  for (const auto& [link_id, link] : links) link->VisitReservations(check_waiter);
+
   // The other loops' transactions are next in the queue.
   for (const auto& [link_id, index] : slow_links) {
     if (blocker_indexes.contains(index)) links.at(link_id)->Close();

@@ -242,6 +242,22 @@ std::optional<GlobalLockTable::LockSerial> GlobalLockTable::FindConflict(
   return first_serial;
 }
 
+std::set<SessionId> GlobalLockTable::ListBlockingSessions(
+    absl::FunctionRef<bool(SessionId)> is_selected) const {
+  std::set<SessionId> session_ids;
+  for (const auto& [serial, entry] : entries_) {
+    if (entry.status.state >= LockState::kGranted || !is_selected(entry.session_id)) continue;
+    session_ids.insert(entry.unacknowledged_session_ids.begin(),
+                       entry.unacknowledged_session_ids.end());
+    for (const GlobalLockKey& key : entry.lock.request.keys) {
+      if (const auto holder =
+              FindConflict(holders_, key, entry.lock.request.mode, entry.GetClient()))
+        session_ids.insert(entries_.at(*holder).session_id);
+    }
+  }
+  return session_ids;
+}
+
 bool GlobalLockTable::HasConflict(LockSerial serial, const Entry& entry,
                                   bool ignores_implicit_locks) const {
   const Client client = entry.GetClient();

@@ -42,6 +42,10 @@ class GlobalLockTable {
   // Whether another transaction holds a lock that excludes every use of one of the commit's tables.
   bool IsExcluded(const session_protocol::Commit& commit) const;
 
+  // Returns the sessions whose lock or acknowledgement is awaited by a session that satisfies
+  // `is_selected`. Of several holders of one key, only the first counts.
+  std::set<SessionId> ListBlockingSessions(absl::FunctionRef<bool(SessionId)> is_selected) const;
+
   session_protocol::LockView BuildView(SessionId session_id) const;
   // These increase when any view, or that of the session, has changed. They are not replicated.
   uint64_t GetRevision() const { return revision_; }

@@ -187,7 +187,7 @@ Status ManagerPrimary::Handle(Connection& connection, const ReportRedirectedNode
 }
 
 Status ManagerPrimary::Handle(Connection& connection, session_protocol::ReportStalls report) {
-  slow_coordinators_.RecordStalls(connection.link->GetPeer().index, report.stalled_percent);
+  slow_coordinators_.RecordStalls(connection.link->GetPeer().index, report);
   return {};
 }
 
@@ -347,7 +347,7 @@ void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbe
   outcome_retention_.RecordHeartbeat(group, heartbeat, store_.GetState());
 
   if (heartbeat.term == 0 || heartbeat.term != store_.GetState().GetRegisteredTerm(group)) return;
-  ExpireBlockingCoordinators(heartbeat);
+  ExpireBlockingCoordinators(heartbeat.blocking_coordinator_indexes);
   if (heartbeat.slot_overflow_version)
     slot_server_.InvalidateSlots(group, *heartbeat.slot_overflow_version);
   const auto [command, pause] =
@@ -359,10 +359,10 @@ void ManagerPrimary::RecordGroupProgress(GroupId group, const Heartbeat& heartbe
   }
 }
 
-void ManagerPrimary::ExpireBlockingCoordinators(const Heartbeat& heartbeat) {
+void ManagerPrimary::ExpireBlockingCoordinators(std::span<const uint16_t> coordinator_indexes) {
   const ManagerState& state = store_.GetState();
   for (const SessionId session_id :
-       slow_coordinators_.ListSlowSessions(heartbeat.blocking_coordinator_indexes, state)) {
+       slow_coordinators_.ListSlowSessions(coordinator_indexes, state)) {
     const auto& proxy = state.GetSessions().at(session_id).proxy;
     LogWarning("expiring the session of coordinator-{}, loop {}: it is slow and blocks others",
                proxy.coordinator_index, proxy.loop_index);
@@ -519,7 +519,7 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   reply->is_other_member_registered = route && route->member_index != peer.index;
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
-  reply->slow_coordinator_indexes = slow_coordinators_.GetIndexes();
+  reply->slow_coordinators = slow_coordinators_.GetTimeouts();
   connection.link->Send(*reply);
 }
 
@@ -546,7 +546,7 @@ void ManagerPrimary::Tick() {
   if (confirmation_deadline_ && now >= *confirmation_deadline_) ConfirmState();
   for (const auto& [id, connection] : connections_) KeepConnectionAlive(*connection);
   const ManagerState& state = store_.GetState();
-  slow_coordinators_.Tick(state);
+  ExpireBlockingCoordinators(slow_coordinators_.Tick(state));
   for (const Command& command : failure_detector_.Tick(state)) {
     if (const auto* expiry = std::get_if<ExpireSession>(&command)) {
       const auto& proxy = state.GetSessions().at(expiry->session_id).proxy;

@@ -77,7 +77,7 @@ class ManagerPrimary {
   Status HandleHeartbeat(Connection& connection, std::string_view message);
   // For the heartbeat of an active group.
   void RecordGroupProgress(GroupId group, const group_protocol::Heartbeat& heartbeat);
-  void ExpireBlockingCoordinators(const group_protocol::Heartbeat& heartbeat);
+  void ExpireBlockingCoordinators(std::span<const uint16_t> coordinator_indexes);
   const BucketLayout& GetLayout() const;
   void TrackActiveGroups();
   // Returns whether the applied state includes `position`. Proposes RecordStateLoss if the log has

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "manager/command.h"
 #include "manager/manager_state.h"
+#include "txn/group_protocol.h"
 
 namespace snapshard::manager {
 
@@ -15,14 +17,14 @@ namespace snapshard::manager {
 // none is slow. It affects progress only, and is not replicated.
 class SlowCoordinators {
  public:
-  // As in session_protocol::ReportStalls. A report counts for 3 s.
-  void RecordStalls(uint16_t coordinator_index, uint8_t stalled_percent);
-  // Advances by kTickInterval.
-  void Tick(const ManagerState& state);
+  // A report counts for 3 s.
+  void RecordStalls(uint16_t coordinator_index, session_protocol::ReportStalls report);
+  // Advances by kTickInterval. Returns the slow coordinators that have delayed a table or advisory
+  // lock of one that is not slow for their timeout.
+  std::vector<uint16_t> Tick(const ManagerState& state);
 
-  // In increasing order.
-  const std::vector<uint16_t>& GetIndexes() const { return slow_indexes_; }
-  bool IsSlow(uint16_t coordinator_index) const;
+  const group_protocol::SlowCoordinatorTimeouts& GetTimeouts() const { return timeouts_; }
+  bool IsSlow(uint16_t coordinator_index) const { return timeouts_.contains(coordinator_index); }
   // Whether it is slow, and at least half of the coordinators remain to take its clients.
   bool ShouldDivertClients(uint16_t coordinator_index) const;
   // Returns the live sessions of those of `coordinator_indexes` that are slow.
@@ -33,11 +35,16 @@ class SlowCoordinators {
   struct Stalls {
     int64_t report_end_tick = 0;
     int64_t slow_end_tick = 0;
+    int64_t long_stall_end_tick = 0;
+    int64_t blocking_tick_count = 0;  // Consecutive ones.
   };
+
+  void UpdateTimeouts(const ManagerState& state);
+  std::set<uint16_t> ListBlockingCoordinators(const ManagerState& state) const;
 
   int64_t tick_ = 0;
   std::map<uint16_t, Stalls> stalls_;  // By coordinator index.
-  std::vector<uint16_t> slow_indexes_;
+  group_protocol::SlowCoordinatorTimeouts timeouts_;
   size_t other_coordinator_count_ = 0;  // Those with a live session that are not slow.
 };
 

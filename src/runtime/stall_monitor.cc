@@ -8,8 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// It exceeds the waits for a CPU on a host with several runnable threads per core.
+// A thread waits this long for a core that about 10, or about 40, other threads keep busy.
 constexpr Duration kMinStallDuration = 40ms;
+constexpr Duration kMinLongStallDuration = 150ms;
 constexpr Duration kMaxSampleWeight = 1s;
 constexpr std::chrono::duration<double> kAveragingTime = 2s;
 // A sample misses the part of a stall before its deadline, so the interval is short after a stall.
@@ -39,6 +40,8 @@ void StallMonitor::FinishSample() {
   const double fraction = delay >= kMinStallDuration ? delay / duration : 0;
   const double weight = 1 - std::exp(-std::min(duration, kMaxSampleWeight) / kAveragingTime);
   stalled_fraction_ += weight * (fraction - stalled_fraction_);
+  long_stall_fraction_ +=
+      weight * ((delay >= kMinLongStallDuration ? fraction : 0) - long_stall_fraction_);
   StartSample();
 }
 

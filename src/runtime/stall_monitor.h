@@ -14,6 +14,8 @@ class StallMonitor {
 
   // A moving average over about 2 s. One stall raises it by 40 at most, however long it is.
   uint8_t GetStalledPercent() const { return static_cast<uint8_t>(100 * stalled_fraction_); }
+  // The same for the stalls of 150 ms or more.
+  uint8_t GetLongStallPercent() const { return static_cast<uint8_t>(100 * long_stall_fraction_); }
 
  private:
   void StartSample();
@@ -24,6 +26,7 @@ class StallMonitor {
   TimePoint start_time_;
   Duration interval_{};
   double stalled_fraction_ = 0;
+  double long_stall_fraction_ = 0;
 };
 
 }  // namespace snapshard

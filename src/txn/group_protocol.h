@@ -3,6 +3,7 @@
 // The messages of Service::kManagerGroup, between a data node and the manager primary. Any other
 // manager member closes the link, and the data node tries the next one.
 
+#include <map>
 #include <vector>
 
 #include "common/fields.h"
@@ -65,7 +66,7 @@ struct Heartbeat {
   // The slots that have confirmed no more than this version exceed the group's backlog limit.
   std::optional<SnapshotVersion> slot_overflow_version;
   std::optional<ArchivedPosition> archived_position;  // Only with term 0.
-  // Those of the last reply's slow_coordinator_indexes whose locks block other coordinators.
+  // Those of the last reply's slow_coordinators that have exceeded their timeouts.
   std::vector<uint16_t> blocking_coordinator_indexes;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
@@ -74,6 +75,10 @@ struct Heartbeat {
                    resize, lists_all_transactions, needs_catalog, slot_overflow_version)
   SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position), AddedIn<6>(blocking_coordinator_indexes))
 };
+
+// By the index of a slow coordinator: for how many milliseconds its locks may block one that is
+// not.
+using SlowCoordinatorTimeouts = std::map<uint16_t, uint32_t>;
 
 struct FinishedTransaction {
   TransactionId transaction_id = kInvalidTransactionId;
@@ -124,7 +129,7 @@ struct HeartbeatReply {
   SlotRetention slot_retention;
   bool has_archived_position =
       false;  // The manager's state and log may include that of the heartbeat.
-  std::vector<uint16_t> slow_coordinator_indexes;
+  SlowCoordinatorTimeouts slow_coordinators;
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
@@ -132,7 +137,7 @@ struct HeartbeatReply {
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
                    wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
                    has_all_outcomes, catalog, slot_retention)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position), AddedIn<6>(slow_coordinator_indexes))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position), AddedIn<6>(slow_coordinators))
 };
 
 }  // namespace snapshard::group_protocol

@@ -204,8 +204,9 @@ struct ReportStalls {
   static constexpr uint8_t kMinPercent = 25;
 
   uint8_t stalled_percent = 0;
+  uint8_t long_stall_percent = 0;
 
-  SNAPSHARD_FIELDS(stalled_percent)
+  SNAPSHARD_FIELDS(stalled_percent, long_stall_percent)
   SNAPSHARD_ADDED_IN(6)
 };
 

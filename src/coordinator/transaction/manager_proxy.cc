@@ -417,7 +417,8 @@ void ManagerProxy::Tick() {
 }
 
 void ManagerProxy::ReportStalls() {
-  const session_protocol::ReportStalls report{stall_monitor_.GetStalledPercent()};
+  const session_protocol::ReportStalls report{stall_monitor_.GetStalledPercent(),
+                                              stall_monitor_.GetLongStallPercent()};
   if (report.stalled_percent >= session_protocol::ReportStalls::kMinPercent &&
       GetActiveClusterVersion() >= 6)
     link_.Send(session_protocol::Request(report));

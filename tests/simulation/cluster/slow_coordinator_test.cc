@@ -114,8 +114,9 @@ Duration MeasureOutage(DutyCycle cycle, ClientKind kind, uint64_t seed) {
 }
 
 TEST(SlowCoordinatorTest, OtherCoordinatorsKeepWritingItsHotRow) {
-  constexpr DutyCycle kCycles[] = {{60ms, 200us}, {90ms, 10ms},    {200ms, 200us},  {500ms, 1ms},
-                                   {1200ms, 1ms}, {1200ms, 600ms}, {1850ms, 200us}, {2500ms, 1ms}};
+  constexpr DutyCycle kCycles[] = {{60ms, 200us},   {90ms, 10ms},    {140ms, 200us},
+                                   {200ms, 200us},  {500ms, 1ms},    {1200ms, 1ms},
+                                   {1200ms, 600ms}, {1850ms, 200us}, {2500ms, 1ms}};
   for (const DutyCycle cycle : kCycles) {
     for (const ClientKind kind :
          {ClientKind::kOneShot, ClientKind::kInteractive, ClientKind::kLong}) {
@@ -141,6 +142,7 @@ TEST(SlowCoordinatorTest, AbortsALockHolderOnlyIfItIsSlowerThanItsWaiter) {
     DutyCycle cycle;
     std::optional<uint16_t> waiter_index;
     bool expects_commit, expects_diversion;
+    Duration duration = 10s;
   } kTestCases[] = {
       {"a slow holder blocks another coordinator", {1}, {300ms, 10ms}, 0, false, true},
       {"it blocks nobody", {1}, {300ms, 10ms}, std::nullopt, true, true},
@@ -150,6 +152,9 @@ TEST(SlowCoordinatorTest, AbortsALockHolderOnlyIfItIsSlowerThanItsWaiter) {
       {"most coordinators are slow", {1, 2}, {300ms, 10ms}, 0, false, false},
       {"the holder runs for half of the time", {1}, {500ms, 500ms}, 0, true, false},
       {"the holder shares its core with ten threads", {1}, {30ms, 3ms}, 0, true, false},
+      {"short stalls, and a wait of 3.8 s", {1}, {80ms, 4ms}, 0, true, true, 3800ms},
+      {"short stalls, and a wait of 5 s", {1}, {80ms, 4ms}, 0, false, true, 5s},
+      {"long stalls, and a wait of 3.8 s", {1}, {300ms, 10ms}, 0, false, true, 3800ms},
       {"the holder has rare long pauses", {1}, {1500ms, 3s}, 0, true, false},
   };
   for (const auto& test_case : kTestCases) {
@@ -161,7 +166,7 @@ TEST(SlowCoordinatorTest, AbortsALockHolderOnlyIfItIsSlowerThanItsWaiter) {
       cluster.GetCoordinator(*index).Start(
           cluster.Begin(*index).Execute({{OperationType::kAdd, kHotRow}}));
     }
-    ThrottleCoordinators(cluster, test_case.throttled_indexes, test_case.cycle, 10s);
+    ThrottleCoordinators(cluster, test_case.throttled_indexes, test_case.cycle, test_case.duration);
     EXPECT_EQ(ShouldDivertClients(cluster, 1), test_case.expects_diversion);
     const Status status = cluster.Run(1, holder.Commit());
     EXPECT_TRUE(test_case.expects_commit ? status.IsOk()
