@@ -65,7 +65,9 @@ The thresholds are chosen against needless aborts. Pauses below 40 ms do not cou
 aborts nothing, and `/ready` never fails on more than half of them for this reason.
 
 The first version aborted every slow holder after 0.5 s. A CPU-bound coordinator that shared its core with 16 busy loops then lost a transaction, even when all nodes shared that core: the idle coordinator
-is scheduled at once, and so has no stalls. With 4 and 8 busy loops nothing was aborted. Now stalls below 150 ms abort only after a wait of 4 s. With 5 s, a transaction and its retry together waited 8.9 s in one of 14 seeds.
+is scheduled at once, and so has no stalls. With 4 and 8 busy loops nothing was aborted. Now stalls below 150 ms abort only after a wait of 4 s.
+Timing each wait by itself then failed: with pauses of 90 ms and 70 slow clients, the healthy client got 40001 after each second of waiting, and committed nothing for 12.4 s in one of 14 seeds.
+So the data primary times how long the slow coordinator has been blocking anybody, with gaps of up to 1 s.
 
 What remains:
 

@@ -5,7 +5,6 @@
 
 #include "common/cluster_version.h"
 #include "common/logging.h"
-#include "datanode/slow_lock_holders.h"
 #include "storage/key_range.h"
 
 namespace snapshard::datanode {
@@ -164,8 +163,8 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   if (reply.is_unreachable && reply.registered_term == context_->term) {
     StartHandover(std::nullopt, "most coordinators cannot reach it");
   }
-  blocking_coordinator_indexes_ =
-      DisconnectSlowLockHolders(reply.slow_coordinators, last_reply_time_, transactions_, links_);
+  blocking_coordinator_indexes_ = slow_lock_holders_.DisconnectBlockers(
+      reply.slow_coordinators, last_reply_time_, transactions_, links_);
   if (!blocking_coordinator_indexes_.empty()) heartbeat_sender_.RequestHeartbeat();
   slot_hold_keeper_.HandleRetention(reply.slot_retention,
                                     command_handler_.GetErasureDriver().TakeFileWait());

@@ -12,6 +12,7 @@
 #include "datanode/manager_probe.h"
 #include "datanode/read_workers.h"
 #include "datanode/slot_hold_keeper.h"
+#include "datanode/slow_lock_holders.h"
 
 namespace snapshard::datanode {
 
@@ -76,6 +77,7 @@ class Primary {
   TransactionId manager_xmin_ = kInvalidTransactionId;
   HistoryId reply_history_id_ = 0;  // Of the last heartbeat reply.
   bool is_registered_ = false;
+  SlowLockHolders slow_lock_holders_;
   std::vector<uint16_t> blocking_coordinator_indexes_;  // For the next heartbeat.
   TimePoint last_reply_time_;
   CleanupRecord deferred_removal_;  // Dropped storage that the overlay still had versions of.

@@ -15,8 +15,7 @@ constexpr int64_t kInitialTickCount = std::chrono::seconds(1) / kTickInterval;
 constexpr uint8_t kMinLongStallPercent = 50;
 // It is below the timeout of a wait for a predecessor, after which the retry starts a new wait.
 constexpr uint32_t kLongStallTimeoutMs = 500;
-// A saturated host also causes short stalls. A transaction and its retry can each wait this long
-// within the 10 s of promise P5.
+// A saturated host also causes short stalls, so they abort only what would soon break promise P5.
 constexpr uint32_t kShortStallTimeoutMs = 4000;
 
 }  // namespace

@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr RowKey kHotRow{0, 0};
-constexpr int kSlowClientCount = 48;
 constexpr int kLongReadCount = 30;
 constexpr Duration kFaultDuration = 16s;
 
@@ -88,7 +87,8 @@ bool ShouldDivertClients(SimulatedCluster& cluster, uint16_t index) {
 }
 
 // Returns the longest time without a commit of coordinator 0.
-Duration MeasureOutage(DutyCycle cycle, ClientKind kind, uint64_t seed) {
+Duration MeasureOutage(DutyCycle cycle, ClientKind kind, uint64_t seed,
+                       int slow_client_count = 48) {
   SimulatedCluster cluster(
       {.simulation = {.seed = seed, .group_count = 2, .host_count = seed % 2 == 0 ? 1U : 100U},
        .loop_count = 2});
@@ -99,7 +99,7 @@ Duration MeasureOutage(DutyCycle cycle, ClientKind kind, uint64_t seed) {
   healthy.StartClient(
       RunTransfers(healthy.GetClient(), kind, {1, 0}, simulation, healthy_recorder));
   Coordinator& slow = cluster.GetCoordinator(1);
-  for (int index = 0; index < kSlowClientCount; ++index) {
+  for (int index = 0; index < slow_client_count; ++index) {
     const RowKey target{1, static_cast<uint8_t>(1 + index % (kAccountCountPerGroup - 1))};
     slow.StartClient(
         RunTransfers(slow.GetClient(index % 2), kind, target, simulation, slow_recorder));
@@ -133,6 +133,16 @@ TEST(SlowCoordinatorTest, OtherCoordinatorsKeepWritingItsHotRow) {
       fmt::print("{:6} ms  {}\n", longest_outage / 1ms, name);
     }
   }
+}
+
+// Each attempt of the healthy client waits for about a second, and then gets 40001.
+TEST(SlowCoordinatorTest, ASeriesOfShortWaitsCountsAsOne) {
+  ForEachSeed(14, [](uint64_t seed) {
+    const Duration outage =
+        MeasureOutage({90ms, 10ms}, ClientKind::kLong, seed, /*slow_client_count=*/70);
+    EXPECT_LT(outage / 1ms, kWriteResumptionTimeout / 1ms) << "seed " << seed;
+    fmt::print("{:6} ms  seed {}\n", outage / 1ms, seed);
+  });
 }
 
 TEST(SlowCoordinatorTest, AbortsALockHolderOnlyIfItIsSlowerThanItsWaiter) {
