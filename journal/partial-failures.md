@@ -49,7 +49,7 @@ The longest time without a commit of the healthy coordinator, simulated, with 48
 
 | Pause, run | Version 5 | Version 6 |
 |---|--:|--:|
-| 60 ms, 0.2 ms | 5.4 s | 5.5 s |
+| 60 ms, 0.2 ms | 5.4 s | 4.2 s |
 | 90 ms, 10 ms | 4.9 s | 5.4 s |
 | 200 ms, 0.2 ms | 15.2 s | 2.8 s |
 | 500 ms, 1 ms | 15.1 s | 3.3 s |
@@ -58,6 +58,7 @@ The longest time without a commit of the healthy coordinator, simulated, with 48
 | 1.85 s, 0.2 ms | 13.0 s | 3.0 s |
 | 2.5 s, 1 ms | 3.0 s | 3.0 s |
 
+That is the worse of two seeds. Over 14 seeds, the worst was 8.1 s, with pauses of 90 ms.
 The first version of this test had two statements per transaction, and stayed below 10 s without the fix in all but one case: the oldest waiter is served first. The simulator also closed a throttled
 node's links, because it sampled whether the peer was paused at each heartbeat check.
 
