@@ -173,7 +173,8 @@ class Model:
             commit_index = max(standby.commit_index, primary.commit_index)
             successor = state.set_member(
                 other, Member(Phase.STANDBY, primary.term, primary.log, commit_index))
-            yield f"{index} appends to {other}", self.record_acknowledgement(successor, index, other)
+            successor = self.record_acknowledgement(successor, index, other)
+            yield f"{index} appends to {other}", successor
 
     def record_acknowledgement(self, state: State, index: int, other: int) -> State:
         primary = state.members[index]

@@ -46,7 +46,8 @@ def test_an_old_disk_must_not_name_the_awaited_voters():
     """The search needs 140,000 states to find this trace."""
     trace = ["0 removes 1", "0 appends to 2", "0 adds 1", "0 appends to 2", "0 appends to 1",
              "0 writes", "1 is elected by [2]", "1 appends to 2",
-             "2 restarts with 2 entries through term 1", "2 has the reports of [0]", "0 appends to 2"]
+             "2 restarts with 2 entries through term 1", "2 has the reports of [0]",
+             "0 appends to 2"]
     rules = set(Rule) - {Rule.AWAITED_VOTERS_COME_FROM_THE_NEWEST_LOG}
     assert apply_steps(trace, rules).violation == DIVERGENCE
     with pytest.raises(KeyError, match="2 has the reports"):
