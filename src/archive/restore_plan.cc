@@ -342,7 +342,7 @@ class Planner {
 
   Status OpenEmptyGroup(GroupId group) {
     const std::optional<Resize>& resize = state_.GetLayout()->resize;
-    if (!resize || GetActiveClusterVersion() < 5) return MakeSwitchError();
+    if (!resize) return MakeSwitchError();
     ASSIGN_OR_RETURN(const bool has_log, HasResizeRecord(GetGroupArchive(group), 0, resize->id));
     if (!has_log) return MakeSwitchError();
     RETURN_IF_ERROR(OpenGroup(group, {}));

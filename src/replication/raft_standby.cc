@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/cluster_version.h"
 #include "replication/raft.h"
 
 namespace snapshard::replication {
@@ -96,7 +95,7 @@ void Raft::AcknowledgeEntries(Duration flush_time) {
        AppendReply{index, is_recovering_, is_stalled_,
                    (now_ + primary_clock_offset_) / std::chrono::microseconds(1),
                    flush_time / std::chrono::microseconds(1), store_health_, erasure_,
-                   lacks_free_space_ && GetActiveClusterVersion() >= 5});
+                   lacks_free_space_});
 }
 
 }  // namespace snapshard::replication

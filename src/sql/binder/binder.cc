@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "sql/binder/call_privileges.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/routine_calls.h"
@@ -136,12 +135,12 @@ Status StatementBinder::RecordQuery(const ast::Query& query, const ViewDefinitio
     record.output_columns.push_back({column.name, column.expression->type, column.domain_id});
   SetCollations(output->columns, record.output_columns);
   // The whole row of a join loses a dropped column, unless this view or another one may select that
-  // field by its name. Below cluster version 5, a coordinator might keep the field.
+  // field by its name.
   const bool depends_on_join_rows =
-      record.has_field_selection || GetActiveClusterVersion() < 5 ||
-      std::ranges::any_of(
-          record.output_columns,
-          [](const NamedColumn& column) { return column.type.id == TypeId::kRecord; });
+      record.has_field_selection ||
+      std::ranges::any_of(record.output_columns, [](const NamedColumn& column) {
+        return column.type.id == TypeId::kRecord;
+      });
   for (const ColumnUse& use : references_) {
     const auto column = record.relation_columns.find(use.column);
     if (column == record.relation_columns.end()) continue;

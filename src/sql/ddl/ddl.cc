@@ -1,6 +1,5 @@
 #include "sql/ddl/ddl.h"
 
-#include "common/cluster_version.h"
 #include "sql/ddl/ddl_steps.h"
 #include "sql/ddl/online_build.h"
 #include "txn/standby_marker.h"
@@ -108,7 +107,7 @@ Task<Status> RunInTransaction(const ast::Ddl& statement, const DdlContext& conte
   const CatalogPointer old_catalog = context.catalog;
   CO_RETURN_IF_ERROR(co_await ApplyStatement(statement, context, std::move(trial),
                                              context.transaction, context.catalog, result));
-  if (OnlyValidatesConstraints(statement) && GetActiveClusterVersion() >= 5)
+  if (OnlyValidatesConstraints(statement))
     co_return MarkChangesCompatible(*old_catalog, context.catalog);
   // The commit follows at once, and would otherwise abort the running writers.
   co_return context.is_only_statement

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/ddl/parent_only.h"
 #include "sql/functions/missing_names.h"
@@ -207,15 +206,7 @@ Status DdlEditor::Apply(const ast::Comment& statement) {
     ASSIGN_OR_RETURN(const Relation owner, OpenRelation(object.relation, std::nullopt));
     if (owner.view != nullptr)
       return SetViewColumnComment(*owner.view, object.member, statement.text);
-    if (owner.IsMaterializedView()) {
-      kind = ObjectKind::kMaterializedView;
-      // Release 0.4.0 could not restore it.
-      if (!statement.text.empty() && GetActiveClusterVersion() < 5) {
-        return MakeError(
-            sql_state::kFeatureNotSupported,
-            "a comment on the column of a materialized view requires cluster version 5");
-      }
-    }
+    if (owner.IsMaterializedView()) kind = ObjectKind::kMaterializedView;
   }
   ASSIGN_OR_RETURN(const Relation relation, OpenRelation(object.relation, kind));
   if (!is_member && relation.index == nullptr) {

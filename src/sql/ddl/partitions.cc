@@ -2,7 +2,6 @@
 
 #include "sql/catalog/partitions.h"
 
-#include "common/cluster_version.h"
 #include "sql/catalog/user_types.h"
 #include "sql/ddl/ddl_editor.h"
 #include "sql/expression/bounded_evaluation.h"
@@ -74,7 +73,6 @@ bool IsSameForeignKey(const ForeignKeyDefinition& left, ForeignKeyDefinition rig
 // Gives the inherited keys of `partition` the comments of the keys of `table` that they replace.
 // Returns whether there is any.
 bool CopyKeyComments(const TableDefinition& table, TableDefinition& partition) {
-  if (GetActiveClusterVersion() < 5) return false;
   bool is_changed = false;
   for (ForeignKeyDefinition& key : partition.foreign_keys) {
     const auto own_key =

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "common/cluster_version.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/routine_format.h"
@@ -312,14 +311,6 @@ Status DdlEditor::GrantExtensionFunctions(const ast::GrantExecution& statement,
                                           SchemaDefinition schema,
                                           const std::vector<std::string>& function_names) {
   if (function_names.empty()) return {};
-  // PUBLIC then has the privilege, so no other change has an effect.
-  if (GetActiveClusterVersion() < 5) {
-    if (!RevokesFromPublic(statement)) return {};
-    return MakeError(
-        sql_state::kFeatureNotSupported,
-        R"(revoking EXECUTE on the functions of an extension in schema "{}" requires cluster version 5)",
-        schema.name);
-  }
   if (!CheckOwner(schema, "schema").IsOk()) {
     AddNotice(sql_state::kWarning,
               fmt::format(R"(no privileges could be {} for the extensions of schema "{}")",
