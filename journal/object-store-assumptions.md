@@ -34,6 +34,6 @@ That table is append-only and was not compacted in between, which is the best ca
 
 ## What stands in the way
 
-- Each base backup still reads the store twice, to hash and to verify it. Reusing the verdict for shared files needs a verifier that takes single files.
+- Each base backup still reads the store twice, to hash and to verify it. It could skip the shared files by the fingerprints and the single-file verification that seeding uses.
 - An attempt does not survive a restart or a change of the writer, because its checkpoint is local. Another member shares no file.
 - A restore downloads each member's chunks one at a time.
