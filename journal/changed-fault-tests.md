@@ -260,3 +260,6 @@ Each is model-labelled, by a tester that did not write the change.
 | `StandbyTest.AppliesACommitThatBeganBeforeItsBaseBackup` | It removes the new object of open writes | Weaker at first; the reviewer's correction is applied |
 | The resizes of `tests/faults/run.py`, and `mutations.toml` | Additions, and entries that follow their code | As strict, by reading |
 | `test_restores_before_during_and_after_resizes` | See above | As strict, by reading |
+| `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
+| `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
+| The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |

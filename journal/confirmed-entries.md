@@ -30,9 +30,15 @@ Three hosts were stopped one after another under load 20 times, and each restore
 
 A standby confirmed a group's whole archived log at once, under the ID of its current step. Later steps of a copy could then use the source's entries. It now confirms term by term.
 
+## Copies around an election
+
+If a running group was copied before an election and the managers after it, the same member could win the same term in both histories, and the copy's steps then used the source's entries.
+A model-run test reproduced that. So a manager primary now makes a data primary start another term if its registration precedes that manager's first step and is not in the group's log.
+In one history, that costs an election only if the managers fail over between a registration and its record. Registering the term again instead could hide a commit that was prepared under the earlier ID.
+
 ## Limits
 
 - A manager primary of 0.5.0 still relies on a term's first entry at once, so the window of a few milliseconds closes only when the managers are upgraded.
-- If a running group was copied before an election and the managers after it, the same member can win the same term in both histories. The copy's entries then count as the source's.
-  The earlier rule caught that case, unless only the groups were replaced.
+- A manager primary of 0.5.0 also accepts a repeated term.
+- From reading, as in 0.5.0: if the managers were copied long after a group without writes, they may rely on a higher index than the copy has. Its commits up to that index are not confirmed.
 - Below cluster version 6, a standby does not store the registrations with its source's state. After a restart it requires the ID of the group's last registration for all earlier entries.

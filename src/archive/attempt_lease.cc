@@ -32,10 +32,25 @@ Status RemoveAttempt(const GroupArchive& archive, const Manifest& attempt) {
     ASSIGN_OR_RETURN(const bool exists, HasObject(store, key));
     if (exists) return {};
   }
+  // An expiry removes this object before the manifest.
+  ASSIGN_OR_RETURN(const bool is_revocable, HasObject(store, prefix + kRevocableSuffix));
+  if (!is_revocable) return {};
   for (const std::string& key : keys) {
     if (key.starts_with(prefix)) RETURN_IF_ERROR(store.Remove(key));
   }
   return {};
+}
+
+Result<std::vector<Manifest>> ListRevocableAttempts(const GroupArchive& archive) {
+  ASSIGN_OR_RETURN(const auto names, archive.GetStore().List(archive.GetChunkDirectory()));
+  const RE2 pattern(std::string(R"((\d+)-([0-9a-f]+)-)") + kRevocableSuffix);
+  std::vector<Manifest> attempts;
+  for (const std::string& name : names) {
+    Manifest attempt;
+    if (RE2::FullMatch(name, pattern, &attempt.number, RE2::Hex(&attempt.attempt_id)))
+      attempts.push_back(attempt);
+  }
+  return attempts;
 }
 
 }  // namespace
@@ -63,12 +78,15 @@ Status RemoveLease(const GroupArchive& archive, const Manifest& attempt) {
 }
 
 Status RemoveUnfinishedAttempts(const GroupArchive& archive) {
-  ASSIGN_OR_RETURN(const auto names, archive.GetStore().List(archive.GetChunkDirectory()));
-  const RE2 pattern(std::string(R"((\d+)-([0-9a-f]+)-)") + kRevocableSuffix);
-  for (const std::string& name : names) {
-    Manifest attempt;
-    if (RE2::FullMatch(name, pattern, &attempt.number, RE2::Hex(&attempt.attempt_id)))
-      RETURN_IF_ERROR(RemoveAttempt(archive, attempt));
+  ASSIGN_OR_RETURN(const auto attempts, ListRevocableAttempts(archive));
+  for (const Manifest& attempt : attempts) RETURN_IF_ERROR(RemoveAttempt(archive, attempt));
+  return {};
+}
+
+Status MakeAttemptsIrrevocable(const GroupArchive& archive, BackupNumber number) {
+  ASSIGN_OR_RETURN(const auto attempts, ListRevocableAttempts(archive));
+  for (const Manifest& attempt : attempts) {
+    if (attempt.number < number) RETURN_IF_ERROR(RemoveLease(archive, attempt));
   }
   return {};
 }

@@ -17,5 +17,8 @@ Status RemoveLease(const GroupArchive& archive, const Manifest& attempt);
 // Revokes the lease of each attempt without a manifest, and removes its objects unless it has
 // begun to confirm that lease. It writes nothing, so it works in a full archive.
 Status RemoveUnfinishedAttempts(const GroupArchive& archive);
+// Precedes the removal of the manifests below `number`. Their attempts would otherwise appear
+// unfinished, although later parts may share their chunks.
+Status MakeAttemptsIrrevocable(const GroupArchive& archive, BackupNumber number);
 
 }  // namespace snapshard::archive

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/attempt_lease.h"
 #include "archive/layout_records.h"
 #include "manager/manager_state.h"
 
@@ -71,9 +72,11 @@ Status BackupExpiry::RemoveExpiredObjects(std::vector<Manifest> backups, const O
     if (part != nullptr) first_part_number = part->number;
   }
   std::erase_if(manifests, [&](const Manifest& part) { return part.number < first_part_number; });
+  RETURN_IF_ERROR(MakeAttemptsIrrevocable(archive_, first_part_number));
+  // A second listing could miss all parts, if another member has expired them since.
   RETURN_IF_ERROR(archive_.RemoveObjectsBefore(
       first_part_number,
-      needs_whole_log ? 0 : std::ranges::min(manifests, {}, &Manifest::index).index));
+      needs_whole_log ? 0 : std::ranges::min(manifests, {}, &Manifest::index).index, manifests));
   if (archive_.IsManagerArchive()) {
     std::erase_if(backups, has_expired);
     RETURN_IF_ERROR(RemoveRetiredGroups(backups, now.active_group_count));

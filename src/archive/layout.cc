@@ -137,12 +137,12 @@ std::vector<std::string> GroupArchive::ListChunkKeys(const Manifest::FileChunks&
   return keys;
 }
 
-Status GroupArchive::RemoveObjectsBefore(BackupNumber number, LogIndex index) const {
-  ASSIGN_OR_RETURN(const std::vector<Manifest> parts, ListManifests());
+Status GroupArchive::RemoveObjectsBefore(BackupNumber number, LogIndex index,
+                                         const std::vector<Manifest>& retained_parts) const {
   std::set<std::string> shared_keys;
-  for (const Manifest& part : parts) {
+  for (const Manifest& part : retained_parts) {
     for (const Manifest::File& file : part.files) {
-      if (part.number < number || !file.chunks || file.chunks->backup_number >= number) continue;
+      if (!file.chunks || file.chunks->backup_number >= number) continue;
       for (std::string& key : ListChunkKeys(*file.chunks)) shared_keys.insert(std::move(key));
     }
   }

@@ -143,9 +143,10 @@ class GroupArchive {
   // Returns the keys of the chunks and leases of all attempts at base backup `number`.
   Result<std::vector<std::string>> ListChunkKeys(BackupNumber number) const;
   std::vector<std::string> ListChunkKeys(const Manifest::FileChunks& chunks) const;
-  // Removes the base backups below `number`, except for the chunks that later ones share, and the
-  // log objects that end below `index`.
-  Status RemoveObjectsBefore(BackupNumber number, LogIndex index) const;
+  // Removes the base backups below `number`, except for the chunks that `retained_parts` share, and
+  // the log objects that end below `index`.
+  Status RemoveObjectsBefore(BackupNumber number, LogIndex index,
+                             const std::vector<Manifest>& retained_parts = {}) const;
 
  private:
   std::string GetPrefix() const { return fmt::format("{:016x}/{}/", cluster_id_, GetName()); }

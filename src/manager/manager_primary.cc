@@ -516,7 +516,13 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
         (position->term == 0 || log_.MayContainEntry(position->index, position->term));
   }
   const std::optional<Route> route = store_.GetState().FindRoute(peer.group);
-  reply->is_other_member_registered = route && route->member_index != peer.index;
+  // A group on old copies can win a term again that an earlier manager primary has registered. A
+  // restore would confirm its entries by those of its source, so it must start another term.
+  const bool may_repeat_term =
+      logs_restore_bounds_ && heartbeat.logged_term < heartbeat.term &&
+      store_.GetState().GetRegistrationVersion(peer.group) <= start_version_;
+  reply->is_other_member_registered =
+      route && (route->member_index != peer.index || may_repeat_term);
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
   reply->slow_coordinators = slow_coordinators_.GetTimeouts();

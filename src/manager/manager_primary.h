@@ -117,6 +117,7 @@ class ManagerPrimary {
   const bool logs_restore_bounds_;
   std::map<GroupId, LogIndex> unlogged_applied_indexes_;  // For the next RecordRestoreBounds.
   const HistoryId history_id_ = environment_.loop.GenerateRandom() | 1;
+  const SnapshotVersion start_version_ = store_.GetState().GetVersion();  // Precedes its steps.
   // No coordinator is served before this holds. A new cluster has nothing to confirm.
   bool is_state_confirmed_ = store_.GetState().GetRoutesVersion() == 0;
   std::set<GroupId> confirming_groups_;

@@ -327,6 +327,49 @@ TEST(ArchiveTest, RestoreCombinesNoStepOfOldCopiesWithTheEntriesOfTheirSource) {
     EXPECT_LE(plan->group_cuts[group].last_index, copied_indexes[group]);
 }
 
+// The groups are copied before an election, and the managers after it. So the copies can elect the
+// member and the term that their managers have already registered.
+TEST(ArchiveTest, RestoreCombinesNoStepOfOldCopiesWithTheSameTermOfTheirSource) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    ClusterOptions options = GetOptionsWithShortLogs();
+    options.simulation.seed = seed;
+    ArchivedRun run(options);
+    ClusterOptions copy_options = run.options;
+    std::vector<LogIndex> copied_indexes;
+    {
+      SimulatedCluster source(run.options);
+      WaitUntilRestorable(source, run);
+      source.simulation.RunFor(30s);
+      for (SimulatedNode& node : source.simulation.GetNodes()) {
+        if (node.GetId().role != NodeRole::kData) continue;
+        copy_options.disk_images[node.GetId()] = node.GetDisk().CreateImage();
+        node.Kill();
+        CHECK_OK(node.Start());
+      }
+      source.simulation.RunFor(10s);
+      HangManagerUploads(source);
+      source.simulation.RunFor(100ms);
+      for (uint16_t index = 0; index < kMemberCount; ++index) {
+        const NodeId member = GetManagerId(index);
+        copy_options.disk_images[member] = source.GetNode(member).GetDisk().CreateImage();
+      }
+      for (GroupId group = 0; group < source.GetGroupCount(); ++group) {
+        ReplicatedLog* log =
+            source.deployment.FindPrimary(GetDataNodeId(group, 0))->Get<Application>()->GetLog();
+        copied_indexes.push_back(log->GetBounds().committed_index);
+      }
+      RepeatUpdates(source, 50);
+    }
+    copy_options.simulation.seed += 100;
+    SimulatedCluster copy(copy_options);
+    RepeatUpdates(copy, 3);
+    const Result<RestorePlan> plan = PlanRestore(run.archive, {});
+    ASSERT_TRUE(plan.IsOk()) << plan.GetStatus().ToString();
+    for (size_t group = 0; group < copied_indexes.size(); ++group)
+      EXPECT_LE(plan->group_cuts[group].last_index, copied_indexes[group]) << "seed=" << seed;
+  }
+}
+
 TEST(ArchiveTest, NoStepReliesOnATermWhoseRegistrationItsGroupHasNotLogged) {
   ArchivedRun run(GetOptionsWithShortLogs());
   SimulatedCluster cluster(run.options);

@@ -184,6 +184,99 @@ TEST(BaseBackupTest, AFileWithTheSameNameAndSizeIsSharedOnlyIfItsContentsAreEqua
   EXPECT_EQ(group.ListChunkKeys(2)->size(), 6);
 }
 
+// Calls `callback` before the request with the given index, as if its caller were paused there.
+class InterruptedStore final : public archive::ObjectStore {
+ public:
+  InterruptedStore(archive::ObjectStore& store, size_t request_index, Function<void()> callback)
+      : store_(store), request_index_(request_index), callback_(std::move(callback)) {}
+
+  bool HasRunCallback() const { return request_count_ > request_index_; }
+
+  Result<std::string> Read(const std::string& key) override { return StartRequest().Read(key); }
+  Status Write(const std::string& key, std::string_view bytes, archive::WriteMode mode) override {
+    return StartRequest().Write(key, bytes, mode);
+  }
+  Result<std::vector<std::string>> List(const std::string& prefix) override {
+    return StartRequest().List(prefix);
+  }
+  Status Remove(const std::string& key) override { return StartRequest().Remove(key); }
+
+ private:
+  archive::ObjectStore& StartRequest() {
+    if (request_count_++ == request_index_) callback_();
+    return store_;
+  }
+
+  archive::ObjectStore& store_;
+  const size_t request_index_;
+  Function<void()> callback_;
+  size_t request_count_ = 0;
+};
+
+// Returns a part whose only file is the chunk of part 1.
+archive::Manifest MakeSharingPart(archive::BackupNumber number) {
+  return {.number = number,
+          .attempt_id = 1,
+          .files = {{"table", 1, archive::Manifest::FileChunks{1, 1, 1, 1}}}};
+}
+
+void PublishSharingPart(const archive::GroupArchive& group, archive::BackupNumber number) {
+  CHECK_OK(WriteObject(group.GetStore(), group.GetManifestKey(number), MakeSharingPart(number)));
+}
+
+void ExpirePartsBefore(const archive::GroupArchive& group, archive::BackupNumber number) {
+  archive::BackupExpiry expiry(group, {});
+  CHECK_OK(expiry.RemoveExpiredObjects({{.number = number, .group_incarnations = {0}}}, {}));
+}
+
+TEST(BaseBackupTest, APausedExpiryKeepsTheChunksThatLaterPartsShare) {
+  const Simulation simulation(SimulationOptions{});
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  for (size_t request_index = 0;; ++request_index) {
+    MemoryObjectStore store;
+    const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
+    const std::string chunk_key = group.GetChunkKey(MakeSharingPart(1), 1);
+    CHECK_OK(WriteObject(store, chunk_key, true));
+    for (const archive::BackupNumber number : {1, 2}) PublishSharingPart(group, number);
+    InterruptedStore paused_store(store, request_index, [&] {
+      PublishSharingPart(group, 3);
+      ExpirePartsBefore(group, 3);
+    });
+    ExpirePartsBefore({paused_store, 1, GetDataNodeId(0, 1)}, 2);
+    EXPECT_TRUE(store.objects.contains(chunk_key)) << "request_index=" << request_index;
+    if (!paused_store.HasRunCallback()) break;
+  }
+}
+
+// The writer of part 1 has stopped before the removal of its lease.
+TEST(BaseBackupTest, TheRemovalOfAttemptsKeepsTheSharedChunksOfAnExpiredPart) {
+  const Simulation simulation(SimulationOptions{});
+  if (GetActiveClusterVersion() < 6) GTEST_SKIP();
+  const auto expire_part = [](const archive::GroupArchive& group) { ExpirePartsBefore(group, 2); };
+  const auto remove_attempts = [](const archive::GroupArchive& group) {
+    CHECK_OK(RemoveUnfinishedAttempts(group));
+  };
+  for (const bool pauses_expiry : {false, true}) {
+    for (size_t request_index = 0;; ++request_index) {
+      MemoryObjectStore store;
+      const archive::GroupArchive group(store, 1, GetDataNodeId(0, 0));
+      const std::string chunk_key = group.GetChunkKey(MakeSharingPart(1), 1);
+      CHECK_OK(CreateLease(group, MakeSharingPart(1)));
+      CHECK_OK(WriteObject(store, chunk_key, true));
+      CHECK_OK(ConfirmLease(group, MakeSharingPart(1)));
+      for (const archive::BackupNumber number : {1, 2}) PublishSharingPart(group, number);
+      InterruptedStore paused_store(store, request_index, [&] {
+        pauses_expiry ? remove_attempts(group) : expire_part(group);
+      });
+      const archive::GroupArchive paused_group(paused_store, 1, GetDataNodeId(0, 1));
+      pauses_expiry ? expire_part(paused_group) : remove_attempts(paused_group);
+      EXPECT_TRUE(store.objects.contains(chunk_key))
+          << "pauses_expiry=" << pauses_expiry << ", request_index=" << request_index;
+      if (!paused_store.HasRunCallback()) break;
+    }
+  }
+}
+
 TEST(BaseBackupTest, AnAttemptIsEitherRemovedOrPublished) {
   const Simulation simulation(SimulationOptions{});  // It activates the cluster version.
   MemoryObjectStore store;
