@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/host_load.h"
+#include "common/host_load.h"
 
 namespace snapshard::cli {
 

@@ -42,19 +42,29 @@ size_t CountEarlierGroupsOfHost(const cluster::Config& config, NodeId node_id) {
 }
 
 PlacementOptions ChoosePlacementOptions(const cluster::Config& config, NodeId node_id) {
-  if (IsLoopbackHost(config.nodes.at(node_id).host)) return {};
+  const std::string& host = config.nodes.at(node_id).host;
   const std::vector<NodeId> members = cluster::GetGroupMembers(node_id);
+  const bool is_data_node = node_id.role == NodeRole::kData;
+  if (IsLoopbackHost(host)) {
+    // The members share their disks and network, but separate hosts may have separate CPUs.
+    const bool has_several_hosts = std::ranges::any_of(
+        members, [&](NodeId member) { return config.nodes.at(member).host != host; });
+    return {.is_placed_by_manager = is_data_node && has_several_hosts,
+            .get_host_load = SampleHostLoad};
+  }
   const auto zone_member =
       std::ranges::find_if(members, [&](NodeId member) { return config.IsInPrimaryZone(member); });
   const bool has_zone_member = zone_member != members.end();
   // There is only one manager primary, so its host does not affect the balance.
-  return {.leaves_degraded_member = true,
-          .returns_to_preferred_member = has_zone_member || node_id.role == NodeRole::kData,
+  return {.is_placed_by_manager = is_data_node,
+          .leaves_degraded_member = true,
+          .returns_to_preferred_member = has_zone_member || is_data_node,
           .preferred_member = has_zone_member ? zone_member->index : uint16_t{0},
+          .is_preferred_member_in_primary_zone = has_zone_member,
           .prefers_last_member = CountEarlierGroupsOfHost(config, node_id) % 2 == 1,
           .get_cpu_time = GetThreadWorkTime,
           .get_host_load = SampleHostLoad,
-          .leaves_stolen_cpu = node_id.role == NodeRole::kManager};
+          .leaves_stolen_cpu = !is_data_node};
 }
 
 class MemberRole final : public Role {

@@ -204,6 +204,7 @@ Status CoordinatorLink::Handle(const protocol::Execute& message) {
   if (holds_responses_ && message.acquires_locks && message.locks_first &&
       !message.is_read_committed && !message.prepares)
     holdable_request_ = &message;
+  context_.request_meter.RecordRequest(message.acquires_locks);
   request->StartExecute(message, link_id_, fragment->second);
   holdable_request_ = nullptr;
   if (message.prepares) HoldResponsesIfPreparing(message.transaction_id);

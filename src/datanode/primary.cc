@@ -115,6 +115,10 @@ group_protocol::Heartbeat Primary::BuildHeartbeat() {
       .reported_aborts =
           is_registered_ ? std::vector<QualifiedTransactionId>() : state_.GetReportedAborts()};
   heartbeat.blocking_coordinator_indexes = std::exchange(blocking_coordinator_indexes_, {});
+  heartbeat.placement_report = log_.TakePlacementReport();
+  if (heartbeat.placement_report)
+    context_->request_meter.CompleteReport(environment_.loop.GetTime(),
+                                           *heartbeat.placement_report);
   resizer_.CompleteHeartbeat(heartbeat);
   slot_hold_keeper_.CompleteHeartbeat(heartbeat);
   if (const auto holder = FindHolderOfLeavingGroup())
@@ -166,6 +170,7 @@ void Primary::HandleHeartbeatReply(group_protocol::HeartbeatReply reply) {
   blocking_coordinator_indexes_ = slow_lock_holders_.DisconnectBlockers(
       reply.slow_coordinators, last_reply_time_, transactions_, links_);
   if (!blocking_coordinator_indexes_.empty()) heartbeat_sender_.RequestHeartbeat();
+  if (reply.handover_request) log_.MovePrimary(*reply.handover_request);
   slot_hold_keeper_.HandleRetention(reply.slot_retention,
                                     command_handler_.GetErasureDriver().TakeFileWait());
   resizer_.HandleHeartbeatReply(reply);

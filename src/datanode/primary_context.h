@@ -4,6 +4,7 @@
 #include "datanode/group_state.h"
 #include "datanode/history_guard.h"
 #include "datanode/open_cursors.h"
+#include "datanode/request_meter.h"
 #include "datanode/task_throttle.h"
 #include "datanode/transaction_table.h"
 #include "rpc/node_environment.h"
@@ -34,6 +35,7 @@ struct PrimaryContext {
   HistoryGuard history_guard;
   std::shared_ptr<TaskThrottle> task_throttle = std::make_shared<TaskThrottle>(environment.loop);
   TransactionId max_xmin = kInvalidTransactionId;  // Of the requests so far.
+  RequestMeter request_meter{environment.loop.GetTime()};
 };
 
 }  // namespace snapshard::datanode

@@ -526,6 +526,11 @@ void ManagerPrimary::SendReply(Connection& connection, const Heartbeat& heartbea
   reply->is_unreachable =
       failure_detector_.IsUnreachable({peer.group, heartbeat.term, peer.index}, store_.GetState());
   reply->slow_coordinators = slow_coordinators_.GetTimeouts();
+  if (route == Route{peer.group, heartbeat.term, peer.index}) {
+    if (const auto& report = heartbeat.placement_report)
+      primary_balancer_.HandleReport(environment_.loop.GetTime(), peer.group, peer.index, *report);
+    reply->handover_request = primary_balancer_.TakeMove(peer.group, peer.index);
+  }
   connection.link->Send(*reply);
 }
 
@@ -568,6 +573,7 @@ void ManagerPrimary::Tick() {
     AddCommand(ForgetDroppedStorage{removed_version}, {});
   }
   slot_server_.DropAbandonedSlots();
+  primary_balancer_.HandleTime(now);
   xmin_ = state.ComputeXmin();
   if (const auto command = outcome_retention_.BuildCommand(state, store_.GetFirstRetainedId())) {
     AddCommand(*command, {});

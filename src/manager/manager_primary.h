@@ -14,6 +14,7 @@
 #include "manager/failure_detector.h"
 #include "manager/manager_store.h"
 #include "manager/outcome_retention.h"
+#include "manager/primary_balancer.h"
 #include "manager/read_validator.h"
 #include "manager/resize_driver.h"
 #include "manager/slot_server.h"
@@ -129,6 +130,7 @@ class ManagerPrimary {
   const std::shared_ptr<const BucketLayout> initial_layout_ =
       CreateInitialLayout(environment_.group_count);
   ResizeDriver resize_driver_;
+  PrimaryBalancer primary_balancer_;
   ReadValidator read_validator_;
   SlotServer slot_server_{
       environment_, store_, [this](Command command) { AddCommand(std::move(command), {}); },

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/cluster_version.h"
+
 namespace snapshard::replication {
 namespace {
 
@@ -41,6 +43,12 @@ constexpr Duration kDelayPerCpuWaitPercent = 500us;
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 // Beyond this, results, loads or checkpoints can fill the queue of its host's network link.
 constexpr uint64_t kBusyLargeMessageSize = uint64_t{4} << 20;
+// Pauses are measured at this resolution, for this long after a slow window.
+constexpr Duration kActivityInterval = 4ms;
+constexpr Duration kPauseMeasurementDuration = 7s;
+// Shorter pauses come in bursts on any virtual machine, so they count only after many windows.
+constexpr int kSeverePausePercent = 60;
+constexpr size_t kLastingPauseWindowCount = 20;
 
 // A member that has been the primary for this long ends a series of handovers.
 constexpr Duration kStableTermDuration = 5min;
@@ -114,12 +122,32 @@ void PrimaryPlacement::StartTerm(Duration now, HandoverState state, Duration cpu
   slow_flushes_ = slow_network_ = slow_preferred_member_ = starved_preferred_member_ = {};
   slow_links_ = slow_standbys_ = standbys_with_less_steal_ = {};
   standby_round_trips_.clear();
+  mild_pauses_ = {};
+  pause_measurement_end_time_ = {};
+  report_.reset();
   return_jitter_ = Duration(random_number % kMaxReturnJitter.count());
 }
 
 size_t PrimaryPlacement::GetPreferredStandby() const {
-  const MemberIndex first_standby_index = member_index_ == 0 ? 1 : 0;
-  return options_.preferred_member == first_standby_index ? 0 : 1;
+  return options_.preferred_member == GetMemberIndex(0) ? 0 : 1;
+}
+
+MemberIndex PrimaryPlacement::GetMemberIndex(size_t standby) const {
+  return static_cast<MemberIndex>(standby < member_index_ ? standby : standby + 1);
+}
+
+bool PrimaryPlacement::IsPlacedByManager() const {
+  return options_.is_placed_by_manager && GetActiveClusterVersion() >= 6;
+}
+
+void PrimaryPlacement::RecordActivity(Duration now) {
+  const Duration gap = now - std::exchange(activity_time_, now);
+  if (window_.paused_time && gap >= 2 * kActivityInterval)
+    *window_.paused_time += gap - kActivityInterval / 2;
+}
+
+Duration PrimaryPlacement::GetActivityDeadline() const {
+  return window_.paused_time ? activity_time_ + kActivityInterval : Duration::max();
 }
 
 void PrimaryPlacement::RecordOwnFlush(Duration duration, size_t size) {
@@ -209,9 +237,9 @@ bool PrimaryPlacement::IsReturnPending() const {
          !state_.is_pinned;
 }
 
-std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
-    Duration now, const Observation& observation) {
-  std::optional<Handover> handover;
+std::optional<HandoverRequest> PrimaryPlacement::EndWindow(Duration now,
+                                                           const Observation& observation) {
+  std::optional<HandoverRequest> handover;
   needs_frequent_probes_ = false;
   if (options_.leaves_degraded_member) {
     handover = CheckDegradation(now, observation);
@@ -228,12 +256,41 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::EndWindow(
     handover = CheckReturn(now, observation);
     needs_frequent_probes_ |= observation.is_preferred_member_recovered;
   }
-  window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
   const int count = state_.degraded_predecessor_count;
   const bool must_stay =
       count > 0 &&
       now - term_start_time_ < ComputeBackoff(kMinSuccessorTermDuration, 2 * (count - 1));
-  return must_stay ? std::nullopt : handover;
+  if (must_stay) handover.reset();
+  if (IsPlacedByManager()) {
+    report_ = BuildReport(observation);
+    report_->proposal = handover;
+  }
+  window_ = {.start_time = now, .start_cpu_time = observation.cpu_time};
+  if (now < pause_measurement_end_time_) window_.paused_time.emplace();
+  return handover;
+}
+
+PlacementReport PrimaryPlacement::BuildReport(const Observation& observation) const {
+  PlacementReport report{.is_pinned = state_.is_pinned};
+  report.members[member_index_].host_load = observation.host_load;
+  for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
+    report.members[GetMemberIndex(standby)] = {
+        window_.standbys[standby].host_load.value_or(HostLoad()),
+        observation.can_standby_succeed[standby] &&
+            slow_standbys_[standby].count() < kDegradedWindowCount};
+  }
+  if (options_.is_preferred_member_in_primary_zone)
+    report.primary_zone_member = options_.preferred_member;
+  return report;
+}
+
+HandoverState PrimaryPlacement::GetSuccessorState(HandoverCause cause) const {
+  if (cause == HandoverCause::kPreferredMember) return state_;
+  // These causes do not follow the role, so their handovers form no series.
+  if (cause == HandoverCause::kCpuSteal || cause == HandoverCause::kCpuContention)
+    return {.degraded_predecessor_count = 1};
+  return {.degraded_predecessor_count = static_cast<uint8_t>(
+              std::min(state_.degraded_predecessor_count + 1, kMaxDoublingCount))};
 }
 
 // Returns the part of this member's round trips that a successor would inherit. On contended CPUs,
@@ -255,8 +312,17 @@ bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
          });
 }
 
-std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
-    Duration now, const Observation& observation) {
+bool PrimaryPlacement::IsSlowOnlyByMildPauses(Duration now) const {
+  const Samples& delays = window_.probe_delays;
+  return window_.paused_time && delays.count > 0 &&
+         *window_.paused_time * 100 < (now - window_.start_time) * kSeverePausePercent &&
+         std::ranges::none_of(window_.standbys, [&](const StandbySamples& samples) {
+           return samples.round_trips.SubtractFromMean(delays.total / delays.count).HasSlowMean();
+         });
+}
+
+std::optional<HandoverRequest> PrimaryPlacement::CheckDegradation(Duration now,
+                                                                  const Observation& observation) {
   const bool is_busy = window_.written_size >= kBusyWrittenSize ||
                        IsSaturatedByProcess(observation.host_load) ||
                        (observation.cpu_time - window_.start_cpu_time) * 100 >=
@@ -271,27 +337,25 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckDegradation(
   const bool is_network_busy = window_.large_message_size >= kBusyLargeMessageSize;
   const bool has_degraded_standby = UpdateDegradedStandbys();
   const Duration scheduling_delay = EstimateSchedulingDelay(observation.host_load);
-  const bool has_slow_links =
-      is_degraded(slow_network_,
-                  UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby) &&
-      slow_links_[0].any() && slow_links_[1].any();
-  const bool is_starved =
-      !is_busy && !is_network_busy && IsStalledByOtherWork(observation.host_load);
-  if (!has_slow_disk && !has_slow_links && !is_starved) {
-    if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
-    return std::nullopt;
-  }
-  const int count = state_.degraded_predecessor_count;
-  return Handover{
-      .state = {.degraded_predecessor_count =
-                    static_cast<uint8_t>(std::min(count + 1, kMaxDoublingCount))},
-      .reason = has_slow_disk ? "its disk is much slower than the standbys' disks"
-                              : "its round trips are much slower than those between the standbys"};
+  const bool is_window_slow =
+      UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby && !is_busy;
+  if (is_window_slow && IsPlacedByManager())
+    pause_measurement_end_time_ = now + kPauseMeasurementDuration;
+  const bool is_mild = is_window_slow && IsSlowOnlyByMildPauses(now);
+  const bool has_lasting_pauses = RecordWindow(mild_pauses_, is_mild) >= kLastingPauseWindowCount;
+  const bool has_slow_links = is_degraded(slow_network_, is_window_slow && !is_mild) &&
+                              slow_links_[0].any() && slow_links_[1].any();
+  // The manager compares the hosts' loads itself, over a longer time.
+  const bool is_starved = !IsPlacedByManager() && !is_busy && !is_network_busy &&
+                          IsStalledByOtherWork(observation.host_load);
+  if (has_slow_disk) return HandoverRequest{HandoverCause::kSlowDisk};
+  if (has_slow_links || is_starved) return HandoverRequest{HandoverCause::kSlowNetwork};
+  if (has_lasting_pauses) return HandoverRequest{HandoverCause::kLastingPauses};
+  if (now - term_start_time_ >= kStableTermDuration) state_.degraded_predecessor_count = 0;
+  return std::nullopt;
 }
 
-// Steal does not follow the role, so these handovers form no series.
-std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckCpuSteal(
-    const Observation& observation) {
+std::optional<HandoverRequest> PrimaryPlacement::CheckCpuSteal(const Observation& observation) {
   if (!options_.leaves_stolen_cpu) return std::nullopt;
   std::optional<size_t> best_standby;
   for (size_t standby = 0; standby < window_.standbys.size(); ++standby) {
@@ -308,14 +372,11 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckCpuSteal(
       best_standby = standby;
   }
   if (!best_standby) return std::nullopt;
-  return Handover{
-      .target = static_cast<MemberIndex>(*best_standby + (*best_standby < member_index_ ? 0 : 1)),
-      .state = {.degraded_predecessor_count = 1},
-      .reason = "its host has much more CPU steal than a standby's"};
+  return HandoverRequest{HandoverCause::kCpuSteal, GetMemberIndex(*best_standby)};
 }
 
-std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
-    Duration now, const Observation& observation) {
+std::optional<HandoverRequest> PrimaryPlacement::CheckReturn(Duration now,
+                                                             const Observation& observation) {
   const StandbySamples& preferred = window_.standbys[GetPreferredStandby()];
   const StandbySamples& other = window_.standbys[1 - GetPreferredStandby()];
   const bool is_slow = !observation.is_preferred_member_current ||
@@ -333,9 +394,7 @@ std::optional<PrimaryPlacement::Handover> PrimaryPlacement::CheckReturn(
     preferred_member_healthy_time_ = now + kStableTermDuration;
   const Duration delay = ComputeBackoff(kMinReturnDelay, failed_return_count_) + return_jitter_;
   if (is_slow || now - preferred_member_healthy_time_ < delay) return std::nullopt;
-  return Handover{.target = options_.preferred_member,
-                  .state = state_,
-                  .reason = "the preferred member is healthy again"};
+  return HandoverRequest{HandoverCause::kPreferredMember, options_.preferred_member};
 }
 
 }  // namespace snapshard::replication

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <deque>
 #include <optional>
-#include <string_view>
+#include <utility>
 
 #include "replication/messages.h"
 
@@ -15,24 +15,19 @@ namespace snapshard::replication {
 inline constexpr Duration kMinReturnDelay = std::chrono::seconds(30);
 inline constexpr Duration kMaxReturnJitter = std::chrono::seconds(10);
 
-// Decides when a working primary hands over: because its machine is much slower than both
+// Detects when a working primary should hand over: because its machine is much slower than both
 // standbys', or to return the role to the preferred member. A state machine without I/O, one on
 // each member. It compares latencies only with those of the peers, so a group that is slow as a
-// whole stays put.
+// whole stays put. For a data group, the manager's PrimaryBalancer has the decision.
 class PrimaryPlacement {
  public:
-  struct Handover {
-    std::optional<MemberIndex> target;
-    HandoverState state;
-    std::string_view reason;
-  };
-
   // What a primary knows at the end of a window.
   struct Observation {
     Duration cpu_time{};  // Of the loop's thread, cumulative.
     bool is_preferred_member_recovered = false;
     bool is_preferred_member_current = false;
     HostLoad host_load;
+    std::array<bool, 2> can_standby_succeed{};
   };
 
   PrimaryPlacement(MemberIndex member_index, const PlacementOptions& options)
@@ -54,15 +49,25 @@ class PrimaryPlacement {
   void RecordOwnFlush(Duration duration, size_t size);
   void RecordAppendReply(size_t standby, Duration round_trip_time, Duration flush_time);
   void RecordProbeReply(size_t standby, Duration round_trip_time, const ProbeReply& reply);
+  // The time from the schedule of a probe to its sending.
+  void RecordProbeDelay(Duration delay) { window_.probe_delays.Add(delay); }
+  // The member is running. It calls this by GetActivityDeadline(), so a longer gap is a pause.
+  void RecordActivity(Duration now);
+  Duration GetActivityDeadline() const;
+  bool IsPlacedByManager() const;
   bool IsEnabled() const {
-    return options_.leaves_degraded_member || options_.returns_to_preferred_member;
+    return options_.leaves_degraded_member || options_.returns_to_preferred_member ||
+           IsPlacedByManager();
   }
   // The mean time between measurements of the round trips among all members.
   Duration GetProbeInterval() const;
 
   Duration GetWindowEnd() const;
   // Requires: now >= GetWindowEnd().
-  std::optional<Handover> EndWindow(Duration now, const Observation& observation);
+  std::optional<HandoverRequest> EndWindow(Duration now, const Observation& observation);
+  // Returns the report of the last window once, if IsPlacedByManager().
+  std::optional<PlacementReport> TakeReport() { return std::exchange(report_, std::nullopt); }
+  HandoverState GetSuccessorState(HandoverCause cause) const;
 
  private:
   // Whether a condition held in each of the last windows.
@@ -92,11 +97,14 @@ class PrimaryPlacement {
     Duration start_cpu_time{};
     size_t written_size = 0;
     uint64_t large_message_size = 0;
+    std::optional<Duration> paused_time;  // Measured only after a slow window.
+    Samples probe_delays;
     Samples own_flushes;
     Samples standby_round_trips;  // Between the standbys.
     std::array<StandbySamples, 2> standbys;
   };
 
+  MemberIndex GetMemberIndex(size_t standby) const;
   bool IsReturnPending() const;
   Samples UpdateRoundTripBaseline();
   // Returns whether both links were affected in this window.
@@ -105,9 +113,11 @@ class PrimaryPlacement {
   bool UpdateDegradedStandbys();
   Duration EstimateSchedulingDelay(const HostLoad& load) const;
   bool IsStalledByOtherWork(const HostLoad& load) const;
-  std::optional<Handover> CheckDegradation(Duration now, const Observation& observation);
-  std::optional<Handover> CheckCpuSteal(const Observation& observation);
-  std::optional<Handover> CheckReturn(Duration now, const Observation& observation);
+  bool IsSlowOnlyByMildPauses(Duration now) const;
+  std::optional<HandoverRequest> CheckDegradation(Duration now, const Observation& observation);
+  std::optional<HandoverRequest> CheckCpuSteal(const Observation& observation);
+  std::optional<HandoverRequest> CheckReturn(Duration now, const Observation& observation);
+  PlacementReport BuildReport(const Observation& observation) const;
 
   const MemberIndex member_index_;
   const PlacementOptions options_;
@@ -124,6 +134,9 @@ class PrimaryPlacement {
   std::deque<Samples> standby_round_trips_;  // Of the last windows that have any.
   WindowHistory slow_flushes_;
   WindowHistory slow_network_;
+  std::bitset<30> mild_pauses_;
+  Duration activity_time_{};
+  Duration pause_measurement_end_time_{};
   std::array<WindowHistory, 2> slow_links_;
   std::array<WindowHistory, 2> slow_standbys_;
   std::array<WindowHistory, 2> standbys_with_less_steal_;
@@ -131,6 +144,7 @@ class PrimaryPlacement {
   WindowHistory starved_preferred_member_;
   Duration preferred_member_healthy_time_{};
   Duration return_jitter_{};
+  std::optional<PlacementReport> report_;
 };
 
 }  // namespace snapshard::replication

@@ -37,7 +37,8 @@ Duration Raft::GetDeadline() const {
   Duration deadline = contact_time_ + kElectionTimeout;
   if (transfer_ && transfer_->awaits_drain)
     deadline = std::min(deadline, now_ + kDrainPollInterval);
-  if (placement_.IsEnabled()) deadline = std::min(deadline, next_probe_time_);
+  if (placement_.IsEnabled())
+    deadline = std::min({deadline, next_probe_time_, placement_.GetActivityDeadline()});
   for (const Peer& peer : peers_) {
     deadline = std::min(
         {deadline, peer.progress.heartbeat_deadline, peer.lag.GetDeadline().value_or(deadline)});

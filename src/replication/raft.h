@@ -140,8 +140,10 @@ class Raft {
   void ExpediteBatch() { batch_pacer_.ExpediteBatch(); }
   // Hands over to `target`, or to the most current standby, if that is possible within a timeout.
   void TransferPrimary(std::optional<MemberIndex> target);
-  // As in ReplicatedLog.
+  // These three are as in ReplicatedLog.
   void AssignPrimary(MemberIndex target);
+  std::optional<PlacementReport> TakePlacementReport() { return placement_.TakeReport(); }
+  void MovePrimary(const HandoverRequest& request);
   // Steps down and enters `term`, if that is higher than the current one.
   void AdoptTerm(Term term);
 
@@ -231,6 +233,8 @@ class Raft {
     Duration deadline{};
     HandoverState state;
     bool awaits_drain = false;
+    // A primary that lacks CPU time keeps its standbys lagging until its load stops.
+    bool drains_before_successor_is_current = false;
   };
 
   // raft.cc: incarnations, terms and flushes.

@@ -11,6 +11,24 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxStandbyProbeDelay = 25ms;
 
+std::string_view DescribeCause(HandoverCause cause) {
+  switch (cause) {
+    case HandoverCause::kSlowDisk:
+      return "its disk is much slower than the standbys' disks";
+    case HandoverCause::kSlowNetwork:
+      return "its round trips are much slower than those between the standbys";
+    case HandoverCause::kLastingPauses:
+      return "its process has been paused again and again";
+    case HandoverCause::kCpuSteal:
+      return "its host has much more CPU steal than a standby's";
+    case HandoverCause::kPreferredMember:
+      return "the preferred member is healthy again";
+    case HandoverCause::kCpuContention:
+      return "its host has much less CPU time for its load than a standby's";
+  }
+  return "the manager has requested it";
+}
+
 }  // namespace
 
 void Raft::AssignPrimary(MemberIndex target) {
@@ -19,10 +37,22 @@ void Raft::AssignPrimary(MemberIndex target) {
   transfer_ = {target, now_ + kElectionTimeout, {.is_pinned = true}, /*awaits_drain=*/true};
 }
 
+void Raft::MovePrimary(const HandoverRequest& request) {
+  if (!IsPrimary() || transfer_ || request.target == member_index_) return;
+  host_.ReportHandover(DescribeCause(request.cause));
+  transfer_ = {request.target, now_ + kElectionTimeout, placement_.GetSuccessorState(request.cause),
+               /*awaits_drain=*/true, request.cause == HandoverCause::kCpuContention};
+}
+
 void Raft::UpdatePlacement() {
   if (!placement_.IsEnabled()) return;
+  placement_.RecordActivity(now_);
   if (now_ >= placement_.GetWindowEnd()) {
     const Peer& preferred = peers_[placement_.GetPreferredStandby()];
+    const auto can_succeed = [&](const Peer& peer) {
+      return IsStandbyAvailable(peer) && !peer.progress.is_stalled &&
+             peer.progress.store_health == StoreHealth::kIntact;
+    };
     const auto handover = placement_.EndWindow(
         now_, {.cpu_time = get_cpu_time_(),
                .is_preferred_member_recovered =
@@ -31,16 +61,14 @@ void Raft::UpdatePlacement() {
                .is_preferred_member_current =
                    preferred.lag.IsCurrent(now_) && !preferred.progress.is_stalled &&
                    now_ - preferred.progress.reply_time < 2 * kHeartbeatInterval,
-               .host_load = placement_.GetHostLoad()});
-    if (handover && !transfer_) {
-      host_.ReportHandover(handover->reason);
-      transfer_ = {handover->target, now_ + kElectionTimeout, handover->state,
-                   /*awaits_drain=*/true};
-    }
+               .host_load = placement_.GetHostLoad(),
+               .can_standby_succeed = {can_succeed(peers_[0]), can_succeed(peers_[1])}});
+    if (handover && !placement_.IsPlacedByManager()) MovePrimary(*handover);
   }
   if (now_ < next_probe_time_) return;
   // It counts from its scheduled time, and so includes the time for which this member did not run.
   for (const Peer& peer : peers_) Send(peer, Probe{next_probe_time_ / 1us});
+  placement_.RecordProbeDelay(now_ - next_probe_time_);
   // The intervals are random, so that the probes do not run in step with a scheduler.
   const Duration interval = placement_.GetProbeInterval();
   next_probe_time_ = now_ + interval / 2 + Duration(host_.GenerateRandom() % interval.count());

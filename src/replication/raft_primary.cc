@@ -275,7 +275,9 @@ void Raft::AttemptTransfer() {
       successor = &peer;
     }
   }
-  if (successor != nullptr && (!transfer_->awaits_drain || host_.PollHandoverDrain())) {
+  const bool is_drained = (successor != nullptr || transfer_->drains_before_successor_is_current) &&
+                          (!transfer_->awaits_drain || host_.PollHandoverDrain());
+  if (successor != nullptr && is_drained) {
     // The request follows the last entry on the link, so the successor's log is complete.
     Send(*successor, CampaignRequest{transfer_->state});
     BecomeStandby();

@@ -72,6 +72,13 @@ class GroupMember final : public ReplicatedLog,
   std::optional<uint16_t> GetPrimaryIndex() const override { return raft_.GetPrimaryIndex(); }
   void TransferPrimary(std::optional<uint16_t> member_index) override;
   void AssignPrimary(uint16_t member_index) override;
+  std::optional<PlacementReport> TakePlacementReport() override {
+    return raft_.TakePlacementReport();
+  }
+  void MovePrimary(const HandoverRequest& request) override {
+    raft_.MovePrimary(request);
+    batch_call_.Schedule();
+  }
   void AdvanceTerm(Term term) override;
   LogBounds GetBounds() const override {
     return {GetRetainedBaseIndex(raft_, store_), raft_.GetApplicableIndex(), applied_index_,

@@ -12,8 +12,8 @@
 #include "common/group_view.h"
 #include "common/member_epoch.h"
 #include "common/node_id.h"
+#include "common/placement_report.h"
 #include "common/status.h"
-#include "replication/host_load.h"
 #include "rpc/node_environment.h"
 
 namespace snapshard {
@@ -89,10 +89,14 @@ class ReplicatedStateMachine {
 // Handovers gain nothing between members that share a machine, so they are off unless the members
 // have separate ones (journal/primary-placement.md).
 struct PlacementOptions {
+  // For a data group. From cluster version 6 on, its primary only proposes handovers, in
+  // ReplicatedLog::TakePlacementReport().
+  bool is_placed_by_manager = false;
   bool leaves_degraded_member = false;
   // The configuration spreads the groups' preferred members evenly over the machines.
   bool returns_to_preferred_member = false;
   uint16_t preferred_member = 0;
+  bool is_preferred_member_in_primary_zone = false;
   // Member 2 campaigns before member 1. If half of the groups do that, the primaries of a failed
   // machine go to two others.
   bool prefers_last_member = false;
@@ -216,6 +220,10 @@ class ReplicatedLog {
   // The same for an operator's choice, which may be this member. For that member's term, the role
   // does not return to member 0.
   virtual void AssignPrimary(uint16_t member_index) = 0;
+  // On a primary that the manager places, returns a report about once a second, without the rates.
+  virtual std::optional<PlacementReport> TakePlacementReport() = 0;
+  // Starts the manager's handover, unless another is under way. No effect on a standby.
+  virtual void MovePrimary(const HandoverRequest& request) = 0;
   // If `term` is higher than this member's, it steps down at the end of the turn, and the next
   // election has a term above `term`.
   virtual void AdvanceTerm(Term term) = 0;

@@ -8,6 +8,7 @@
 
 #include "common/fields.h"
 #include "common/node_id.h"
+#include "common/placement_report.h"
 #include "txn/bucket_layout.h"
 #include "txn/catalog_image.h"
 #include "txn/history_position.h"
@@ -68,12 +69,14 @@ struct Heartbeat {
   std::optional<ArchivedPosition> archived_position;  // Only with term 0.
   // Those of the last reply's slow_coordinators that have exceeded their timeouts.
   std::vector<uint16_t> blocking_coordinator_indexes;
+  std::optional<PlacementReport> placement_report;
 
   SNAPSHARD_FIELDS(term, unresolved_ids, dropped_through_version, decided_before_id, applied_index,
                    last_write_index, logged_term, known_version, committed_write_index,
                    max_logged_id, history_position, write_history_positions, reported_aborts,
                    resize, lists_all_transactions, needs_catalog, slot_overflow_version)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position), AddedIn<6>(blocking_coordinator_indexes))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(archived_position), AddedIn<6>(blocking_coordinator_indexes),
+                         AddedIn<6>(placement_report))
 };
 
 // By the index of a slow coordinator: for how many milliseconds its locks may block one that is
@@ -130,6 +133,7 @@ struct HeartbeatReply {
   bool has_archived_position =
       false;  // The manager's state and log may include that of the heartbeat.
   SlowCoordinatorTimeouts slow_coordinators;
+  std::optional<HandoverRequest> handover_request;  // For the primary of registered_term.
 
   SNAPSHARD_FIELDS(registered_term, version, xmin, finished_transactions, retention,
                    dropped_through_version, dropped_storage_ids, is_unreachable,
@@ -137,7 +141,8 @@ struct HeartbeatReply {
                    last_commit_version, history, has_history_mismatch, has_write_history_mismatch,
                    wrongly_aborted_id, has_unchecked_abort, layout, is_switch_imminent,
                    has_all_outcomes, catalog, slot_retention)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position), AddedIn<6>(slow_coordinators))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(has_archived_position), AddedIn<6>(slow_coordinators),
+                         AddedIn<6>(handover_request))
 };
 
 }  // namespace snapshard::group_protocol

@@ -275,10 +275,10 @@ struct PlacementDriver {
     placement.StartTerm({}, {}, {}, 0);
   }
 
-  std::optional<PrimaryPlacement::Handover> RunWindows(int window_count, HostLoad load,
-                                                       std::array<uint8_t, 2> stolen_percents,
-                                                       Duration round_trip = 1ms) {
-    std::optional<PrimaryPlacement::Handover> handover;
+  std::optional<HandoverRequest> RunWindows(int window_count, HostLoad load,
+                                            std::array<uint8_t, 2> stolen_percents,
+                                            Duration round_trip = 1ms) {
+    std::optional<HandoverRequest> handover;
     for (; window_count > 0 && !handover; --window_count) {
       for (const size_t standby : {0, 1}) {
         placement.RecordProbeReply(standby, round_trip,

@@ -1,0 +1,278 @@
+#include "manager/primary_balancer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+namespace snapshard::manager {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Hosts of one CPU, with the members of consecutive groups on consecutive hosts. Each primary
+// reports once a second, and obeys at once.
+class ModelCluster {
+ public:
+  struct Host {
+    uint64_t cpu_set_id = 0;
+    uint8_t foreign_percent = 0;
+    uint8_t cpu_wait_percent = 50;
+  };
+
+  struct Group {
+    uint16_t primary_index = 0;
+    PlacementReport report{.requests_per_second = 10'000, .locking_requests_per_second = 8000};
+    std::array<bool, kMemberCount> can_succeed = {true, true, true};
+    bool proposes_return = false;
+    std::optional<HandoverCause> degradation;
+    int failing_move_count = 0;
+  };
+
+  struct Move {
+    Duration time{};
+    GroupId group = 0;
+    size_t source_host = 0;
+    size_t target_host = 0;
+  };
+
+  explicit ModelCluster(size_t host_count = 8, size_t group_count = 16)
+      : hosts(host_count), groups(group_count) {
+    for (size_t index = 0; index < host_count; ++index) hosts[index].cpu_set_id = index + 1;
+    Run(2s);
+  }
+
+  void SetForeignLoad(size_t host_index, uint8_t percent, uint8_t cpu_wait_percent = 80) {
+    hosts[host_index].foreign_percent = percent;
+    hosts[host_index].cpu_wait_percent = cpu_wait_percent;
+  }
+
+  // Returns the moves, with their times since the call.
+  std::vector<Move> Run(Duration duration) {
+    std::vector<Move> moves;
+    for (Duration time{}; time < duration; time += 250ms, now_ += 250ms) {
+      balancer_.HandleTime(now_);
+      for (GroupId id = 0; id < groups.size(); ++id) {
+        Group& group = groups[id];
+        if (now_.time_since_epoch() % 1s == 250ms)
+          balancer_.HandleReport(now_, id, group.primary_index, BuildReport(id));
+        const auto move = balancer_.TakeMove(id, group.primary_index);
+        if (!move || group.failing_move_count-- > 0) continue;
+        const uint16_t target = move->target.value_or((group.primary_index + 1) % kMemberCount);
+        moves.push_back({time, id, GetHost(id, group.primary_index), GetHost(id, target)});
+        group.primary_index = target;
+        group.degradation.reset();
+      }
+    }
+    return moves;
+  }
+
+  std::vector<int> CountPrimaries() const {
+    std::vector<int> counts(hosts.size());
+    for (GroupId id = 0; id < groups.size(); ++id) ++counts[GetHost(id, groups[id].primary_index)];
+    return counts;
+  }
+
+  std::vector<Host> hosts;
+  std::vector<Group> groups;
+
+ private:
+  size_t GetHost(GroupId id, uint16_t member_index) const {
+    return (id * kMemberCount + member_index) % hosts.size();
+  }
+
+  PlacementReport BuildReport(GroupId id) const {
+    const Group& group = groups[id];
+    PlacementReport report = group.report;
+    for (uint16_t index = 0; index < kMemberCount; ++index) {
+      const Host& host = hosts[GetHost(id, index)];
+      const size_t member_count = groups.size() * kMemberCount / hosts.size();
+      report.members[index] = {{.busy_percent = 100,
+                                .used_percent = 100,
+                                .cpu_wait_percent = host.cpu_wait_percent,
+                                .cpu_set_id = host.cpu_set_id,
+                                .cpu_count = 1,
+                                .process_millicores = static_cast<uint32_t>(
+                                    (100 - host.foreign_percent) * 10 / member_count)},
+                               index != group.primary_index && group.can_succeed[index]};
+    }
+    if (group.proposes_return && group.primary_index != 0)
+      report.proposal = {HandoverCause::kPreferredMember, 0};
+    if (group.degradation) report.proposal = {*group.degradation};
+    return report;
+  }
+
+  PrimaryBalancer balancer_;
+  TimePoint now_;
+};
+
+TEST(PrimaryBalancerTest, PrimariesLeaveASlowHostForDifferentOnes) {
+  for (const uint8_t foreign_percent : {25, 50, 75, 95}) {
+    SCOPED_TRACE(int{foreign_percent});
+    ModelCluster cluster;
+    cluster.SetForeignLoad(0, foreign_percent);
+    const auto moves = cluster.Run(10min);
+    ASSERT_THAT(moves, SizeIs(foreign_percent == 25 ? 1 : 2));
+    EXPECT_GE(moves.front().time, 7s);
+    EXPECT_LE(moves.back().time, 12s);
+    EXPECT_EQ(std::ranges::max(cluster.CountPrimaries()), 3);
+  }
+}
+
+TEST(PrimaryBalancerTest, AFailedMoveIsSoonRepeated) {
+  ModelCluster cluster;
+  cluster.groups[0].failing_move_count = 1;
+  cluster.SetForeignLoad(0, 75);
+  EXPECT_THAT(cluster.Run(13s), SizeIs(2));
+}
+
+TEST(PrimaryBalancerTest, MilderContentionMustLastLonger) {
+  const struct {
+    uint8_t cpu_wait_percent;
+    std::optional<Duration> expected_time;
+  } kTestCases[] = {{100, 8s}, {70, 8s}, {40, 20s}, {30, 40s}, {20, std::nullopt}};
+  for (const auto& [cpu_wait_percent, expected_time] : kTestCases) {
+    ModelCluster cluster;
+    cluster.SetForeignLoad(0, 60, cpu_wait_percent);
+    const auto moves = cluster.Run(10min);
+    EXPECT_EQ(moves.empty() ? std::nullopt : std::optional(moves.front().time), expected_time);
+  }
+}
+
+TEST(PrimaryBalancerTest, RepeatedBurstsMoveNothing) {
+  ModelCluster cluster;
+  for (int burst = 0; burst < 100; ++burst) {
+    cluster.SetForeignLoad(0, 90, 100);
+    EXPECT_THAT(cluster.Run(6s), IsEmpty());
+    cluster.SetForeignLoad(0, 0);
+    EXPECT_THAT(cluster.Run(4s), IsEmpty());
+  }
+}
+
+TEST(PrimaryBalancerTest, EquallyBusyHostsMoveNothing) {
+  std::mt19937 generator(1);
+  ModelCluster cluster;
+  for (int second = 0; second < 3600; ++second) {
+    for (size_t index = 0; index < cluster.hosts.size(); ++index)
+      cluster.SetForeignLoad(index, 65 + generator() % 11, 100);
+    ASSERT_THAT(cluster.Run(1s), IsEmpty()) << second;
+  }
+}
+
+TEST(PrimaryBalancerTest, HostsThatShareTheirCpusOrHaveUnknownOnesMoveNothing) {
+  for (const uint64_t cpu_set_id : {0, 7}) {
+    ModelCluster cluster;
+    for (ModelCluster::Host& host : cluster.hosts) host.cpu_set_id = cpu_set_id;
+    cluster.SetForeignLoad(0, 90);
+    EXPECT_THAT(cluster.Run(10min), IsEmpty());
+  }
+}
+
+TEST(PrimaryBalancerTest, UnevenPrimariesAreSpreadOnlyUnderContention) {
+  ModelCluster cluster;
+  for (ModelCluster::Host& host : cluster.hosts) host.cpu_wait_percent = 5;
+  cluster.groups[0].primary_index = cluster.groups[8].primary_index = 1;
+  EXPECT_THAT(cluster.Run(10min), IsEmpty());
+  cluster.hosts[1].cpu_wait_percent = 70;
+  EXPECT_THAT(cluster.Run(10min), SizeIs(2));
+  EXPECT_THAT(cluster.CountPrimaries(), Each(2));
+}
+
+TEST(PrimaryBalancerTest, ReadsCountAsLoad) {
+  ModelCluster cluster;
+  cluster.groups[0].report.requests_per_second = 40'000;
+  const auto moves = cluster.Run(10min);
+  ASSERT_THAT(moves, SizeIs(1));
+  EXPECT_EQ(moves.front().group, 8);  // The hot group would only overload another host.
+}
+
+TEST(PrimaryBalancerTest, OnlyACurrentStandbyIsATarget) {
+  ModelCluster cluster;
+  cluster.groups[0].can_succeed = {true, false, false};
+  cluster.groups[8].can_succeed = {true, false, true};
+  cluster.SetForeignLoad(0, 75);
+  cluster.Run(10min);
+  EXPECT_EQ(cluster.groups[0].primary_index, 0);
+  EXPECT_EQ(cluster.groups[8].primary_index, 2);
+}
+
+TEST(PrimaryBalancerTest, AChosenPrimaryLeavesOnlyASlowHost) {
+  for (const bool is_pinned : {false, true}) {
+    ModelCluster cluster;
+    for (ModelCluster::Group& group : cluster.groups) {
+      group.report.is_pinned = is_pinned;
+      if (!is_pinned) group.report.primary_zone_member = 0;
+    }
+    cluster.SetForeignLoad(0, 40);
+    EXPECT_THAT(cluster.Run(10min), IsEmpty());
+    cluster.SetForeignLoad(0, 60);
+    EXPECT_THAT(cluster.Run(10min), SizeIs(2));
+  }
+}
+
+TEST(PrimaryBalancerTest, PrimariesReturnOnlyToAHostThatHasRecovered) {
+  ModelCluster cluster;
+  for (ModelCluster::Group& group : cluster.groups) group.proposes_return = true;
+  cluster.SetForeignLoad(0, 75);
+  EXPECT_THAT(cluster.Run(15s), SizeIs(2));
+  cluster.SetForeignLoad(0, 0);
+  EXPECT_THAT(cluster.Run(290s), IsEmpty());
+  cluster.SetForeignLoad(0, 45, 5);
+  EXPECT_THAT(cluster.Run(10min), IsEmpty());
+  cluster.SetForeignLoad(0, 0);
+  EXPECT_THAT(cluster.Run(10min), SizeIs(2));
+  EXPECT_THAT(cluster.CountPrimaries(), Each(2));
+}
+
+TEST(PrimaryBalancerTest, ThePrimaryZoneTakesAllPrimariesOneAtATime) {
+  ModelCluster cluster(3, 12);
+  for (ModelCluster::Group& group : cluster.groups) {
+    group = {.primary_index = 1, .report = {.primary_zone_member = 0}, .proposes_return = true};
+  }
+  const auto moves = cluster.Run(10min);
+  EXPECT_THAT(cluster.CountPrimaries(), ElementsAre(12, 0, 0));
+  ASSERT_THAT(moves, SizeIs(12));
+  for (size_t index = 1; index < moves.size(); ++index)
+    EXPECT_GE(moves[index].time - moves[index - 1].time, 500ms);
+}
+
+TEST(PrimaryBalancerTest, DegradedPrimariesLeaveAtOnceForDifferentHosts) {
+  ModelCluster cluster;
+  cluster.groups[0].degradation = cluster.groups[8].degradation = HandoverCause::kSlowDisk;
+  EXPECT_THAT(cluster.Run(1s), SizeIs(2));
+  EXPECT_THAT(cluster.CountPrimaries(), ElementsAre(0, 3, 3, 2, 2, 2, 2, 2));
+  // The idle host would otherwise attract them again.
+  EXPECT_THAT(cluster.Run(295s), IsEmpty());
+}
+
+TEST(PrimaryBalancerTest, ADegradedPrimaryLeavesWithoutAKnownTarget) {
+  ModelCluster cluster;
+  cluster.groups[0] = {.can_succeed = {}, .degradation = HandoverCause::kSlowNetwork};
+  EXPECT_THAT(cluster.Run(1s), SizeIs(1));
+}
+
+TEST(PrimaryBalancerTest, AnyConstantLoadSettles) {
+  for (uint32_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    ModelCluster cluster;
+    for (size_t index = 0; index < cluster.hosts.size(); ++index)
+      cluster.SetForeignLoad(index, generator() % 3 == 0 ? generator() % 95 : 0, generator() % 100);
+    for (ModelCluster::Group& group : cluster.groups) {
+      group.primary_index = generator() % kMemberCount;
+      group.report.requests_per_second = 8000 + generator() % 20'000;
+      group.proposes_return = true;
+    }
+    cluster.Run(30min);
+    EXPECT_THAT(cluster.Run(15min), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace snapshard::manager
