@@ -173,11 +173,13 @@ struct Attempt {
 // What wakes, limits and measures the waits of a transaction, across its attempts.
 struct WaitContext {
   explicit WaitContext(EventLoop& loop, Function<void()> advance_requests = nullptr)
-      : progress(loop), advance_call(loop, TurnPhase::kBatch, std::move(advance_requests)) {}
+      : progress(loop),
+        advance_call(loop, TurnPhase::kBatch, std::move(advance_requests)),
+        admission(loop) {}
 
   Condition progress;         // Notified on every response, failure and interrupt.
   DeferredCall advance_call;  // Scheduled when a locking request is final, has paused or has ended.
-  Function<void()> handle_contention;  // May be null.
+  TransactionAdmission admission;
   Status interrupt;
   std::chrono::milliseconds lock_timeout{0};
   // The reservation of its row has spent the lock timeout of the request with this hash.

@@ -51,9 +51,6 @@ class DistributedTransaction final : public Transaction {
     return attempt_.GetAbortCause() == AbortCause::kLockInversion;
   }
   bool MayHaveDependents() const override;
-  void SetContentionHandler(Function<void()> handler) override {
-    context_.handle_contention = std::move(handler);
-  }
   Status EndOneShot() override {
     return attempt_.Fail(AbortCause::kOutdatedRead, attempt_.scopes.EndOneShot());
   }

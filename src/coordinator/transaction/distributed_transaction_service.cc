@@ -6,9 +6,11 @@
 
 namespace snapshard {
 
-DistributedTransactionService::DistributedTransactionService(NodeEnvironment& environment,
-                                                             ProcessIdentity identity)
+DistributedTransactionService::DistributedTransactionService(
+    NodeEnvironment& environment, ProcessIdentity identity,
+    const coordinator::SendWindowOptions& window_options)
     : environment_(environment),
+      window_options_(window_options),
       snapshots_(environment.group_count),
       locks_(environment.loop, *this,
              [this](auto operation) { proxy_.SendLockOperation(std::move(operation)); }),
@@ -28,7 +30,7 @@ void DistributedTransactionService::AddGroupClients(size_t group_count) {
   };
   for (size_t group = groups_.size(); group < group_count; ++group) {
     groups_.push_back(std::make_unique<coordinator::GroupClient>(
-        environment_, group, proxy_.GetHistoryTransition(), handle_probe));
+        environment_, group, proxy_.GetHistoryTransition(), window_options_, handle_probe));
   }
 }
 

@@ -24,7 +24,8 @@ struct ProcessIdentity {
 class DistributedTransactionService final : public TransactionService,
                                             private coordinator::ProxyObserver {
  public:
-  DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity);
+  DistributedTransactionService(NodeEnvironment& environment, ProcessIdentity identity,
+                                const coordinator::SendWindowOptions& window_options = {});
 
   bool IsManagerReachable() const { return proxy_.IsConnected(); }
   bool ShouldDivertClients() const { return proxy_.ShouldDivertClients(); }
@@ -78,6 +79,7 @@ class DistributedTransactionService final : public TransactionService,
   void HandleSessionExpiry() override { locks_.HandleSessionExpiry(); }
 
   NodeEnvironment& environment_;
+  const coordinator::SendWindowOptions window_options_;
   coordinator::SnapshotCache snapshots_;
   std::vector<std::unique_ptr<coordinator::GroupClient>> groups_;
   coordinator::GlobalLockClient locks_;

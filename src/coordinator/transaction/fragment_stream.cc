@@ -45,7 +45,7 @@ std::chrono::milliseconds ChooseLockTimeout(const FragmentRequest& request, Wait
 
 FragmentStream::FragmentStream(GroupClient& client, FragmentRequest request, Attempt& attempt,
                                WaitContext& context, const ManagerProxy& proxy)
-    : GroupCall(client),
+    : GroupCall(client, &context.admission),
       request_(std::move(request)),
       attempt_(attempt),
       context_(context),
@@ -295,7 +295,6 @@ void FragmentStream::HandleContention(const data_protocol::RowContended& report)
   Participant& participant = *attempt_.FindParticipant(GetClient());
   participant.contention = report;
   participant.first_waiting_request_number = request_number_;
-  if (context_.handle_contention) context_.handle_contention();
   context_.advance_call.Schedule();
 }
 
@@ -355,7 +354,7 @@ void FragmentStream::ResendRequest() {
   ScheduleReplicaCheck();
 }
 
-// A call is linked only while it is in the queue of a group without an open link.
+// A call is linked only while it waits for its admission or for a link.
 void FragmentStream::ScheduleReplicaCheck() {
   if (!choose_replica_ || !is_linked()) return;
   if (replica_check_timer_ == nullptr)
@@ -366,7 +365,7 @@ void FragmentStream::ScheduleReplicaCheck() {
 void FragmentStream::MoveToOpenReplica() {
   // The requests to a participant must keep their order.
   if (!is_linked() || !attempt_.participants.empty()) return;
-  if (!choose_replica_().IsOpen()) return ScheduleReplicaCheck();
+  if (AwaitsAdmission() || !choose_replica_().IsOpen()) return ScheduleReplicaCheck();
   Finish();
   ResendRequest();
 }

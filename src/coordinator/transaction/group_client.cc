@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "coordinator/transaction/group_metrics.h"
 
 namespace snapshard::coordinator {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kNewPrimaryTimeout = 1s;
 constexpr Duration kReconnectTimeout = 250ms;
 // A primary that has drained for this long has given up its handover.
 constexpr Duration kDrainTimeout = 500ms;
+// A transaction that has run for this long, such as a report, is worth waiting for a group.
+constexpr Duration kLongTransactionDuration = 1s;
 constexpr size_t kMaxCachedFragmentCount = 4096;
 constexpr size_t kMaxCachedFragmentSize = size_t{4} << 20;
 // A primary holds one copy of a dependency for all of its links.
@@ -25,15 +28,32 @@ constexpr size_t kMaxCachedDependencySize = size_t{16} << 20;
 }  // namespace
 
 void GroupCall::Start() {
-  if (client_->is_open_ && !(client_->is_draining_ && AwaitsHandover()))
-    return client_->Dispatch(*this);
-  queue_time_ = client_->environment_.loop.GetTime();
-  client_->queued_calls_.push_back(*this);
+  using enum TransactionAdmission::State;
+  if (admission_ == nullptr || admission_->state_ == kAdmitted) return client_->SubmitCall(*this);
+  if (admission_->state_ == kWaiting) return admission_->later_calls_.push_back(*this);
+  const TimePoint now = client_->GetLoop().GetTime();
+  if (!client_->is_open_ ||
+      (client_->admission_queue_.empty() && !client_->send_window_.IsFull(now))) {
+    admission_->state_ = kAdmitted;
+    return client_->SubmitCall(*this);
+  }
+  admission_->state_ = kWaiting;
+  admission_->first_call_ = this;
+  queue_time_ = now;
+  client_->admission_queue_.push_back(*this);
+  client_->RequestAcknowledgement();
+}
+
+bool GroupCall::AwaitsAdmission() const {
+  return admission_ != nullptr && admission_->state_ == TransactionAdmission::State::kWaiting;
 }
 
 void GroupCall::Finish() {
   if (request_id_ != 0) client_->sent_calls_.erase(std::exchange(request_id_, 0));
   unlink();
+  if (admission_ == nullptr || admission_->first_call_ != this) return;
+  admission_->first_call_ = nullptr;
+  admission_->admit_call_.Schedule();
 }
 
 void GroupCall::Cancel() {
@@ -41,20 +61,36 @@ void GroupCall::Cancel() {
   Finish();
 }
 
+void TransactionAdmission::Admit() {
+  state_ = State::kAdmitted;
+  if (first_call_ != nullptr) {
+    first_call_->unlink();
+    later_calls_.push_front(*std::exchange(first_call_, nullptr));
+  }
+  while (!later_calls_.empty()) {
+    GroupCall& call = later_calls_.front();
+    later_calls_.pop_front();
+    call.client_->SubmitCall(call);
+  }
+}
+
 GroupClient::GroupClient(NodeEnvironment& environment, GroupId group,
-                         const HistoryTransition& history,
+                         const HistoryTransition& history, const SendWindowOptions& window_options,
                          Function<void(const data_protocol::Probe&)> handle_probe)
     : environment_(environment),
       history_(history),
       handle_probe_(std::move(handle_probe)),
       route_{.group = group},
       outage_start_time_(environment.loop.GetTime()),
-      timer_(environment.loop.CreateTimer([this] { HandleTimer(); })) {
+      timer_(environment.loop.CreateTimer([this] { HandleTimer(); })),
+      send_window_(window_options, environment.group_count) {
   timer_->Start(kMaxReconnectDelay);
 }
 
 void GroupClient::SetActive(bool is_active) {
-  if (std::exchange(is_active_, is_active) != is_active) Reconnect();
+  if (std::exchange(is_active_, is_active) == is_active) return;
+  link_loss_time_ = environment_.loop.GetTime();
+  Reconnect();
 }
 
 void GroupClient::SetRoute(const session_protocol::Route& route) {
@@ -108,9 +144,45 @@ void GroupClient::DefineFragment(const FragmentCode& code) {
   sent_fragment_size_ += code.bytes.size();
 }
 
+void GroupClient::SubmitCall(GroupCall& call) {
+  if (is_open_ && !(is_draining_ && call.AwaitsHandover())) return Dispatch(call);
+  call.queue_time_ = environment_.loop.GetTime();
+  queued_calls_.push_back(call);
+  if (IsFailingFast(call, call.queue_time_)) failure_call_.Schedule();
+}
+
+data_protocol::RequestId GroupClient::AllocateRequestId() {
+  send_window_.RecordRequest(environment_.loop.GetTime(), next_request_id_);
+  return next_request_id_++;
+}
+
+void GroupClient::AdmitTransactions() {
+  while (!admission_queue_.empty()) {
+    const TimePoint now = environment_.loop.GetTime();
+    if (is_open_ && send_window_.IsFull(now)) return RequestAcknowledgement();
+    const GroupCall& call = admission_queue_.front();
+    RecordGroupAdmissionWait(route_.group, now - call.queue_time_);
+    call.admission_->Admit();
+  }
+}
+
+// All outstanding requests may be waiting for locks.
+void GroupClient::RequestAcknowledgement() {
+  if (ping_id_ != 0) return;
+  ping_id_ = AllocateRequestId();
+  Send(data_protocol::ConfirmRelease{ping_id_});
+}
+
+void GroupClient::HandleAcknowledgement(data_protocol::RequestId request_id) {
+  if (const auto delay = send_window_.RecordReply(environment_.loop.GetTime(), request_id))
+    RecordGroupDelay(route_.group, *delay);
+  if (request_id == ping_id_) ping_id_ = 0;
+  AdmitTransactions();
+}
+
 void GroupClient::Dispatch(GroupCall& call) {
   contention_history_.RecordRequest();
-  call.request_id_ = next_request_id_++;
+  call.request_id_ = AllocateRequestId();
   sent_calls_.emplace(call.request_id_, &call);
   call.SendRequest();
 }
@@ -118,6 +190,7 @@ void GroupClient::Dispatch(GroupCall& call) {
 void GroupClient::Connect() {
   if (!is_active_ || route_.term == 0) return;
   const NodeId primary{NodeRole::kData, route_.group, route_.member_index};
+  connect_time_ = environment_.loop.GetTime();
   link_ = environment_.network.Connect(primary, Service::kData, *this);
   link_->Send(data_protocol::Request(data_protocol::Open{route_.term, history_}));
   sent_history_id_ = history_.history_id;
@@ -128,7 +201,7 @@ void GroupClient::Disconnect() {
   if (!std::exchange(is_open_, false)) return;
   ++link_epoch_;
   copy_tracker_.RecordDisconnection();
-  outage_start_time_ = environment_.loop.GetTime();
+  outage_start_time_ = link_loss_time_ = environment_.loop.GetTime();
   unreachable_time_ = outage_start_time_ + kReconnectTimeout;
   if (!HasSteppedDown(opened_term_)) recovery_time_.reset();
   timer_->Start(kMinReconnectDelay);
@@ -144,6 +217,8 @@ void GroupClient::Disconnect() {
     call->Finish();
     call->HandleFailure(status);
   }
+  ping_id_ = 0;
+  AdmitTransactions();
 }
 
 void GroupClient::HandleTimer() {
@@ -151,15 +226,32 @@ void GroupClient::HandleTimer() {
   const TimePoint now = environment_.loop.GetTime();
   timer_->Start(std::clamp((now - outage_start_time_) / 8, kMinReconnectDelay, kMaxReconnectDelay));
   if (link_ == nullptr) Connect();
+  FailOverdueCalls();
+}
 
+bool GroupClient::IsFailingFast(const GroupCall& call, TimePoint now) const {
+  return is_active_ && !is_open_ && now - link_loss_time_ >= kOutageTimeout &&
+         call.admission_ != nullptr &&
+         link_loss_time_ - call.admission_->start_time_ < kLongTransactionDuration;
+}
+
+void GroupClient::FailOverdueCalls() {
+  const TimePoint now = environment_.loop.GetTime();
   // No link opens to an inactive group. Its timeout is positive, because a call can start again.
   const Duration timeout = is_active_ ? kTimeout : kMinReconnectDelay;
-  while (!queued_calls_.empty() && now - queued_calls_.front().queue_time_ >= timeout) {
-    GroupCall& call = queued_calls_.front();
+  GroupCallList overdue_calls;
+  for (auto entry = queued_calls_.begin(); !is_open_ && entry != queued_calls_.end();) {
+    GroupCall& call = *entry++;
+    if (now - call.queue_time_ < timeout && !IsFailingFast(call, now)) continue;
+    call.unlink();
+    overdue_calls.push_back(call);
+  }
+  while (!overdue_calls.empty()) {
+    GroupCall& call = overdue_calls.front();
     call.Finish();
     call.HandleFailure(is_active_ ? MakeError(sql_state::kCannotConnectNow,
                                               "group {} has had no reachable primary for {} s",
-                                              route_.group, kTimeout.count())
+                                              route_.group, (now - link_loss_time_) / 1s)
                                   : MakeError(sql_state::kCannotConnectNow,
                                               "group {} has been removed", route_.group));
   }
@@ -169,6 +261,7 @@ void GroupClient::HandleOpened(const data_protocol::Opened& opened) {
   copy_tracker_.SetStandbyWait(std::chrono::milliseconds(opened.second_standby_wait_ms));
   is_open_ = true;
   opened_term_ = route_.term;
+  send_window_.Reset(environment_.loop.GetTime() - connect_time_);
   if (!recovery_time_) recovery_time_ = environment_.loop.GetTime();
   timer_->Cancel();
   for (const auto& decision : std::exchange(queued_decisions_, {})) Send(decision);
@@ -202,6 +295,7 @@ void GroupClient::HandleMessage(std::string_view message) {
                      Send(data_protocol::AcknowledgeResponse{response.chunk.bytes.size()});
                    }
                    if (auto* call = find_call(response.request_id)) call->HandleResponse(response);
+                   HandleAcknowledgement(response.request_id);
                  },
                  [&](data_protocol::SnapshotMiss miss) {
                    if (auto* call = find_call(miss.request_id)) call->HandleSnapshotMiss();

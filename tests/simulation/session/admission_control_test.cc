@@ -17,11 +17,11 @@ constexpr size_t kMaxAdmissionsPerTurn = 16;
 
 class AdmissionControlTest : public testing::Test {
  protected:
-  void CreateControl(size_t max_running_count) {
+  void CreateControl(size_t max_turn_admission_count) {
     SimulatedNode& node =
         simulation_.AddNode({}, [](NodeEnvironment&) { return std::make_unique<int>(); });
     CHECK_OK(node.Start());
-    control_.emplace(node.GetLoop(), max_running_count, kMaxAdmissionsPerTurn);
+    control_.emplace(node.GetLoop(), max_turn_admission_count);
   }
 
   void BeginTransactions(size_t count) {
@@ -41,22 +41,16 @@ class AdmissionControlTest : public testing::Test {
   std::vector<size_t> admitted_indexes_;
 };
 
-TEST_F(AdmissionControlTest, AdmitsInOrderAsStatementsEnd) {
+TEST_F(AdmissionControlTest, AdmitsInOrderAndSkipsACancelledTicket) {
   CreateControl(2);
   BeginTransactions(5);
-  tickets_[0].Release();
-  BeginTransactions(1);
   tasks_[3] = {};
   tickets_[3].Release();
-  simulation_.RunFor(milliseconds(10));
-  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2));
-
-  // The next statement of an open transaction does not queue, but counts.
+  // The next statement of an open transaction does not queue.
+  tickets_[0].Release();
   tickets_[0].Acquire();
-  tickets_[1].Release();
-  simulation_.RunFor(milliseconds(10));
-  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2));
-  tickets_[2].Release();
+  EXPECT_TRUE(tickets_[0].TryAcquire());
+  EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1));
   simulation_.RunFor(milliseconds(10));
   EXPECT_THAT(admitted_indexes_, ElementsAre(0, 1, 2, 4));
 }
@@ -74,18 +68,8 @@ TEST_F(AdmissionControlTest, ExportsShareABudgetOnlyBesideOtherStatements) {
   EXPECT_EQ(control_->ChargeBulkWork(milliseconds(1)), Duration::zero());
 }
 
-TEST_F(AdmissionControlTest, BlockedStatementsStopCounting) {
-  CreateControl(2);
-  BeginTransactions(7);
-  simulation_.RunFor(AdmissionControl::kMaxCountedDuration / 2);
-  for (const size_t expected_count : {2, 4, 6, 7}) {
-    EXPECT_EQ(admitted_indexes_.size(), expected_count);
-    simulation_.RunFor(AdmissionControl::kMaxCountedDuration);
-  }
-}
-
 TEST_F(AdmissionControlTest, SpreadsABurstOverSeveralTurns) {
-  CreateControl(10000);
+  CreateControl(kMaxAdmissionsPerTurn);
   BeginTransactions(1000);
   EXPECT_EQ(admitted_indexes_.size(), kMaxAdmissionsPerTurn);
   simulation_.RunFor(milliseconds(50));

@@ -7,9 +7,6 @@
 namespace snapshard {
 namespace {
 
-// Of a coordinator. At 2 ms per statement it allows 500,000 statements a second.
-constexpr size_t kMaxRunningStatementCount = 1024;
-constexpr size_t kMinRunningStatementsPerLoop = 128;
 // A turn admits about one transaction for each group. Fewer would leave the writes to the groups'
 // links unbatched, and more would lengthen the time for which locks are held.
 constexpr size_t kMinAdmissionsPerTurn = 16;
@@ -26,11 +23,9 @@ SessionHost::SessionHost(NodeEnvironment& environment, TransactionService& trans
     : environment_(environment),
       transaction_service_(transaction_service),
       options_(std::move(options)),
-      admission_control_(
-          environment.loop,
-          std::max(kMaxRunningStatementCount / group.GetLoopCount(), kMinRunningStatementsPerLoop),
-          std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
-                             kMaxAdmissionsPerTurn)),
+      admission_control_(environment.loop,
+                         std::clamp<size_t>(environment.group_count, kMinAdmissionsPerTurn,
+                                            kMaxAdmissionsPerTurn)),
       directory_(environment, group, options_, std::move(handle_request)) {
   CHECK_LT(environment.node_id.index, SessionServerOptions::kMaxCoordinatorCount);
   CHECK_LT(options_.loop_index, SessionServerOptions::kMaxLoopCount);

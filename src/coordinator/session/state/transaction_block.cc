@@ -102,11 +102,7 @@ Task<Status> TransactionBlock::LoadCatalog() {
   co_return Status();
 }
 
-void TransactionBlock::MarkOneShot() {
-  transaction_->MarkOneShot();
-  // The queue of an overloaded row must not keep other transactions out.
-  transaction_->SetContentionHandler([this] { admission_.Release(); });
-}
+void TransactionBlock::MarkOneShot() { transaction_->MarkOneShot(); }
 
 bool TransactionBlock::TryAcquireAdmission() {
   if (HasSnapshot() || !pending_error_.IsOk()) return true;
