@@ -83,6 +83,12 @@ void CommandHandler::Run(const SampleHotKeys& /*command*/, ReplySender send_repl
   sample_timer_->Start(kSampleDuration);
 }
 
+void CommandHandler::Run(const SampleBucketLoad& /*command*/, ReplySender send_reply) {
+  bucket_load_meter_.StartSample([send_reply = std::move(send_reply)](const auto& loads) mutable {
+    send_reply(Encode(loads));
+  });
+}
+
 void CommandHandler::FinishSample() {
   const auto send_replies = [this](const Result<std::string>& reply) {
     for (ReplySender& send_reply : std::exchange(sample_senders_, {})) send_reply(reply);

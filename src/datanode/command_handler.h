@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "datanode/bucket_load_meter.h"
 #include "datanode/erasure_driver.h"
 #include "runtime/lifetime.h"
 #include "storage/version_overlay.h"
@@ -23,12 +24,14 @@ class CommandHandler {
         erasure_driver_(state, log, log_writer) {}
 
   ErasureDriver& GetErasureDriver() { return erasure_driver_; }
+  BucketLoadMeter& GetBucketLoadMeter() { return bucket_load_meter_; }
   void RunCommand(const GroupCommand& command, ReplySender send_reply);
 
  private:
   void Run(const EraseDeletedValues& command, ReplySender send_reply);
   void Run(const EstimateStorageSize& command, ReplySender send_reply);
   void Run(const SampleHotKeys& command, ReplySender send_reply);
+  void Run(const SampleBucketLoad& command, ReplySender send_reply);
   void FinishSample();
 
   EventLoop& loop_;
@@ -37,6 +40,7 @@ class CommandHandler {
   const ReplicatedLog& log_;
   Worker& scan_worker_;
   ErasureDriver erasure_driver_;
+  BucketLoadMeter bucket_load_meter_{loop_};
   // A sample is read from the log, so transactions do no work for it. Requests share a running one.
   std::vector<ReplySender> sample_senders_;
   LogIndex sample_start_index_ = 0;

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/scoped_value.h"
+#include "datanode/command_handler.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
 
@@ -93,7 +94,13 @@ LockedRow RequestAccess::DescribeOwnRow(OptionalValue value, CommandId writing_c
           .is_written_by_transaction = true};
 }
 
+void RequestAccess::RecordRead(BucketId bucket) {
+  if (!request_.GetMessage().acquires_locks && !request_.IsOnWorker())
+    context_.command_handler.GetBucketLoadMeter().RecordRead(bucket);
+}
+
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
+  RecordRead(kUnknownBucket);
   request_.GetReadTracker().RecordUnlockedRead();
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
@@ -130,8 +137,10 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
       co_await request_.ResolveUnknownWriters();
       continue;
     }
-    if (lookup.version)
+    if (lookup.version) {
+      RecordRead(lookup.version->bucket);
       co_return CopyValue(request_.HideForeignVersion(*lookup.version).value, buffer);
+    }
     TransactionId undecided_id = lookup.undecided_id;
     if (undecided_id == kInvalidTransactionId) {
       CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await ReadStore([&](ReadMode mode) {
@@ -143,6 +152,7 @@ Task<Result<OptionalValue>> RequestAccess::ReadVisible(std::string_view key, std
         co_await request_.ResolveUnknownWriters();
         continue;
       }
+      if (newest.value) RecordRead(newest.bucket);
       if (!newest.value || visibility == RowReader::Visibility::kInvisible) break;
       if (visibility == RowReader::Visibility::kVisible) co_return newest.value;
       undecided_id = newest.writer_id;
@@ -595,6 +605,8 @@ Status RequestAccess::BufferWrite(RowWrite write) {
     return value ? MakeForeignBucketError(write.bucket, request_.GetGroup()) : Status();
   RETURN_IF_ERROR(CheckRowSize(key, value.value_or(""), max_row_size_));
   RETURN_IF_ERROR(ReserveCapacity(key.size() + value.value_or("").size()));
+  if (!request_.IsInTrial())
+    context_.command_handler.GetBucketLoadMeter().RecordWrite(write.bucket);
   LocalTransaction& transaction = *request_.GetTransaction();
   const LockHolder* holder = context_.transactions.GetLocks().FindHolder(key, transaction.owner);
   if (holder != nullptr) {

@@ -98,6 +98,8 @@ class RequestAccess final : public ShardAccess {
                                                                   std::string& buffer);
   // Locks `key`, and returns the transaction's own version or else the newest committed one.
   // Insert() for a null `is_skipped`, and otherwise TryInsert(), which sets it instead of waiting.
+  // Counts a read of a request without locks.
+  void RecordRead(BucketId bucket);
   Task<Result<bool>> InsertRow(std::string_view key, std::string_view value, BucketId bucket,
                                RowChange change, bool* is_skipped);
   // Returns nothing if `policy` skips the row.

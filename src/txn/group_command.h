@@ -42,6 +42,21 @@ struct SampleHotKeys {
   using Reply = std::vector<HotKey>;
 };
 
-using GroupCommand = std::variant<EraseDeletedValues, EstimateStorageSize, SampleHotKeys>;
+struct BucketLoad {
+  std::optional<BucketId> bucket;  // None for ranges and for the rows of replicated tables.
+  double reads_per_second = 0;
+  double writes_per_second = 0;
+  SNAPSHARD_FIELDS(bucket, reads_per_second, writes_per_second)
+};
+
+// Counts the accesses to each bucket within the next second.
+struct SampleBucketLoad {
+  using Reply = std::vector<BucketLoad>;
+
+  SNAPSHARD_ADDED_IN(6)
+};
+
+using GroupCommand =
+    std::variant<EraseDeletedValues, EstimateStorageSize, SampleHotKeys, SampleBucketLoad>;
 
 }  // namespace snapshard

@@ -1,9 +1,10 @@
-"""The sizes of relations, and the view of the hottest keys."""
+"""The sizes of relations, and the views of the hottest keys and buckets."""
 
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 
@@ -62,3 +63,31 @@ def test_hot_keys_are_shown_to_the_owner(cluster, connection):
         finally:
             is_finished.set()
         load.result()
+
+
+def test_bucket_load_counts_reads_and_writes(cluster, connection):
+    connection.execute("""
+        CREATE TABLE counters (id int PRIMARY KEY, amount int);
+        INSERT INTO counters SELECT generate_series(1, 9), 0;
+        CREATE ROLE bucket_observer""")
+    query = """SELECT reads_per_second > 0, writes_per_second > 0 FROM snapshard_bucket_load
+               WHERE bucket IS NOT NULL ORDER BY 1"""
+    is_finished = threading.Event()
+
+    def run_transactions():
+        with cluster.connect() as client:
+            while not is_finished.is_set():
+                client.execute("SELECT amount FROM counters WHERE id = 8")
+                client.execute("UPDATE counters SET amount = amount + 1 WHERE id = 7")
+
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(run_transactions)
+        try:
+            assert connection.execute(query).fetchall() == [(False, True), (True, False)]
+        finally:
+            is_finished.set()
+        load.result()
+    assert connection.execute(query).fetchall() == []
+    connection.execute("SET ROLE bucket_observer")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute(query)

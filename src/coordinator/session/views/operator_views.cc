@@ -237,6 +237,7 @@ std::vector<SystemView> DefineOperatorViews() {
         {"violation_query", TypeId::kText}},
        ReadBackupSteps},
       DefineHotKeyView(),
+      DefineBucketLoadView(),
   };
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/cluster_version.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/concurrent_tasks.h"
 #include "sql/dump/schema_dump.h"
@@ -154,6 +155,27 @@ Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
   co_return rows;
 }
 
+Task<Result<std::vector<sql::Row>>> ReadBucketLoad(SessionState& session) {
+  if (GetActiveClusterVersion() < 6)
+    co_return MakeError(sql_state::kFeatureNotSupported,
+                        "snapshard_bucket_load needs cluster version 6");
+  // A bucket's load reveals when the rows of a known key are used.
+  CO_RETURN_IF_ERROR(co_await CheckSuperuser(session, "must be a superuser to sample the buckets"));
+  std::vector<SampleBucketLoad::Reply> samples(
+      session.host.GetTransactionService().GetCachedGroupCount());
+  CO_RETURN_IF_ERROR(co_await CollectReplies(session, SampleBucketLoad(), samples));
+  std::vector<sql::Row> rows;
+  for (size_t group = 0; group < samples.size(); ++group) {
+    for (const BucketLoad& load : samples[group]) {
+      rows.push_back({Value::FromInteger(group),
+                      load.bucket ? Value::FromInteger(*load.bucket) : Value(),
+                      Value::FromInteger(std::llround(load.reads_per_second)),
+                      Value::FromInteger(std::llround(load.writes_per_second))});
+    }
+  }
+  co_return rows;
+}
+
 }  // namespace
 
 void RegisterSizeFunctions() {
@@ -180,6 +202,16 @@ SystemView DefineHotKeyView() {
            {"writes_per_second", TypeId::kInt8},
            {"locks_per_second", TypeId::kInt8}},
           ReadHotKeys};
+}
+
+SystemView DefineBucketLoadView() {
+  return {12281,
+          "snapshard_bucket_load",
+          {{"group_id", TypeId::kInt4},
+           {"bucket", TypeId::kInt4},
+           {"reads_per_second", TypeId::kInt8},
+           {"writes_per_second", TypeId::kInt8}},
+          ReadBucketLoad};
 }
 
 }  // namespace snapshard

@@ -7,5 +7,6 @@ namespace snapshard {
 // Registers pg_relation_size() and its relatives. Idempotent and thread-safe.
 void RegisterSizeFunctions();
 SystemView DefineHotKeyView();
+SystemView DefineBucketLoadView();
 
 }  // namespace snapshard
