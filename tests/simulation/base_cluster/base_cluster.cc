@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "archive/archiver.h"
+#include "common/cluster_version.h"
 #include "common/metrics.h"
 #include "datanode/data_node.h"
 #include "datanode/replica_reader.h"
@@ -42,12 +43,38 @@ std::unique_ptr<archive::Archiver> CreateArchiver(const ClusterOptions& options,
                                              options.archive);
 }
 
+thread_local std::optional<uint16_t> contended_member_index;
+
+template <uint16_t kMemberIndex>
+HostLoad GetHostLoad() {
+  if (GetActiveClusterVersion() < 6) return {};
+  const uint8_t percent = contended_member_index == kMemberIndex ? 80 : 0;
+  return {.busy_percent = percent,
+          .used_percent = percent,
+          .cpu_wait_percent = percent,
+          .cpu_set_id = kMemberIndex + 1,
+          .cpu_count = 1};
+}
+
+ReplicationOptions AddManagerPlacement(ReplicationOptions options, uint16_t member_index) {
+  constexpr std::array kHostLoadGetters = {GetHostLoad<0>, GetHostLoad<1>, GetHostLoad<2>};
+  options.placement.is_placed_by_manager = options.placement.leaves_degraded_member;
+  options.placement.get_host_load = kHostLoadGetters[member_index];
+  return options;
+}
+
 }  // namespace
 
 BaseCluster::BaseCluster(const ClusterOptions& options)
     : simulation(options.simulation),
       deployment(simulation, options.replication, std::bind_front(&BaseCluster::OpenNode, this)),
-      options_(options) {}
+      options_(options) {
+  SetContendedHost(std::nullopt);
+}
+
+void BaseCluster::SetContendedHost(std::optional<uint16_t> member_index) {
+  contended_member_index = member_index;
+}
 
 void BaseCluster::StartNodes() {
   deployment.SetInitialDisks(options_.disk_images);
@@ -90,8 +117,10 @@ Result<std::unique_ptr<Application>> BaseCluster::OpenNode(NodeEnvironment& envi
       if (store.IsOk()) application->store = store->get();
       return store;
     };
-    ASSIGN_OR_RETURN(application->node, DataNode::Open(environment, options, open_and_keep_store,
-                                                       GetFragmentDecoder(), options_.data_node));
+    ASSIGN_OR_RETURN(
+        application->node,
+        DataNode::Open(environment, AddManagerPlacement(options, environment.node_id.index),
+                       open_and_keep_store, GetFragmentDecoder(), options_.data_node));
     ClusterOptions node_options = options_;
     node_options.archive.get_history_id =
         std::bind_front(&DataNode::GetHistoryId, application->node.get());

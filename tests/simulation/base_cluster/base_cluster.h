@@ -8,6 +8,7 @@
 #include "archive/archive_options.h"
 #include "archive/object_store.h"
 #include "common/task.h"
+#include "coordinator/transaction/send_window.h"
 #include "datanode/data_node_options.h"
 #include "simulation/environment/deployment.h"
 #include "simulation/memory_store/memory_store.h"
@@ -24,6 +25,7 @@ struct ClusterOptions {
   SimulationOptions simulation{.group_count = 2};
   ReplicationOptions replication{.initial_segment_size = 4096};
   DataNodeOptions data_node;
+  coordinator::SendWindowOptions send_window;
   uint64_t cache_miss_period = kDefaultCacheMissPeriod;
   bool has_row_cache = true;  // A tiny one, which sends many more reads to a worker.
   uint16_t coordinator_count = 2;
@@ -65,6 +67,10 @@ class BaseCluster {
 
   // The last task of a member that stops. Requires: `member` runs with an archive.
   Task<> FinishUploads(NodeId member) const;
+
+  // The data nodes with one member index report the CPUs of one host. From now on, those of
+  // `member_index` report that other processes starve them. They run as fast as before.
+  static void SetContendedHost(std::optional<uint16_t> member_index);
 
   // Fails unless a manager is the primary.
   Result<ResizeStatus> SendResizeRequest(const ResizeRequest& request) const;

@@ -59,6 +59,9 @@ ClusterOptions GenerateClusterOptions(uint64_t seed) {
   return {.simulation = GenerateSimulationOptions(seed, random.Choose(kGroupCounts)),
           .replication = GenerateReplicationOptions(random),
           .data_node = GenerateDataNodeOptions(random),
+          // The few clients fill only such a window.
+          .send_window = seed % 2 == 0 ? coordinator::SendWindowOptions{1, Duration::zero()}
+                                       : coordinator::SendWindowOptions{},
           .coordinator_count = static_cast<uint16_t>(random.GenerateBetween(2, 3)),
           .loop_count = static_cast<uint16_t>(random.IsOneIn(4) ? 2 : 1),
           .client_count = static_cast<int>(random.GenerateBetween(1, 3))};
@@ -68,7 +71,9 @@ void InjectRandomFaults(BaseCluster& cluster, FaultInjector& faults, EventCounts
                         int gap_factor) {
   using std::chrono::seconds;
   ObserveMessages(cluster, faults, totals["witnessed snapshots"]);
+  if (cluster.simulation.GetOptions().seed % 3 == 0) BaseCluster::SetContendedHost(0);
   faults.Run(cluster.simulation.GetRandom().GenerateDuration(seconds(5), seconds(25)), gap_factor);
+  BaseCluster::SetContendedHost(std::nullopt);
   for (const auto& [name, count] : faults.GetFaultCounts()) totals[std::string(name)] += count;
 }
 

@@ -42,12 +42,14 @@ Task<Status> SettleOutcome(Client client, AttemptRecord& attempt) {
 
 }  // namespace
 
-Coordinator::Coordinator(NodeEnvironment& environment, uint16_t loop_count, History& history)
+Coordinator::Coordinator(NodeEnvironment& environment, const ClusterOptions& options,
+                         History& history)
     : loop_(environment.loop), history_(history) {
   const uint64_t incarnation = loop_.GenerateRandom();
   const auto shared_deltas = std::make_shared<coordinator::SharedDeltas>();
-  for (uint16_t index = 0; index < loop_count; ++index) {
-    services_.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas});
+  for (uint16_t index = 0; index < options.loop_count; ++index) {
+    services_.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas},
+                           options.send_window);
   }
 }
 
@@ -78,7 +80,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
 SimulatedCluster::~SimulatedCluster() { KillNodes(); }
 
 std::unique_ptr<Application> SimulatedCluster::OpenCoordinator(NodeEnvironment& environment) {
-  auto coordinator = std::make_unique<Coordinator>(environment, GetOptions().loop_count, history);
+  auto coordinator = std::make_unique<Coordinator>(environment, GetOptions(), history);
   if (is_workload_started_) StartClients(*coordinator);
   if (GetOptions().standby_store != nullptr)
     coordinator->StartFollower(environment, *GetOptions().standby_store,

@@ -19,7 +19,7 @@ using Future = std::shared_ptr<std::optional<Status>>;
 // A coordinator process without its SQL layer, and the clients that die with it.
 class Coordinator final : public Application {
  public:
-  Coordinator(NodeEnvironment& environment, uint16_t loop_count, History& history);
+  Coordinator(NodeEnvironment& environment, const ClusterOptions& options, History& history);
 
   ReplicatedLog* GetLog() override { return nullptr; }
   Client GetClient(uint16_t loop_index = 0) { return {loop_, services_[loop_index], history_}; }

@@ -39,7 +39,8 @@ struct SqlCoordinator final : Application {
     const uint64_t incarnation = environment.loop.GenerateRandom();
     const auto shared_deltas = std::make_shared<coordinator::SharedDeltas>();
     for (uint16_t index = 0; index < options.loop_count; ++index) {
-      services.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas});
+      services.emplace_back(environment, ProcessIdentity{index, incarnation, shared_deltas},
+                            options.send_window);
       servers.emplace_back(
           environment, services.back(), group,
           SessionServerOptions{.get_coordinator_indexes = [=] { return coordinator_indexes; },
