@@ -48,6 +48,8 @@ constexpr Duration kActivityInterval = 4ms;
 constexpr Duration kPauseMeasurementDuration = 7s;
 // Shorter pauses come in bursts on any virtual machine, so they count only after many windows.
 constexpr int kSeverePausePercent = 60;
+// A longer time without a pause ends a series, and does not lower its percentage.
+constexpr Duration kMaxTimeBetweenPauses = 100ms;
 constexpr size_t kLastingPauseWindowCount = 20;
 
 // A member that has been the primary for this long ends a series of handovers.
@@ -142,8 +144,14 @@ bool PrimaryPlacement::IsPlacedByManager() const {
 
 void PrimaryPlacement::RecordActivity(Duration now) {
   const Duration gap = now - std::exchange(activity_time_, now);
-  if (window_.paused_time && gap >= 2 * kActivityInterval)
+  if (!window_.paused_time) return;
+  if (gap >= 2 * kActivityInterval) {
     *window_.paused_time += gap - kActivityInterval / 2;
+    window_.time_between_pauses += kActivityInterval / 2;
+    pause_end_time_ = now;
+  } else if (now - pause_end_time_ <= kMaxTimeBetweenPauses) {
+    window_.time_between_pauses += gap;
+  }
 }
 
 Duration PrimaryPlacement::GetActivityDeadline() const {
@@ -312,10 +320,11 @@ bool PrimaryPlacement::IsStalledByOtherWork(const HostLoad& load) const {
          });
 }
 
-bool PrimaryPlacement::IsSlowOnlyByMildPauses(Duration now) const {
+bool PrimaryPlacement::IsSlowOnlyByMildPauses() const {
   const Samples& delays = window_.probe_delays;
   return window_.paused_time && delays.count > 0 &&
-         *window_.paused_time * 100 < (now - window_.start_time) * kSeverePausePercent &&
+         *window_.paused_time * 100 <=
+             (*window_.paused_time + window_.time_between_pauses) * kSeverePausePercent &&
          std::ranges::none_of(window_.standbys, [&](const StandbySamples& samples) {
            return samples.round_trips.SubtractFromMean(delays.total / delays.count).HasSlowMean();
          });
@@ -341,7 +350,7 @@ std::optional<HandoverRequest> PrimaryPlacement::CheckDegradation(Duration now,
       UpdateSlowLinks(scheduling_delay) && !is_network_busy && !has_degraded_standby && !is_busy;
   if (is_window_slow && IsPlacedByManager())
     pause_measurement_end_time_ = now + kPauseMeasurementDuration;
-  const bool is_mild = is_window_slow && IsSlowOnlyByMildPauses(now);
+  const bool is_mild = is_window_slow && IsSlowOnlyByMildPauses();
   const bool has_lasting_pauses = RecordWindow(mild_pauses_, is_mild) >= kLastingPauseWindowCount;
   const bool has_slow_links = is_degraded(slow_network_, is_window_slow && !is_mild) &&
                               slow_links_[0].any() && slow_links_[1].any();

@@ -98,6 +98,7 @@ class PrimaryPlacement {
     size_t written_size = 0;
     uint64_t large_message_size = 0;
     std::optional<Duration> paused_time;  // Measured only after a slow window.
+    Duration time_between_pauses{};
     Samples probe_delays;
     Samples own_flushes;
     Samples standby_round_trips;  // Between the standbys.
@@ -113,7 +114,7 @@ class PrimaryPlacement {
   bool UpdateDegradedStandbys();
   Duration EstimateSchedulingDelay(const HostLoad& load) const;
   bool IsStalledByOtherWork(const HostLoad& load) const;
-  bool IsSlowOnlyByMildPauses(Duration now) const;
+  bool IsSlowOnlyByMildPauses() const;
   std::optional<HandoverRequest> CheckDegradation(Duration now, const Observation& observation);
   std::optional<HandoverRequest> CheckCpuSteal(const Observation& observation);
   std::optional<HandoverRequest> CheckReturn(Duration now, const Observation& observation);
@@ -136,6 +137,7 @@ class PrimaryPlacement {
   WindowHistory slow_network_;
   std::bitset<30> mild_pauses_;
   Duration activity_time_{};
+  Duration pause_end_time_{};
   Duration pause_measurement_end_time_{};
   std::array<WindowHistory, 2> slow_links_;
   std::array<WindowHistory, 2> slow_standbys_;

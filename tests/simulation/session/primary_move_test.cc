@@ -103,7 +103,10 @@ TEST_F(PrimaryMoveTest, MildPausesMoveAPrimaryOnlyIfTheyLast) {
 }
 
 TEST_F(PrimaryMoveTest, SeverePausesMoveAPrimaryWithinSeconds) {
-  RunWithPauses(7s, 40ms, 50ms);
+  for (int count = 0; count < 5; ++count) {
+    RunWithPauses(1s, 40ms, 50ms);
+    simulation_.RunFor(400ms);
+  }
   EXPECT_NE(ListPrimaryIndexes().front(), 0);
 }
 
