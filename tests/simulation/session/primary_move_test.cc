@@ -47,9 +47,9 @@ class PrimaryMoveTest : public testing::Test {
   }
 
   std::vector<int> ListPrimaryIndexes() {
-    std::vector<int> indexes;
+    std::vector<int> indexes(kGroupCount);
     for (GroupId group = 0; group < kGroupCount; ++group)
-      indexes.push_back(cluster_.deployment.FindPrimary(GetDataNodeId(group, 0))->GetId().index);
+      indexes[group] = cluster_.deployment.FindPrimary(GetDataNodeId(group, 0))->GetId().index;
     return indexes;
   }
 

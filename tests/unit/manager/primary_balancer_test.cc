@@ -58,7 +58,7 @@ class ModelCluster {
     std::vector<Move> moves;
     for (Duration time{}; time < duration; time += 250ms, now_ += 250ms) {
       balancer_.HandleTime(now_);
-      for (GroupId id = 0; id < groups.size(); ++id) {
+      for (GroupId id = 0; id < GetGroupCount(); ++id) {
         Group& group = groups[id];
         if (now_.time_since_epoch() % 1s == 250ms)
           balancer_.HandleReport(now_, id, group.primary_index, BuildReport(id));
@@ -75,7 +75,8 @@ class ModelCluster {
 
   std::vector<int> CountPrimaries() const {
     std::vector<int> counts(hosts.size());
-    for (GroupId id = 0; id < groups.size(); ++id) ++counts[GetHost(id, groups[id].primary_index)];
+    for (GroupId id = 0; id < GetGroupCount(); ++id)
+      ++counts[GetHost(id, groups[id].primary_index)];
     return counts;
   }
 
@@ -83,6 +84,8 @@ class ModelCluster {
   std::vector<Group> groups;
 
  private:
+  GroupId GetGroupCount() const { return static_cast<GroupId>(groups.size()); }
+
   size_t GetHost(GroupId id, uint16_t member_index) const {
     return (id * kMemberCount + member_index) % hosts.size();
   }
