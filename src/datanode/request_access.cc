@@ -117,7 +117,7 @@ Task<Result<std::vector<std::string>>> RequestAccess::SampleKeys(KeyRange range,
 Task<> RequestAccess::AcquireScanThread() {
   co_await request_.ResumeOnLoop();
   task_permit_.emplace(context_.task_throttle, request_.GetMessage().transaction_id);
-  co_await task_permit_->WaitForGrant();
+  co_await task_permit_->WaitForGrant(context_.transactions.GetOptions().scan_thread_count);
   co_await request_.ResumeOnWorker(context_.scan_worker);
 }
 

@@ -1,5 +1,8 @@
 #include "datanode/task_throttle.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace snapshard::datanode {
 
 TaskThrottle::Permit::Permit(std::shared_ptr<TaskThrottle> throttle, TransactionId transaction_id)
@@ -12,11 +15,18 @@ TaskThrottle::Permit::~Permit() {
   throttle_->permit_released_.NotifyAll();
 }
 
-Task<> TaskThrottle::Permit::WaitForGrant() {
-  while (throttle_->loop_.GetTime() < throttle_->busy_end_time_ &&
-         *throttle_->tickets_.lower_bound({ticket_.first, 0}) != ticket_) {
+Task<> TaskThrottle::Permit::WaitForGrant(int scan_thread_count) {
+  while (!throttle_->MayRun(ticket_, scan_thread_count))
     co_await throttle_->permit_released_.Wait();
-  }
+}
+
+bool TaskThrottle::MayRun(std::pair<TransactionId, uint64_t> ticket, int scan_thread_count) const {
+  const TimePoint now = loop_.GetTime();
+  if (now >= busy_period_.end_time) return true;
+  const int max_task_count =
+      now < overload_period_.end_time ? 1 : std::max(1, scan_thread_count / 2);
+  return std::distance(tickets_.lower_bound({ticket.first, 0}), tickets_.find(ticket)) <
+         max_task_count;
 }
 
 }  // namespace snapshard::datanode

@@ -14,16 +14,18 @@ class TaskThrottleTest : public testing::Test {
  protected:
   struct Waiter {
     TaskThrottle::Permit permit;
-    Task<> task = permit.WaitForGrant();
+    Task<> task;
 
-    Waiter(std::shared_ptr<TaskThrottle> throttle, TransactionId transaction_id)
-        : permit(std::move(throttle), transaction_id) {
+    Waiter(std::shared_ptr<TaskThrottle> throttle, TransactionId transaction_id,
+           int scan_thread_count)
+        : permit(std::move(throttle), transaction_id),
+          task(permit.WaitForGrant(scan_thread_count)) {
       task.Start();
     }
   };
 
-  Task<>& StartTask(TransactionId transaction_id) {
-    return waiters_.emplace_back(throttle_, transaction_id).task;
+  Task<>& StartTask(TransactionId transaction_id, int scan_thread_count = 2) {
+    return waiters_.emplace_back(throttle_, transaction_id, scan_thread_count).task;
   }
 
   void RunFor(Duration duration) {
@@ -32,8 +34,9 @@ class TaskThrottleTest : public testing::Test {
     }
   }
 
-  void SendLockingRequests(Duration interval) {
-    for (uint32_t count = 0; count < 2 * TaskThrottle::kBusyRequestCount; ++count) {
+  void SendLockingRequests(Duration interval,
+                           uint32_t request_count = 2 * TaskThrottle::kBusyRequestCount) {
+    for (uint32_t count = 0; count < request_count; ++count) {
       RunFor(interval);
       throttle_->CountLockingRequest();
     }
@@ -67,6 +70,17 @@ TEST_F(TaskThrottleTest, BusyPrimaryRunsOneTaskOfEachTransaction) {
 
   RunFor(2 * TaskThrottle::kWindowDuration);
   EXPECT_TRUE(StartTask(1).IsDone());
+}
+
+TEST_F(TaskThrottleTest, BusyPrimaryUsesHalfOfItsThreadsUnlessItIsOverloaded) {
+  constexpr int kThreadCount = 8;
+  SendLockingRequests(std::chrono::microseconds(500), 2 * TaskThrottle::kOverloadRequestCount);
+  for (int index = 0; index < kThreadCount; ++index)
+    EXPECT_EQ(StartTask(1, kThreadCount).IsDone(), index < kThreadCount / 2) << index;
+
+  SendLockingRequests(std::chrono::microseconds(50), 2 * TaskThrottle::kOverloadRequestCount);
+  EXPECT_TRUE(StartTask(2, kThreadCount).IsDone());
+  EXPECT_FALSE(StartTask(2, kThreadCount).IsDone());
 }
 
 }  // namespace
