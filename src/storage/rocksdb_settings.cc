@@ -17,8 +17,8 @@ namespace snapshard {
 namespace {
 
 constexpr size_t kWriteBufferSize = size_t{32} << 20;
-// The size of a partition of a filter or an index. The top levels, which stay in memory, then take
-// about 60 bytes for each MB of table files (journal/large-stores.md).
+// The size of a partition of a filter or an index. The open files, with their top levels, then take
+// about 125 bytes for each MB of table files (journal/large-stores.md).
 constexpr size_t kPartitionSize = size_t{16} << 10;
 // RocksDB runs more than one only while compaction is falling behind.
 constexpr int kMaxCompactionCount = 4;
