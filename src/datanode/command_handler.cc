@@ -1,5 +1,6 @@
 #include "datanode/command_handler.h"
 
+#include "common/cluster_version.h"
 #include "runtime/blocking_call.h"
 #include "storage/key_range.h"
 #include "storage/lock_marker.h"
@@ -11,6 +12,8 @@ constexpr Duration kSampleDuration = std::chrono::seconds(1);
 constexpr size_t kMaxSampleSize = size_t{8} << 20;  // Of a longer log, only a prefix is read.
 constexpr size_t kMaxHotKeyCount = 100;
 constexpr size_t kMaxHotKeySize = 1024;
+constexpr size_t kMaxValueCount = 4;  // Of one key.
+constexpr size_t kMaxValueSize = 2048;
 
 // `entries` are the first of `entry_count` that were logged in `duration`.
 std::vector<HotKey> FindHotKeys(const std::vector<LogEntry>& entries, uint64_t entry_count,
@@ -18,6 +21,7 @@ std::vector<HotKey> FindHotKeys(const std::vector<LogEntry>& entries, uint64_t e
   struct Counts {
     uint32_t write_count = 0;
     uint32_t lock_count = 0;
+    std::vector<std::string_view> values;
   };
   HashMap<std::string_view, Counts> counts;
   for (const LogEntry& entry : entries) {
@@ -25,7 +29,12 @@ std::vector<HotKey> FindHotKeys(const std::vector<LogEntry>& entries, uint64_t e
       const auto* prepare = std::get_if<PrepareRecord>(&record);
       if (prepare == nullptr) return;
       VisitRecords<RowWrite>(prepare->writes, [&](const RowWrite& write) {
-        if (!IsLockMarker(write.key)) ++counts[write.key].write_count;
+        if (IsLockMarker(write.key)) return;
+        Counts& count = counts[write.key];
+        // Most keys have only one write.
+        if (++count.write_count > 1 && count.values.size() < kMaxValueCount && write.value &&
+            write.value->size() <= kMaxValueSize)
+          count.values.push_back(*write.value);
       });
       VisitRecords<LoggedLock>(prepare->locks,
                                [&](const LoggedLock& lock) { ++counts[lock.key].lock_count; });
@@ -45,6 +54,8 @@ std::vector<HotKey> FindHotKeys(const std::vector<LogEntry>& entries, uint64_t e
   for (const auto& [total_count, key] : ranking) {
     keys.push_back({std::string(key.substr(0, kMaxHotKeySize)), counts[key].write_count * scale,
                     counts[key].lock_count * scale});
+    if (GetActiveClusterVersion() >= 6)
+      keys.back().values.assign(counts[key].values.begin(), counts[key].values.end());
   }
   return keys;
 }

@@ -14,6 +14,7 @@
 #include "common/status.h"
 #include "datanode/group_snapshot.h"
 #include "datanode/lock_table.h"
+#include "datanode/pending_increments.h"
 #include "datanode/spill_queue.h"
 #include "datanode/spilled_command_locks.h"
 #include "datanode/write_buffer.h"
@@ -63,6 +64,7 @@ struct LocalTransaction {
     size_t write_count;
     size_t acquisition_count;
     size_t write_size;  // In bytes.
+    size_t increment_count;
   };
 
   LocalTransaction(EventLoop& loop, TransactionId transaction_id, TransactionId age,
@@ -99,6 +101,7 @@ struct LocalTransaction {
   LockRequest lock_request;          // Locking requests run one at a time, so they share this.
   SnapshotVersion map_version = 0;   // Of its first request.
   WriteBuffer writes;
+  PendingIncrements increments;
   uint64_t change_size = 0;                             // As in WritePosition.
   MemoryCharge memory_charge;                           // For its writes and locks.
   std::unique_ptr<SpillQueue> spills;                   // Null unless it has spilled rows.

@@ -91,6 +91,13 @@ Status LockRequester::RequestAwaitedLock(std::string_view awaited_key, std::stri
   return {};
 }
 
+LockResult LockRequester::RequestIncrementLock(std::string_view key, bool may_wait) {
+  LocalTransaction& transaction = GetTransaction();
+  transaction.increments.are_claims_increments = true;
+  return Acquire(key, LockMode::kNoKeyUpdate, transaction.claims, LockBypass::kIncrements,
+                 may_wait);
+}
+
 LockResult LockRequester::TryLock(std::string_view key, LockMode mode) {
   return Acquire(key, mode, GetTransaction().owner, LockBypass::kNone, /*may_wait=*/false);
 }

@@ -35,6 +35,7 @@ class LockRequester {
   // Requests `awaited_key` only in order to wait for its holder, who blocks the row `row_key`.
   Status RequestAwaitedLock(std::string_view awaited_key, std::string_view row_key,
                             LockWaitPolicy policy);
+  LockResult RequestIncrementLock(std::string_view key, bool may_wait);
   // Never waits, and bypasses no holder.
   LockResult TryLock(std::string_view key, LockMode mode);
   // Follows the result kWaiting. Fails unless the lock is granted.

@@ -50,8 +50,14 @@ uint8_t ComputeQueueIndex(const LockRequest& request) {
     return holder != request.lock->holders.end() && holder->owner->age == request.owner->age &&
            AreConflicting(holder->mode, request.mode);
   });
+  const LockOwner own_claims{.transaction_id = request.owner->transaction_id,
+                             .age = request.owner->age,
+                             .chain_position = LockOwner::kUnorderedClaimPosition};
+  const auto own_claim = request.lock->holders.find({&own_claims, LockMode::kNoKeyUpdate});
   const bool is_claim_upgrade =
-      request.owner->IsClaim() && LockTable::FindHolder(*request.lock, *request.owner) != nullptr;
+      request.owner->IsClaim()
+          ? LockTable::FindHolder(*request.lock, *request.owner) != nullptr
+          : own_claim != request.lock->holders.end() && own_claim->is_increment;
   return kQueueCountPerBypass * static_cast<int>(request.bypass) +
          2 * static_cast<int>(request.mode) + (is_upgrade || is_claim_upgrade ? 1 : 0);
 }
@@ -73,9 +79,10 @@ void RemoveHolder(RowLock& lock, const LockHolder& holder) {
   lock.holders.erase(FindHolderPosition(lock, holder));
 }
 
-void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode) {
+void ChangeMode(RowLock& lock, LockHolder holder, LockMode mode, bool is_increment = false) {
   RemoveHolder(lock, holder);
   holder.mode = mode;
+  holder.is_increment = is_increment;
   lock.holders.insert(holder);
 }
 
@@ -88,17 +95,21 @@ const LockHolder* FindOwnHolder(const RowLock& lock, const LockOwner& owner) {
   return may_hold ? LockTable::FindHolder(lock, owner) : nullptr;
 }
 
-void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode) {
+void GrantLock(RowLock& lock, LockOwner& owner, LockMode mode, bool is_increment = false) {
   const LockHolder* holder = FindOwnHolder(lock, owner);
   if (holder == nullptr) {
     owner.acquisitions.Append({&lock, std::nullopt});
     owner.total_key_size += lock.key.size();
-    lock.holders.insert({&owner, mode});
+    lock.holders.insert({.owner = &owner, .mode = mode, .is_increment = is_increment});
     lock.claim_count += owner.IsClaim() ? 1 : 0;
   } else if (holder->mode < mode) {
     owner.acquisitions.Append({&lock, holder->mode});
-    ChangeMode(lock, *holder, mode);
+    ChangeMode(lock, *holder, mode, is_increment);
   }
+}
+
+void GrantRequest(const LockRequest& request) {
+  GrantLock(*request.lock, *request.owner, request.mode, request.bypass >= LockBypass::kIncrements);
 }
 
 auto FindNextQueue(const LockRequest& request) {
@@ -108,8 +119,11 @@ auto FindNextQueue(const LockRequest& request) {
                                            });
 }
 
+// If it holds for a row's last claim or last chain member, it holds for the earlier ones too.
 bool IsBypassed(const LockHolder& holder, LockBypass bypass) {
-  return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims
+  if (bypass >= LockBypass::kIncrements)
+    return holder.is_increment && (holder.owner->IsClaim() || IsChainMember(holder));
+  return holder.owner->IsClaim() ? bypass >= LockBypass::kChainAndClaims && !holder.is_increment
                                  : bypass != LockBypass::kNone && IsChainMember(holder);
 }
 
@@ -127,8 +141,10 @@ void VisitConflictingOwners(const LockRequest& request, LockBypass bypass, auto 
        holder != holders.end() && AreConflicting(holder->mode, request.mode);) {
     const LockOwner* owner = holder->owner;
     if (IsBypassed(*holder, bypass)) {
-      const LockOwner before_chain{.chain_position = 0};
-      holder = holders.lower_bound({&before_chain, holder->mode});
+      // The holder of an increment lock can have joined the chain with any other write.
+      const bool visits_chain = holder->is_increment && owner->IsClaim();
+      const LockOwner next{.chain_position = visits_chain ? LockOwner::kFirstClaimPosition - 1 : 0};
+      holder = holders.lower_bound({&next, holder->mode});
     } else if (IsOwnLock(*owner, *request.owner)) {
       ++holder;
     } else {
@@ -149,23 +165,38 @@ const LockOwner* FindConflictingOwner(const LockRequest& request, LockBypass byp
   return earliest;
 }
 
-bool CanJoinChain(const LockRequest& request) {
+// Whether `request` lets an older request of the queue of `waiter` go first. `served_bypass` is
+// that of the waiter that was just granted. Increment locks alternate with other locks in batches,
+// since the order of age would leave them hardly any concurrency.
+bool YieldsToQueue(const LockRequest& request, const LockRequest& waiter,
+                   LockBypass served_bypass) {
+  const bool is_in_batch = request.bypass == served_bypass;
+  if (request.bypass == LockBypass::kIncrements)
+    return !is_in_batch && waiter.bypass != LockBypass::kIncrements;
+  return waiter.bypass == LockBypass::kIncrements ? !is_in_batch : waiter.bypass < request.bypass;
+}
+
+bool CanJoinChain(const LockRequest& request, LockBypass served_bypass) {
   RowLock& lock = *request.lock;
-  if (request.bypass == LockBypass::kChainAndClaimsAlways) return true;
+  if (request.bypass == LockBypass::kNone || request.bypass == LockBypass::kChainAndClaimsAlways ||
+      request.bypass == LockBypass::kIncrementsAlways)
+    return true;
   // A claim waits for a full chain later, when that wait cannot be part of a cycle.
   if ((request.bypass == LockBypass::kChain && lock.chain_length >= kMaxChainLength) ||
       lock.closing_member_count > 0) {
     return false;
   }
-  for (auto head = lock.waiters.begin();
-       head != lock.waiters.end() && head->bypass < request.bypass; head = FindNextQueue(*head)) {
-    if (head->owner->GetQueueRank() < request.owner->GetQueueRank()) return false;
+  for (auto head = lock.waiters.begin(); head != lock.waiters.end(); head = FindNextQueue(*head)) {
+    if (YieldsToQueue(request, *head, served_bypass) &&
+        head->owner->GetQueueRank() < request.owner->GetQueueRank())
+      return false;
   }
   return true;
 }
 
-bool IsGrantable(const LockRequest& request) {
-  const LockBypass bypass = CanJoinChain(request) ? request.bypass : LockBypass::kNone;
+bool IsGrantable(const LockRequest& request, LockBypass served_bypass = LockBypass::kNone) {
+  const LockBypass bypass =
+      CanJoinChain(request, served_bypass) ? request.bypass : LockBypass::kNone;
   return FindConflictingOwner(request, bypass) == nullptr;
 }
 
@@ -196,7 +227,7 @@ const LockOwner* FindFirstClaim(const RowLock& lock) {
 }
 
 // Returns the oldest waiter that conflicts with no holder, or null.
-LockRequest* FindGrantableWaiter(RowLock& lock) {
+LockRequest* FindGrantableWaiter(RowLock& lock, LockBypass served_bypass) {
   LockRequest* oldest = nullptr;
   for (auto position = lock.waiters.begin(); position != lock.waiters.end();) {
     examined_waiter_counter.Increment();
@@ -210,7 +241,7 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
     }
     position = FindNextQueue(head);
     if (oldest != nullptr && oldest->owner->GetQueueRank() <= head.owner->GetQueueRank()) continue;
-    if (IsGrantable(head)) oldest = &head;
+    if (IsGrantable(head, served_bypass)) oldest = &head;
   }
   return oldest;
 }
@@ -218,8 +249,10 @@ LockRequest* FindGrantableWaiter(RowLock& lock) {
 }  // namespace
 
 void LockTable::ServeWaiters(RowLock& lock) {
-  while (LockRequest* request = FindGrantableWaiter(lock)) {
-    GrantLock(lock, *request->owner, request->mode);
+  LockBypass served_bypass = LockBypass::kNone;
+  while (LockRequest* request = FindGrantableWaiter(lock, served_bypass)) {
+    served_bypass = request->bypass;
+    GrantRequest(*request);
     request->Complete(LockResult::kGranted);
   }
   if (lock.claim_count == 0) return;
@@ -234,7 +267,7 @@ LockResult LockTable::Acquire(std::string_view key, LockRequest& request) {
   if (holder != nullptr && holder->mode >= request.mode)
     return request.result = LockResult::kGranted;
   if (IsGrantable(request)) {
-    GrantLock(lock, *request.owner, request.mode);
+    GrantRequest(request);
     return request.result = LockResult::kGranted;
   }
   if (!request.may_wait) return request.result = LockResult::kUnavailable;
@@ -409,19 +442,20 @@ std::vector<const LockOwner*> LockTable::ListNewlyAwaitedOwners(const LockReques
 bool LockTable::IsLastLockAwaited(const LockOwner& owner) {
   const auto& waiters = owner.acquisitions.GetLast().lock->waiters;
   return !waiters.empty() &&
-         (!owner.IsClaim() || waiters.begin()->bypass < LockBypass::kChainAndClaims);
+         (!owner.IsClaim() || waiters.begin()->bypass < LockBypass::kChainAndClaims ||
+          waiters.rbegin()->bypass == LockBypass::kIncrements);
 }
 
 void LockTable::GrantIfUnblocked(LockRequest& request) {
   if (!IsGrantable(request)) return;
-  GrantLock(*request.lock, *request.owner, request.mode);
+  GrantRequest(request);
   request.Complete(LockResult::kGranted);
 }
 
 std::vector<const LockOwner*> LockTable::ListRevocableClaims(const LockRequest& request) {
   std::vector<const LockOwner*> claims;
   const RowLock& lock = *request.lock;
-  if (lock.claim_count == 0 || request.bypass >= LockBypass::kChainAndClaims) return claims;
+  if (lock.claim_count == 0 || request.bypass == LockBypass::kChainAndClaims) return claims;
   const LockOwner next_age{.transaction_id = std::numeric_limits<TransactionId>::max(),
                            .age = request.owner->age + 1,
                            .chain_position = LockOwner::kUnorderedClaimPosition};
@@ -429,7 +463,7 @@ std::vector<const LockOwner*> LockTable::ListRevocableClaims(const LockRequest& 
     if (!AreConflicting(mode, request.mode)) continue;
     for (auto holder = lock.holders.lower_bound({&next_age, mode});
          holder != lock.holders.end() && holder->mode == mode &&
-         holder->owner->chain_position == next_age.chain_position &&
+         holder->owner->chain_position == next_age.chain_position && !holder->is_increment &&
          claims.size() < kMaxRevokedClaimCount;
          ++holder) {
       claims.push_back(holder->owner);
@@ -441,6 +475,10 @@ std::vector<const LockOwner*> LockTable::ListRevocableClaims(const LockRequest& 
 bool LockTable::ExcludesWriters(std::string_view key, const LockOwner& owner) const {
   const LockHolder* holder = FindHolder(key, owner);
   return holder != nullptr && holder->mode != LockMode::kKeyShare;
+}
+
+bool LockTable::HasSeveralClaims(std::string_view key) const {
+  return FindLock({HashKey(key), key})->claim_count > 1;
 }
 
 const LockOwner* LockTable::FindFirstOwner(std::string_view key) const {

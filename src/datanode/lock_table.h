@@ -26,7 +26,9 @@ struct RowLock;
 // its locks, unless the table is destroyed with it.
 //
 // A claim is an exclusive lock that is shared with other claims and with the row's chain. It is the
-// right to join that chain later without a wait for any other kind of holder.
+// right to join that chain later without a wait for any other kind of holder. An increment lock is
+// a claim that is shared only with other increment locks, and with the chain members that they
+// became.
 struct LockOwner {
   struct Acquisition {
     RowLock* lock;
@@ -72,6 +74,7 @@ struct LockHolder {
   // For the owner's use: the fields of a RowWrite that follow from the row that it has locked.
   mutable int64_t key_writer_offset = 0;
   mutable uint64_t predecessor = 0;
+  bool is_increment = false;  // Its mode was granted with LockBypass::kIncrements or above.
 };
 
 enum class LockResult : uint8_t {
@@ -87,10 +90,14 @@ enum class LockResult : uint8_t {
 // The exclusive holders that a request does not wait for.
 enum class LockBypass : uint8_t {
   kNone,
-  // These two apply unless the chain is closed, or an older request waits that bypasses less.
+  // These two apply unless the chain is closed, or an older request waits that bypasses less or is
+  // for an increment lock. No claim bypasses an increment lock.
   kChain,
   kChainAndClaims,
   kChainAndClaimsAlways,  // For a transaction whose claims are next in order. It never waits.
+  // As the previous two, but only for the holders with LockHolder::is_increment.
+  kIncrements,
+  kIncrementsAlways,
 };
 
 // Destroying a request that waits withdraws it.
@@ -205,6 +212,8 @@ class LockTable {
   static std::vector<const LockOwner*> ListRevocableClaims(const LockRequest& request);
   // Whether `owner` holds `key` in LockMode::kShare or a stronger mode.
   bool ExcludesWriters(std::string_view key, const LockOwner& owner) const;
+  // Requires: `key` has a holder.
+  bool HasSeveralClaims(std::string_view key) const;
   // Returns null if nobody holds `key`.
   const LockOwner* FindFirstOwner(std::string_view key) const;
   // Returns null if `owner` does not hold `key`. The next change invalidates the result.

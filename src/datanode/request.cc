@@ -4,6 +4,8 @@
 #include "common/query_memory.h"
 #include "datanode/dry_run_access.h"
 #include "datanode/group_resizer.h"
+#include "datanode/increment_prepare.h"
+#include "datanode/incrementing_access.h"
 #include "datanode/provisional_access.h"
 #include "datanode/request_access.h"
 #include "datanode/trial.h"
@@ -59,7 +61,8 @@ void Request::StartExecute(const data_protocol::Execute& message, uint64_t link_
 void Request::StartPrepare(const data_protocol::Prepare& message) {
   message_ = {.transaction_id = message.transaction_id,
               .locking_request_count = message.locking_request_count,
-              .prepares = true};
+              .prepares = !message.increment_order || !message.increment_order->is_proposal};
+  increment_order_ = message.increment_order;
   is_early_prepare_ = message.is_early;
   is_urgent_prepare_ = message.is_urgent;
   fatal_error_ = JoinTransaction(/*link_id=*/0);
@@ -189,6 +192,8 @@ Task<> Request::Run() {
     co_await ConcludeTrial(*this, owner_);
     RecordLockWait(GetLoop().GetTime() - start_time);
   }
+  if (increment_order_ && increment_order_->is_proposal && transaction_ != nullptr)
+    co_await ProposeIncrementTimestamp(*this);
   // The coordinator never commits such a request, so its prepare would be wasted.
   const bool has_outdated_read = message_.locks_first && required_version_ > 0 && HasUnlockedRead();
   if (result.IsOk() && message_.prepares && transaction_ != nullptr && !has_outdated_read) {
@@ -198,6 +203,11 @@ Task<> Request::Run() {
       co_await Sleep(GetLoop(), kBacklogPollInterval);
     }
     EndLocking(Status());
+    if (transaction_->phase == TransactionPhase::kActive &&
+        transaction_->increments.are_claims_increments) {
+      Status status = co_await WriteIncrementsBeforePrepare(*this, increment_order_);
+      if (!status.IsOk()) co_return Finish(std::move(status));
+    }
     context_.transactions.StartPrepare(*transaction_);
     if (IsPrepareUrgent()) context_.transactions.ExpeditePrepares();
     const bool is_awaited = message_.reports_finish ||
@@ -221,10 +231,14 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   DryRunAccess dry_run_access(*this, request_access);
   ShardAccess* access = &request_access;
   if (message_.is_snapshot_provisional && !message_.locks_first) access = &provisional_access;
+  std::optional<IncrementingAccess> incrementing_access;
+  if (IncrementingAccess::IsNeeded(*this))
+    access = &incrementing_access.emplace(*this, request_access);
   if (is_locking_) {
     if (message_.is_dry_run) access = &dry_run_access;
     initial_write_count_ = transaction_->writes.GetWriteCount();
     initial_acquisition_count_ = transaction_->owner.acquisitions.GetSize();
+    initial_increment_count_ = transaction_->increments.entries.size();
   }
   RecordingAccess recording_access(*access, access_recorder_);
   if (message_.is_serializable) access = &recording_access;
@@ -251,6 +265,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
     CO_RETURN_IF_ERROR(provisional_access.CheckResult());
     if (read_tracker_.NeedsRestart() && CanRunAgain() && remaining_restart_count-- > 0) {
       transaction_->writes.Truncate(initial_write_count_);
+      IncrementTable::TruncateIncrements(*transaction_, initial_increment_count_);
       read_tracker_ = {};
       execution.reset();
       continue;
@@ -304,6 +319,8 @@ void Request::SendResponse(Response response) {
     response.predecessor_ids = transaction_->predecessor_ids;
     response.timestamp = transaction_->timestamp;
     response.has_lock_queue = LockTable::HasLongQueue(transaction_->owner);
+    response.has_contended_increments =
+        context_.transactions.GetIncrements().IsContended(*transaction_);
     if (transaction_->lock_request.result >= LockResult::kDeadlock)
       response.conflict_mode = transaction_->lock_request.mode;
   }

@@ -180,12 +180,14 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
 
   bool is_early_prepare_ = false;
   bool is_urgent_prepare_ = false;
+  std::optional<data_protocol::IncrementOrder> increment_order_;  // Of a Prepare.
   bool is_locking_ = false;  // Its turn among the transaction's locking requests has not ended.
   bool is_in_trial_ = false;
   bool has_produced_chunk_ = false;  // Outside a trial.
   // Of the transaction, at the start of the fragment's latest run.
   size_t initial_write_count_ = 0;
   size_t initial_acquisition_count_ = 0;
+  size_t initial_increment_count_ = 0;
   bool is_fetch_pending_ = false;
   bool has_sent_status_query_ = false;
   bool has_used_scan_worker_ = false;

@@ -1,8 +1,7 @@
 #include "datanode/request_access.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include "common/scoped_value.h"
+#include "datanode/change_recorder.h"
 #include "datanode/command_handler.h"
 #include "datanode/range_cursor.h"
 #include "storage/lock_marker.h"
@@ -522,59 +521,16 @@ Task<Result<bool>> RequestAccess::InsertRow(std::string_view key, std::string_vi
 }
 
 Status RequestAccess::RecordChange(RowWrite& write) {
-  RowChange& change = write.change;
   if (write.bucket == kReplicatedBucket && request_.GetGroup() != 0) {
-    change = {};
+    write.change = {};
     return {};
   }
-  LocalTransaction& transaction = *request_.GetTransaction();
-  const WriteBuffer::Write* found = transaction.writes.Find(write.key);
-  if (found != nullptr && found->row.change.IsPublished() &&
-      found->row.change.catalog_index < change.catalog_index) {
-    // The two writes can have different routes, so they have no net change.
-    BufferFeedRecord(write,
-                     {.kind = RowChange::Kind::kReplacedWrite, .old_row = Encode(found->row)});
-  } else if (found != nullptr) {
-    const RowWrite earlier = found->row;
-    const bool logs_replacements = earlier.change.IsPublished();
-    if (logs_replacements && !write.value && earlier.value && earlier.change.HasAddedRow())
-      RecordTransientRow(earlier, change);
-    change = change.CombineWithEarlier(earlier.change);
-    change.is_reinserted |= logs_replacements && write.value && !earlier.value;
-  }
-  if (change.kind != RowChange::Kind::kCommittedRow) change.old_row = {};
-  const size_t size = write.key.size() + write.value.value_or("").size() + change.old_row.size();
-  transaction.change_size += size;
+  const size_t size =
+      datanode::RecordChange(*request_.GetTransaction(), write, request_.GetMessage().command_id);
   if (size <= max_row_size_) return {};
   return MakeError(sql_state::kProgramLimitExceeded,
                    "row is too big with its replica identity: size {}, maximum size {}", size,
                    max_row_size_);
-}
-
-void RequestAccess::RecordTransientRow(const RowWrite& addition, const RowChange& removal) {
-  // An UPDATE of a moved row only continues that move.
-  if (addition.change.is_added_by_update && removal.is_removed_by_update) return;
-  BufferFeedRecord(addition, {.kind = RowChange::Kind::kTransientRow,
-                              .old_row = *addition.value,
-                              .is_removed_by_update = removal.is_removed_by_update,
-                              .is_added_by_update = addition.change.is_added_by_update,
-                              .catalog_index = addition.change.catalog_index});
-}
-
-void RequestAccess::BufferFeedRecord(const RowWrite& row, const RowChange& change) {
-  LocalTransaction& transaction = *request_.GetTransaction();
-  // No key of a row is a prefix of another one. The suffix is unique within the transaction.
-  const uint32_t suffix =
-      boost::endian::native_to_big(static_cast<uint32_t>(transaction.writes.GetWriteCount()));
-  std::string key(row.key);
-  key.append(reinterpret_cast<const char*>(&suffix), sizeof(suffix));
-  transaction.change_size += key.size() + change.old_row.size();
-  transaction.writes.Add({.key = key,
-                          .key_writer_offset = RowWrite::kUnlockedEntryOffset,
-                          .predecessor = RowWrite::kNoPredecessor,
-                          .bucket = row.bucket,
-                          .change = change},
-                         request_.GetMessage().command_id);
 }
 
 bool RequestAccess::IsCommandSpilling() const {

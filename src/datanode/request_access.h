@@ -60,6 +60,13 @@ class RequestAccess final : public ShardAccess {
   // Ignores the buffered writes, and is not tracked as a read.
   Task<Result<std::optional<std::string_view>>> ReadVisible(std::string_view key,
                                                             std::string& buffer);
+  LockedRow DescribeOwnRow(std::optional<std::string_view> value,
+                           CommandId writing_command_id) const;
+  // Returns the newest version that is committed, spilled or in a chain that the transaction joins.
+  // Unless `key` is locked, a later commit can have superseded it.
+  Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
+  // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
+  Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
 
   // The rest is for cursors, on the loop's thread.
 
@@ -86,12 +93,7 @@ class RequestAccess final : public ShardAccess {
   // The previous result stays valid during the call, because the key may point into it.
   std::string& SwitchResultBuffer() { return result_buffers_[buffer_index_ ^= 1]; }
 
-  LockedRow DescribeOwnRow(std::optional<std::string_view> value,
-                           CommandId writing_command_id) const;
   Status LockIfClaimed(std::string_view key);
-  // Returns the newest version that is committed, spilled or in a chain that the transaction joins.
-  // Unless `key` is locked, a later commit can have superseded it.
-  Task<Result<RowVersion>> ReadNewest(std::string_view key, std::string& buffer);
   // Returns the newest committed version of `key` if it is a row that another transaction has
   // locked, and that none has written since. It takes no lock.
   Task<Result<std::optional<RowVersion>>> ReadUnmodifiedLockedRow(std::string_view key,
@@ -113,16 +115,10 @@ class RequestAccess final : public ShardAccess {
   bool IsNewerThanSnapshot(const RowVersion& newest, LockMode mode) const;
   // Fails with 40001, unless the request may work on the newer version of `key`.
   Status AcceptNewerVersion(std::string_view key);
-  // Reports the committed holders of `key`, in a conflicting mode, that the snapshot misses.
-  Task<Status> CheckLockMarkers(std::string_view key, LockMode mode);
 
   Status BufferWrite(RowWrite write);
   // Makes `write.change` the net change of the transaction, and counts its size.
   Status RecordChange(RowWrite& write);
-  // Logs the row of `addition` for the change feed, because `removal` is about to replace it.
-  void RecordTransientRow(const RowWrite& addition, const RowChange& removal);
-  // Buffers `change` as the deletion of a new key next to that of `row`, which no row can have.
-  void BufferFeedRecord(const RowWrite& row, const RowChange& change);
   // Fails unless the transaction may hold one more lock or write, of `size` bytes.
   Status ReserveCapacity(size_t size);
   // Whether ProvisionalAccess has replaced each wait policy by kFail. After a failure the request

@@ -240,7 +240,8 @@ void TransactionTable::RestoreWriteLocks(std::string_view key) {
 
 void TransactionTable::HandleFirstClaim(const LockOwner& claims) {
   LocalTransaction* transaction = Find(claims.transaction_id);
-  if (transaction != nullptr && transaction->IsOrdered() && transaction->trial)
+  if (transaction != nullptr && ((transaction->IsOrdered() && transaction->trial) ||
+                                 transaction->increments.are_claims_increments))
     transaction->changed.NotifyAll();
 }
 
@@ -262,7 +263,8 @@ void TransactionTable::StartRequest(LocalTransaction& transaction, CommandId com
   auto& starts = transaction.command_starts;
   if (starts.empty() || starts.back().command_id < command_id) {
     starts.push_back({command_id, transaction.writes.GetWriteCount(),
-                      transaction.owner.acquisitions.GetSize(), transaction.writes.GetSize()});
+                      transaction.owner.acquisitions.GetSize(), transaction.writes.GetSize(),
+                      transaction.increments.entries.size()});
   }
 }
 
@@ -310,6 +312,8 @@ void TransactionTable::RollBackToCommand(LocalTransaction& transaction, CommandI
     transaction.policy = data_protocol::ContentionPolicy::kUndecided;
   transaction.rollback_target = *start;
   new_row_reservations_.RemoveHolder(transaction);
+  increments_.RollBackIncrements(transaction, start->increment_count,
+                                 /*keeps_locks=*/repetition_number > 0);
   if (repetition_number > 0) {
     // This reservation lasts until the commit, so the first repetition runs without it.
     if (repetition_number > 1)
@@ -333,8 +337,8 @@ void TransactionTable::ReleaseLocksBeforeAbort(LocalTransaction& transaction) {
 
 bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
   if (!transaction.rollback_target) return true;
-  const auto [command_id, write_count, acquisition_count, write_size] =
-      *transaction.rollback_target;
+  const size_t write_count = transaction.rollback_target->write_count;
+  const size_t acquisition_count = transaction.rollback_target->acquisition_count;
   WriteBuffer& writes = transaction.writes;
   writes.Truncate(
       ApproachCount(writes.GetWriteCount(), write_count, GetReleaseSliceCount(options_)));
@@ -345,7 +349,7 @@ bool TransactionTable::RollBackSlice(LocalTransaction& transaction) {
       transaction.owner.acquisitions.GetSize() > acquisition_count) {
     return false;
   }
-  claim_order_.ReleaseClaims(transaction);
+  if (!transaction.increments.are_claims_increments) claim_order_.ReleaseClaims(transaction);
   transaction.rollback_target.reset();
   transaction.owner.is_releasing = false;
   transaction.changed.NotifyAll();
@@ -406,6 +410,7 @@ void TransactionTable::WithdrawPrepare(LocalTransaction& transaction) {
   transaction.withdrawn_part_count += std::exchange(transaction.unapplied_part_count, 0);
   transaction.unapplied_size = 0;
   log_writer_.AppendLazily(DecisionRecord{.transaction_id = transaction.GetId()});
+  increments_.UndoWrites(transaction);
   transaction.phase = TransactionPhase::kActive;
   transaction.has_withdrawn_prepare = true;
   transaction.next_write_key = "";
@@ -572,6 +577,7 @@ std::unique_ptr<LocalTransaction> TransactionTable::RemoveTransaction(
   }
 
   transaction->lock_request.unlink();
+  increments_.EndTransaction(*transaction, is_committed);
   claim_order_.ReleaseClaims(*transaction);
   if (transaction->spills != nullptr) transaction->spills->ReleaseLocks();
   transaction->spilled_command_locks.ReleaseAll(locks_);

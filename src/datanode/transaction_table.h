@@ -10,6 +10,7 @@
 #include "datanode/contention_estimator.h"
 #include "datanode/data_node_options.h"
 #include "datanode/group_state.h"
+#include "datanode/increment_table.h"
 #include "datanode/inherited_spills.h"
 #include "datanode/local_transaction.h"
 #include "datanode/lock_table.h"
@@ -44,6 +45,7 @@ class TransactionTable final : private GroupStateListener {
   LockTable& GetLocks() { return locks_; }
   NewRowReservations& GetNewRowReservations() { return new_row_reservations_; }
   CommitChains& GetChains() { return chains_; }
+  IncrementTable& GetIncrements() { return increments_; }
   ClaimOrder& GetClaimOrder() { return claim_order_; }
   ContentionEstimator& GetContentionEstimator() { return contention_estimator_; }
   const VersionOverlay& GetOverlay() const { return overlay_; }
@@ -94,8 +96,8 @@ class TransactionTable final : private GroupStateListener {
   // costly to repeat.
   static bool CanWithdrawPrepare(const LocalTransaction& transaction);
   // Logs an abort of what has been prepared, and makes the phase kActive again. The locks and the
-  // buffered writes stay, but a transaction that has passed its locks on must abort. Requires:
-  // CanWithdrawPrepare() held at the start of the prepare.
+  // buffered writes stay, apart from those of increments, but a transaction that has passed its
+  // locks on must abort. Requires: CanWithdrawPrepare() held at the start of the prepare.
   void WithdrawPrepare(LocalTransaction& transaction);
 
   // Applies the outcome at once and logs it lazily: if this primary fails first, its successor gets
@@ -182,6 +184,7 @@ class TransactionTable final : private GroupStateListener {
   ContentionEstimator contention_estimator_{loop_};
   ClaimOrder claim_order_{loop_, locks_};
   CommitChains chains_{loop_, locks_, claim_order_, transactions_};
+  IncrementTable increments_{locks_, chains_, contention_estimator_};
   size_t inherited_transaction_count_ = 0;  // Among transactions_.
   InheritedSpills inherited_spills_{loop_, state_};
 

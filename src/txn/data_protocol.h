@@ -237,6 +237,17 @@ struct RollBackToCommand {
   SNAPSHARD_FIELDS(transaction_id, command_id, repetition_number)
 };
 
+// Lets a Prepare write contended increments behind the chains of their rows, and pass its locks on.
+struct IncrementOrder {
+  // It only makes a proposal, which is Response::timestamp and lasts until a WithdrawTimestamp.
+  bool is_proposal = false;
+  OrderTimestamp timestamp = 0;  // The highest proposal, or 0 if no other group needs one.
+  SNAPSHARD_FIELDS(is_proposal, timestamp)
+};
+
+// The error of a Prepare that needs an IncrementOrder. The transaction stays as it is.
+inline constexpr SqlState kIncrementOrderRequired = sql_state::kObjectNotInPrerequisiteState;
+
 // Answered by an OK Response once the writes and locks are replicated, also if they already were.
 struct Prepare {
   RequestId request_id = 0;
@@ -245,7 +256,9 @@ struct Prepare {
   // It may be withdrawn. A large transaction is refused, and stays as it is.
   bool is_early = false;
   bool is_urgent = false;  // A Response of any group had `has_lock_queue`.
+  std::optional<IncrementOrder> increment_order;
   SNAPSHARD_FIELDS(request_id, transaction_id, locking_request_count, is_early, is_urgent)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(increment_order))
 };
 
 // Makes the transaction active again after an early Prepare, which has been answered or cancelled,
@@ -374,12 +387,14 @@ struct Response {
   uint64_t lock_wait_us = 0;  // Since the previous response.
   // The transactions whose locks this one has taken over on the group. It commits only after them.
   std::vector<TransactionId> predecessor_ids;
-  OrderTimestamp timestamp = 0;     // Of the transaction, as far as this group knows it.
-  bool has_lock_queue = false;      // As in LockTable::HasLongQueue(), for the transaction.
-  std::vector<KeyAccess> accesses;  // Since the previous response.
+  OrderTimestamp timestamp = 0;           // Of the transaction, as far as this group knows it.
+  bool has_lock_queue = false;            // As in LockTable::HasLongQueue(), for the transaction.
+  std::vector<KeyAccess> accesses;        // Since the previous response.
+  bool has_contended_increments = false;  // A Prepare would now need an IncrementOrder.
   SNAPSHARD_FIELDS(request_id, status, chunk, snapshot_use, conflict_key, conflict_mode, is_fatal,
                    remaining_chunk_size, vote_index, write_index, logged_term, lock_wait_us,
                    predecessor_ids, timestamp, published_writes, has_lock_queue, accesses)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(has_contended_increments))
 };
 
 // The primary needs the whole list of an Execute's snapshot, and waits for AddSnapshot or Cancel.

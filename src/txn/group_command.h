@@ -33,8 +33,10 @@ struct EstimateStorageSize {
 struct HotKey {
   std::string key;
   double writes_per_second = 0;
-  double locks_per_second = 0;  // Without a write.
+  double locks_per_second = 0;      // Without a write.
+  std::vector<std::string> values;  // Those of a few of its writes, unless they are large.
   SNAPSHARD_FIELDS(key, writes_per_second, locks_per_second)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(values))
 };
 
 // Finds the keys that most transactions prepare within the next second.

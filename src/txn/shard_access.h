@@ -56,6 +56,8 @@ struct LockedRow {
   std::optional<uint32_t> spill_catalog_index;
 };
 
+class IncrementAccess;
+
 // One request's access to the rows of a group. Reads see the transaction's snapshot, and its own
 // writes of earlier commands. A returned view is valid until the next Read() or Lock(). One call is
 // outstanding at a time, including the calls to cursors.
@@ -119,6 +121,8 @@ class ShardAccess {
   }
   // Lets the request's later writes have up to kMaxRestoredRowSize bytes each.
   virtual void RaiseRowSizeLimit() {}
+  // Returns null unless the request may increment rows (txn/row_increment.h).
+  virtual IncrementAccess* FindIncrementAccess() { return nullptr; }
 
  protected:
   ~ShardAccess() = default;

@@ -180,7 +180,7 @@ class Transaction {
   // Whether the attempt has failed only in order to take its locks in the order of its requests.
   // That happens at most twice, and is no conflict.
   virtual bool NeedsSequentialAttempt() const { return false; }
-  // Whether other transactions may depend on this one-shot one, which has all its rows and has met
+  // Whether other transactions may depend on this one, which has all its rows and has met
   // no error. It then commits without a further lock or input, and its abort would abort them too.
   virtual bool MayHaveDependents() const { return false; }
   // `handler` is called whenever a request starts to queue for a contended row.

@@ -61,7 +61,7 @@ def wait_until_youngest(connection):
     wait_until(lambda: "C SELECT 0" in connection.run_query(query))
 
 
-def run_scenario(urls, steps, isolation_level="repeatable read"):
+def run_scenario(urls, steps, isolation_level="repeatable read", setup=SETUP):
     with contextlib.ExitStack() as stack:
         connections = {
             name: stack.enter_context(WireConnection(urls[index % len(urls)])).log_in(
@@ -69,7 +69,7 @@ def run_scenario(urls, steps, isolation_level="repeatable read"):
             )
             for index, name in enumerate(["a", "b", "c", "observer"])
         }
-        assert connections["a"].run_query(SETUP)[-2] == "C INSERT 0 2"
+        assert connections["a"].run_query(setup)[-2] == "C INSERT 0 2"
         for name, statement, expected in steps:
             if statement == "BEGIN":
                 wait_until_youngest(connections[name])

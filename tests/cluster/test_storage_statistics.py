@@ -58,6 +58,8 @@ def test_hot_keys_are_shown_to_the_owner(cluster, connection):
             assert connection.execute(query).fetchall() == [
                 ("public.balances", "(7, EUR)", True, False),
                 ("public.balances", "(8, EUR)", False, True)]
+            candidates = "SELECT reservable_candidates FROM snapshard_hot_keys ORDER BY key"
+            assert connection.execute(candidates).fetchall() == [(["amount"],), ([],)]
             connection.execute("SET ROLE observer")
             assert connection.execute(query).fetchall() == []
         finally:

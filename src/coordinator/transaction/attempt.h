@@ -64,7 +64,8 @@ struct Participant {
   // As of the latest Proceed.
   data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;
   data_protocol::LockRelease lock_release = data_protocol::LockRelease::kAtDecision;
-  bool has_failed_in_one_chain = false;  // A request has failed with at most one predecessor.
+  bool has_failed_in_one_chain = false;   // A request has failed with at most one predecessor.
+  bool has_contended_increments = false;  // As in data_protocol::Response, at any time so far.
 
   bool IsPrepareRequested() const { return vote_state != VoteState::kNone; }
   bool HasFinishedFragments() const { return vote_state >= VoteState::kFragmentsFinished; }
@@ -153,8 +154,9 @@ struct Attempt {
   FinalRequestState final_request_state = FinalRequestState::kNone;
   // It holds a row with many waiters, which it cannot pass on before its outcome.
   bool is_urgent = false;
-  bool has_priority = false;  // Set by PrioritizeLocks().
-  Status request_failure;     // Of a locking request whose command has not been rolled back.
+  bool has_ordered_increments = false;  // Its groups may have passed their locks on.
+  bool has_priority = false;            // Set by PrioritizeLocks().
+  Status request_failure;  // Of a locking request whose command has not been rolled back.
   data_protocol::OrderTimestamp timestamp = 0;  // The highest that a group has reported.
   std::unique_ptr<Timer> proposal_timer;        // Runs while a proposal waits for another group.
 

@@ -384,7 +384,8 @@ void RevokeClaims(Attempt& attempt, WaitContext& context) {
 }
 
 void HandlePredecessorAbort(Attempt& attempt, WaitContext& context) {
-  if (attempt.HasFailed() || !attempt.scopes.IsOneShot()) return;
+  if (attempt.HasFailed() || (!attempt.scopes.IsOneShot() && !attempt.has_ordered_increments))
+    return;
   if (!attempt.HasOutstandingLockingRequest()) {
     // Its commit may have been sent, and the manager can defer that behind another predecessor.
     // Meanwhile no transaction must join its chains on the other groups.

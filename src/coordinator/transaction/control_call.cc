@@ -19,6 +19,7 @@ void ControlCall::SendRequest() {
 void ControlCall::HandleResponse(data_protocol::Response& response) {
   Finish();
   result_bytes_ = std::move(response.chunk.bytes);
+  timestamp_ = response.timestamp;
   predecessor_ids_ = std::move(response.predecessor_ids);
   write_position_ = GetClient().GetWritePosition(response);
   Complete(response.status);

@@ -22,11 +22,15 @@ class ControlCall final : private GroupCall {
     Start();
   }
 
+  using GroupCall::GetClient;
+
+  bool IsComplete() const { return status_.has_value(); }
   // Returns the answer, a failure of the link, or an interrupt.
   Task<Status> Wait();
   // Cancels the call if it is outstanding, and makes Wait() return `status`.
   void Complete(const Status& status);
   const std::string& GetResultBytes() const { return result_bytes_; }
+  data_protocol::OrderTimestamp GetTimestamp() const { return timestamp_; }
   // Requires: the call is a Prepare of `attempt`, and has completed.
   void RecordVote(Attempt& attempt);
 
@@ -39,6 +43,7 @@ class ControlCall final : private GroupCall {
   WaitContext& context_;
   std::optional<Status> status_;
   std::string result_bytes_;
+  data_protocol::OrderTimestamp timestamp_ = 0;
   std::vector<TransactionId> predecessor_ids_;
   session_protocol::WritePosition write_position_;
 };

@@ -114,8 +114,10 @@ void DistributedTransaction::AdvanceRequests() {
 }
 
 bool DistributedTransaction::MayHaveDependents() const {
-  return commit_.IsActive() && attempt_.scopes.IsOneShot() && !attempt_.HasFailed() &&
-         attempt_.request_failure.IsOk() && MayHavePassedLocksOn(attempt_);
+  if (!commit_.IsActive() || attempt_.HasFailed()) return false;
+  return attempt_.has_ordered_increments ||
+         (attempt_.scopes.IsOneShot() && attempt_.request_failure.IsOk() &&
+          MayHavePassedLocksOn(attempt_));
 }
 
 Task<Status> DistributedTransaction::WaitForPredecessors() {

@@ -218,6 +218,8 @@ void FragmentStream::HandleResponse(data_protocol::Response& response) {
   for (const KeyAccess& access : response.accesses)
     attempt_.key_accesses.Add(access.kind, access.begin, access.end, request_.command_id);
   attempt_.is_urgent |= response.has_lock_queue && !attempt_.scopes.IsOneShot();
+  if (response.has_contended_increments)
+    attempt_.FindParticipant(GetClient())->has_contended_increments = true;
   attempt_.RequestPolling(GetClient().GetLoop());
   if (const Status status = RecordSnapshotUse(response); !status.IsOk()) {
     Cancel();

@@ -7,6 +7,7 @@
 #include "coordinator/transaction/commit_request.h"
 #include "coordinator/transaction/contended_requests.h"
 #include "coordinator/transaction/control_call.h"
+#include "coordinator/transaction/increment_order.h"
 #include "coordinator/transaction/release_confirmation.h"
 
 namespace snapshard::coordinator {
@@ -44,7 +45,8 @@ void TwoPhaseCommit::StartAttempt() {
 void TwoPhaseCommit::PrepareEarly(GroupClient& client, uint64_t fragment_id) {
   const Participant* participant = attempt_.FindParticipant(client);
   if (participant == nullptr) return early_prepares_.HandleQueuedRequest(client);
-  if (participant->HasLostState() || attempt_.HasFailed()) return;
+  if (participant->HasLostState() || participant->has_contended_increments || attempt_.HasFailed())
+    return;
   if (!early_prepares_.HandleLockingRequest(*participant, fragment_id)) return;
   if (early_prepare_timer_ != nullptr) return;
   early_prepare_timer_ = cluster_.loop.CreateTimer([this] { HandleEarlyPrepareTimeout(); });
@@ -190,6 +192,7 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
   std::list<ControlCall> calls;
   const auto send_prepare = [&](const Participant& participant) -> Status {
     if (participant.HasLostState()) return participant.MakeLostStateError();
+    if (participant.has_contended_increments) return {};
     calls.emplace_back(
         *participant.client,
         data_protocol::Prepare{.transaction_id = attempt_.id,
@@ -206,12 +209,21 @@ Task<Status> TwoPhaseCommit::PrepareParticipants() {
   }
   for (const Participant& participant : attempt_.participants) {
     ControlCall* early_prepare = early_prepares_.FindPrepare(*participant.client);
-    if (early_prepare == nullptr) continue;
+    if (early_prepare == nullptr || participant.has_contended_increments) continue;
     if (!(co_await early_prepare->Wait()).IsOk()) CO_RETURN_IF_ERROR(send_prepare(participant));
     early_prepare->RecordVote(attempt_);
   }
-  for (ControlCall& call : calls) CO_RETURN_IF_ERROR(co_await call.Wait());
-  for (ControlCall& call : calls) call.RecordVote(attempt_);
+  for (ControlCall& call : calls) {
+    const Status status = co_await call.Wait();
+    if (status.HasCode(data_protocol::kIncrementOrderRequired)) {
+      attempt_.FindParticipant(call.GetClient())->has_contended_increments = true;
+      continue;
+    }
+    CO_RETURN_IF_ERROR(status);
+    call.RecordVote(attempt_);
+  }
+  if (std::ranges::any_of(attempt_.participants, &Participant::has_contended_increments))
+    CO_RETURN_IF_ERROR(co_await PrepareContendedIncrements(attempt_, context_));
   // Abort() may have been called while the votes were awaited.
   co_return attempt_.GetStatus();
 }

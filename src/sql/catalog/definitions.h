@@ -90,13 +90,14 @@ struct ColumnDefinition {
   ObjectId domain_id = 0;           // If it is set, `type` is the domain's base type.
   bool has_domain_default = false;  // `default_value` is a copy of the domain's.
   std::string collation;            // As declared, or empty. Every collation sorts bytewise.
+  bool is_reservable = false;
 
   // `default_value` without its conversion to `type`, or null.
   ExpressionPtr GetWrittenDefault() const;
 
   SNAPSHARD_FIELDS(name, type, is_not_null, is_dropped, identity, default_value, is_generated,
                    missing_value, comment)
-  SNAPSHARD_ADDED_FIELDS(domain_id, has_domain_default, collation)
+  SNAPSHARD_ADDED_FIELDS(domain_id, has_domain_default, collation, AddedIn<6>(is_reservable))
 };
 
 // Writers maintain and enforce an index or a constraint in every state. Queries rely on it only in

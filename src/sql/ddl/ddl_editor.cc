@@ -6,6 +6,7 @@
 #include "common/computation.h"
 #include "sql/catalog/function_versions.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/sequence_state.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
@@ -52,6 +53,10 @@ Status DdlEditor::Apply(const ast::Ddl& statement) {
   replacement_charge_.SetSize(0);
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(CheckPartitionedTables(old_catalog));
+  for (const ObjectId id : reservable_table_ids_) {
+    if (const auto* table = catalog_->Find<TableDefinition>(id))
+      RETURN_IF_ERROR(CheckReservableColumns(*table));
+  }
   RETURN_IF_ERROR(FinishChange());
   RETURN_IF_ERROR(CheckPublishedWrites(old_catalog));
   RecordEndedRoutes(old_catalog);
@@ -133,6 +138,8 @@ void DdlEditor::Store(ObjectId id, const CatalogObject& object) {
 
 void DdlEditor::StoreUnchanged(ObjectId id, const CatalogObject& object) {
   const auto* table = std::get_if<TableDefinition>(&object);
+  if (table != nullptr && std::ranges::any_of(table->columns, &ColumnDefinition::is_reservable))
+    reservable_table_ids_.insert(id);
   const auto is_current = [&](const TableDefinition& definition) {
     return definition.published_actions == ComputePublishedActions(*catalog_, definition);
   };

@@ -339,6 +339,7 @@ class DdlEditor {
                        PublicationDefinition& publication);
   // Stores each table whose `published_actions` are outdated.
   void UpdatePublishedTables();
+  Status SetReservable(TableDefinition table, ColumnPosition position, bool is_reservable);
   Status SetReplicaIdentity(TableDefinition table, const ast::AlterTableAction& action);
   // Fails if the feed could not decode the transaction's earlier writes under the new catalog.
   Status CheckPublishedWrites(const Catalog& old_catalog);
@@ -433,9 +434,10 @@ class DdlEditor {
   std::optional<UniformColumn> uniform_column_;  // While a constraint is added for it.
   std::vector<StorageId> dropped_storage_ids_;
   std::set<ObjectId> changed_parent_ids_;
-  std::set<ObjectId> outdated_parent_ids_;  // For UpdatePartitionCopies().
-  Status inheritance_status_;               // An error of StorePartitionedTable().
-  bool has_only_ = false;                   // The statement names its table with ONLY.
+  std::set<ObjectId> reservable_table_ids_;  // They were stored with a reservable column.
+  std::set<ObjectId> outdated_parent_ids_;   // For UpdatePartitionCopies().
+  Status inheritance_status_;                // An error of StorePartitionedTable().
+  bool has_only_ = false;                    // The statement names its table with ONLY.
   bool is_drop_statement_ = false;
   std::set<ObjectId> drop_targets_;
   std::set<ObjectId>

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/binder/collation.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/portable_definitions.h"
@@ -105,6 +106,8 @@ Pass GetPass(const ast::AlterTableAction& action) {
     case kExemptOwnerFromRowSecurity:
     case kSetReplicaIdentity:
     case kSetOwner:
+    case kSetReservable:
+    case kResetReservable:
       return Pass::kOther;
   }
   Panic("invalid AlterTableAction::Kind");
@@ -214,6 +217,8 @@ Status DdlEditor::ApplyAction(ObjectId table_id, const ast::AlterTableAction& ac
     RewriteTable(std::move(table), {});
     return {};
   }
+  if (action.kind == ActionKind::kSetReservable || action.kind == ActionKind::kResetReservable)
+    return SetReservable(std::move(table), *position, action.kind == ActionKind::kSetReservable);
   if (action.kind == ActionKind::kSetNotNull) return SetNotNull(std::move(table), *position);
   RETURN_IF_ERROR(AlterColumn(std::move(table), *position, action));
   // As in PostgreSQL 15, a partition does not inherit an identity.
@@ -317,6 +322,20 @@ Status DdlEditor::AddColumn(TableDefinition table, const ast::AlterTableAction& 
     if (is_not_null) RETURN_IF_ERROR(SetNotNull(table, position));
     added_columns_[&action] = UniformColumn{position, column.missing_value};
   }
+  return {};
+}
+
+Status DdlEditor::SetReservable(TableDefinition table, ColumnPosition position,
+                                bool is_reservable) {
+  if (std::exchange(table.columns[position].is_reservable, is_reservable) == is_reservable)
+    return {};
+  RETURN_IF_ERROR(CheckClusterVersionIsActive(6));
+  if (table.parent_id != 0) {
+    return MakeError(sql_state::kInvalidTableDefinition,
+                     R"(column "{}" of partition "{}" inherits the option "reservable")",
+                     table.columns[position].name, table.name);
+  }
+  StoreTable(std::move(table));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/triggers.h"
 #include "sql/catalog/user_types.h"
 #include "sql/dump/saved_calls.h"
@@ -84,6 +85,10 @@ class TableDumper {
     } else if (column.default_value != nullptr && !column.has_domain_default) {
       statements_.expressions.push_back(fmt::format("ALTER TABLE {} ALTER {} SET DEFAULT {}", name_,
                                                     name, Format(column.GetWrittenDefault())));
+    }
+    if (column.is_reservable && table_.parent_id == 0) {
+      statements_.after_data.push_back(
+          fmt::format("ALTER TABLE {} ALTER {} SET ({})", name_, name, kReservableOption));
     }
     elements_.push_back(std::move(text));
     AddComment("COLUMN", name_ + "." + name, column.comment, statements_.after_data);

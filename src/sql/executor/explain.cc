@@ -366,17 +366,21 @@ class PlanPrinter {
     }
     std::string line = FormatIndentation(depth);
     line += std::visit(NodeDescriber(node, names_, state_), node.operation);
+    const auto* remote = std::get_if<Remote>(&node.operation);
+    const auto* apply = std::get_if<RemoteApply>(&node.operation);
+    const physical::RemoteCall* call = remote != nullptr  ? &remote->call
+                                       : apply != nullptr ? &apply->call
+                                                          : nullptr;
+    if (call != nullptr && call->has_increment_plan) line += " (increment)";
     if (is_on_coordinator && state_.coordinator->statistics) line += DescribeStatistics(node);
     lines.push_back(std::move(line));
     if (std::holds_alternative<Parallel>(node.operation)) return AddStages(node, depth + 1);
-    const bool is_remote = std::holds_alternative<Remote>(node.operation) ||
-                           std::holds_alternative<RemoteApply>(node.operation);
     for (const PhysicalNode& child : node.children) {
       const auto* values = std::get_if<physical::Values>(&child.operation);
       // The placeholder of an AdaptiveJoin.
       if (values != nullptr && values->rows.empty() && &child != &node.children.back()) continue;
       AddNode(child, depth + 1,
-              is_on_coordinator && !(is_remote && &child == &node.children.back()));
+              is_on_coordinator && !(call != nullptr && &child == &node.children.back()));
     }
   }
 

@@ -3,6 +3,7 @@
 #include "common/planning_work.h"
 #include "sql/executor/executable_plan.h"
 #include "sql/executor/fragment_validation.h"
+#include "sql/executor/increment_execution.h"
 #include "sql/executor/memoizing_operator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_limits.h"
@@ -30,8 +31,14 @@ Error MakeArgumentsError() {
 
 class PlanExecution final : public FragmentExecution {
  public:
-  PlanExecution(const FragmentPlan& plan, uint64_t skipped_row_count, ShardAccess& access)
-      : plan_(plan), skipped_row_count_(skipped_row_count) {
+  // `increment_plan` may be null.
+  PlanExecution(const FragmentPlan& plan,
+                const std::shared_ptr<const IncrementPlan>& increment_plan,
+                uint64_t skipped_row_count, ShardAccess& access)
+      : plan_(plan),
+        increment_plan_(increment_plan),
+        increment_access_(increment_plan == nullptr ? nullptr : access.FindIncrementAccess()),
+        skipped_row_count_(skipped_row_count) {
     state_.shard = &access;
     state_.parameters.resize(plan.parameter_count);
     state_.context.parameters = state_.parameters;
@@ -71,6 +78,15 @@ class PlanExecution final : public FragmentExecution {
                          : is_pipelined      ? kSliceCountPerPipelinedChunk
                                              : kSliceCountPerChunk;
     while (root_ && !IsFull(chunk) && slice_count > 0) {
+      if (std::exchange(is_run_new_, false) && increment_access_ != nullptr) {
+        const Result<bool> is_done =
+            co_await TryIncrement(increment_plan_, *increment_access_, state_);
+        CO_RETURN_IF_ERROR(PrepareError(is_done.GetStatus()));
+        if (*is_done) {
+          CO_RETURN_IF_ERROR(EndRun());
+          continue;
+        }
+      }
       if (next_row_index_ == rows_.GetRowCount()) {
         CO_RETURN_IF_ERROR(PrepareError(co_await root_->Produce(rows_, GetRowCountHint(chunk))));
         next_row_index_ = 0;
@@ -78,13 +94,8 @@ class PlanExecution final : public FragmentExecution {
       }
       CO_RETURN_IF_ERROR(AppendRows(chunk));
       if (next_row_index_ < rows_.GetRowCount()) break;
-      if (root_->IsFinished() || (plan_.result == FragmentResult::kFirstRow && !rows_.IsEmpty())) {
-        if (remaining_arguments_.empty()) {
-          root_.reset();
-        } else {
-          CO_RETURN_IF_ERROR(StartRun());
-        }
-      }
+      if (root_->IsFinished() || (plan_.result == FragmentResult::kFirstRow && !rows_.IsEmpty()))
+        CO_RETURN_IF_ERROR(EndRun());
       if (ExecutionState::MustReleaseWorker()) break;
       if (state_.ShouldPause()) {
         state_.StartSlice();
@@ -98,7 +109,14 @@ class PlanExecution final : public FragmentExecution {
     co_return chunk;
   }
 
+  Status EndRun() {
+    if (!remaining_arguments_.empty()) return StartRun();
+    root_.reset();
+    return {};
+  }
+
   Status StartRun() {
+    is_run_new_ = true;
     if (root_ && !root_->Restart()) root_.reset();
     if (plan_.is_batched) {
       Decoder decoder(remaining_arguments_);
@@ -157,6 +175,10 @@ class PlanExecution final : public FragmentExecution {
   }
 
   const FragmentPlan& plan_;
+  const std::shared_ptr<const IncrementPlan>& increment_plan_;
+  IncrementAccess* const
+      increment_access_;  // Unless it is null, each run first tries an increment.
+  bool is_run_new_ = false;
   uint64_t skipped_row_count_;
   uint64_t chunk_row_count_ = 0;  // 0 if there is no limit.
   std::string arguments_;
@@ -171,20 +193,23 @@ class PlanExecution final : public FragmentExecution {
 
 class PlanFragment final : public Fragment {
  public:
-  explicit PlanFragment(FragmentPlan plan) : plan_(std::move(plan)) {}
+  explicit PlanFragment(FragmentPlan plan)
+      : plan_(std::move(plan)), increment_plan_(PlanIncrement(plan_)) {}
 
   bool IsLargeScan() const override { return plan_.is_large_scan; }
 
   Result<std::unique_ptr<FragmentExecution>> Start(std::string_view arguments,
                                                    uint64_t skipped_row_count,
                                                    ShardAccess& access) const override {
-    auto execution = std::make_unique<PlanExecution>(plan_, skipped_row_count, access);
+    auto execution =
+        std::make_unique<PlanExecution>(plan_, increment_plan_, skipped_row_count, access);
     RETURN_IF_ERROR(execution->DecodeArguments(arguments));
     return execution;
   }
 
  private:
   FragmentPlan plan_;
+  std::shared_ptr<const IncrementPlan> increment_plan_;
 };
 
 Result<std::shared_ptr<const Fragment>> DecodePlanFragment(std::string_view bytes) {

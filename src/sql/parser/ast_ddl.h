@@ -240,7 +240,9 @@ struct AlterTableAction {
     kDetachPartition,
     kEraseDroppedColumns,  // For VACUUM FULL.
     kSetReplicaIdentity,
-    kSetOwner
+    kSetOwner,
+    kSetReservable,
+    kResetReservable
   };
   Kind kind = Kind::kAddColumn;
   std::string name;  // Of the column, the constraint, the trigger or the new owner.

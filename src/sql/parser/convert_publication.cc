@@ -14,15 +14,16 @@ ast::PublicationCommand TreeConverter::ConvertPublicationClauses(const List* mem
     RefuseIf(member->pubtable->columns != nullptr, "a column list in a publication");
     command.tables.push_back(ConvertRelationName(*member->pubtable->relation));
   }
-  for (const DefElem* option : GetElements<DefElem>(options)) {
-    std::string& value = command.options.emplace_back(option->defname, "true").second;
-    if (option->arg == nullptr) continue;
-    // The grammar reads an unquoted word as a type name.
-    value = option->arg->type == T_TypeName
-                ? ConvertNames(CastNode<TypeName>(option->arg).names).back()
-                : ConvertScalar(option->arg);
-  }
+  for (const DefElem* option : GetElements<DefElem>(options))
+    command.options.emplace_back(option->defname, ConvertOptionValue(*option));
   return command;
+}
+
+std::string TreeConverter::ConvertOptionValue(const DefElem& option) {
+  if (option.arg == nullptr) return "true";
+  // The grammar reads an unquoted word as a type name.
+  return option.arg->type == T_TypeName ? ConvertNames(CastNode<TypeName>(option.arg).names).back()
+                                        : ConvertScalar(option.arg);
 }
 
 std::optional<ast::Ddl> TreeConverter::ConvertPublicationDdl(const Node* node) {

@@ -24,7 +24,6 @@ std::string_view GetUnsupportedActionName(AlterTableType type) {
   static constexpr std::pair<AlterTableType, std::string_view> kNamesByLastType[] = {
       {AT_DropExpression, "DROP EXPRESSION"},
       {AT_SetStatistics, "SET STATISTICS"},
-      {AT_ResetOptions, "ALTER COLUMN with options"},
       {AT_SetStorage, "SET STORAGE"},
       {AT_SetCompression, "SET COMPRESSION"},
       {AT_AlterColumnGenericOptions, "OPTIONS"},
@@ -171,6 +170,22 @@ ast::Ddl TreeConverter::ConvertAlterTable(const AlterTableStmt& node) {
   return {std::move(alter), std::move(command_tag)};
 }
 
+std::optional<bool> TreeConverter::ConvertReservableOption(const AlterTableCmd& node) {
+  std::optional<bool> is_reservable;
+  for (const DefElem* option : GetElements<DefElem>(&CastNode<List>(node.def))) {
+    if (ToText(option->defname) != "reservable" || option->defnamespace != nullptr)
+      return std::nullopt;
+    const std::string value = ConvertOptionValue(*option);
+    const bool is_true = value == "true" || value == "on";
+    if (!is_true && value != "false" && value != "off") {
+      Fail(sql_state::kInvalidParameterValue,
+           fmt::format(R"(invalid value for boolean option "reservable": {})", value));
+    }
+    is_reservable = node.subtype == AT_SetOptions && is_true;
+  }
+  return is_reservable;
+}
+
 ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& node) {
   using enum ast::AlterTableAction::Kind;
   ast::AlterTableAction action{.name = ToText(node.name),
@@ -258,7 +273,13 @@ ast::AlterTableAction TreeConverter::ConvertAlterAction(const AlterTableCmd& nod
       action.kind = kSetOwner;
       action.name = ConvertRole(*node.newowner);
       break;
+    case AT_ResetOptions:
     case AT_SetOptions:
+      if (const auto is_reservable = ConvertReservableOption(node)) {
+        action.kind = *is_reservable ? kSetReservable : kResetReservable;
+        break;
+      }
+      RefuseIf(node.subtype == AT_ResetOptions, "ALTER TABLE ALTER COLUMN with options");
       for (const DefElem* option : GetElements<DefElem>(&CastNode<List>(node.def))) {
         const auto matches = [&](const DistributionOption& form) {
           return text_.substr(option->location - text_offset_)

@@ -132,6 +132,9 @@ class TreeConverter {
   ast::Ddl ConvertCreateTableAs(const IntoClause& into, const Node* query, bool has_if_not_exists);
   ast::Ddl ConvertCreateIndex(const IndexStmt& node);
   ast::Ddl ConvertAlterTable(const AlterTableStmt& node);
+  std::string ConvertOptionValue(const DefElem& option);  // "true" if it has none.
+  // Returns nothing unless `reservable` is the only option that `node` sets or resets.
+  std::optional<bool> ConvertReservableOption(const AlterTableCmd& node);
   ast::AlterTableAction ConvertAlterAction(const AlterTableCmd& node);
   ast::ColumnDefinition ConvertColumn(const ColumnDef& node,
                                       std::vector<ast::Constraint>& constraints);

@@ -1,6 +1,7 @@
 #include "sql/planner/fragment_builder.h"
 
 #include "sql/catalog/partitions.h"
+#include "sql/executor/increment_plan.h"
 #include "sql/executor/shared_tables.h"
 #include "sql/planner/analysis.h"
 
@@ -109,7 +110,8 @@ physical::RemoteCall EncodeFragment(FragmentPlan& fragment, Route route, bool ac
           .code = CreateCode(fragment),
           .shared_parameters = shared,
           .uses_settings = fragment.uses_settings,
-          .acquires_locks = acquires_locks};
+          .acquires_locks = acquires_locks,
+          .has_increment_plan = PlanIncrement(fragment) != nullptr};
 }
 
 void MarkLastRequests(PhysicalNode& root) {

@@ -5,6 +5,7 @@
 #include "common/cluster_version.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/reservable_columns.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
 #include "sql/parser/parser.h"
@@ -91,6 +92,8 @@ bool HasDefault(const ColumnDefinition& column) {
 
 // pg_dump copies the options of a column into an ALTER TABLE statement verbatim.
 Value FormatColumnOptions(const Relation& relation, ColumnPosition position) {
+  if (relation.IsWritableTable() && relation.table->columns[position].is_reservable)
+    return Value::FromArray({Value::FromString(kReservableOption)});
   if (!relation.IsWritableTable() || !NeedsDistributionClause(*relation.table)) return {};
   const TableDefinition& table = *relation.table;
   const auto first_column = std::ranges::find(table.columns, false, &ColumnDefinition::is_dropped);

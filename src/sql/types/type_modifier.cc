@@ -25,11 +25,6 @@ constexpr std::pair<IntervalField, std::string_view> kIntervalFields[] = {
 
 int GetNumericPrecision(int32_t modifier) { return ((modifier - kModifierOffset) >> 16) & 0xffff; }
 
-// The scale is a signed 11-bit field.
-int GetNumericScale(int32_t modifier) {
-  return (((modifier - kModifierOffset) & 0x7ff) ^ 1024) - 1024;
-}
-
 bool HasIntervalField(int32_t modifier, IntervalField field) {
   return ((modifier >> 16) & static_cast<int32_t>(field)) != 0;
 }
@@ -127,6 +122,11 @@ std::string FormatIntervalModifier(int32_t modifier) {
 }
 
 }  // namespace
+
+// The scale is a signed 11-bit field.
+int GetNumericScale(int32_t modifier) {
+  return (((modifier - kModifierOffset) & 0x7ff) ^ 1024) - 1024;
+}
 
 Result<int32_t> EncodeModifier(TypeId id, std::span<const int32_t> arguments) {
   if (arguments.empty()) return Type::kNoModifier;

@@ -24,6 +24,9 @@ Result<int32_t> EncodeModifier(TypeId id, std::span<const int32_t> arguments);
 // "(18,2)", " day to second(3)". Requires: modifier != Type::kNoModifier.
 std::string FormatModifier(TypeId id, int32_t modifier);
 
+// Of numeric(precision, scale). Requires: modifier != Type::kNoModifier.
+int GetNumericScale(int32_t modifier);
+
 // The least significant field of an interval type; kSecond for Type::kNoModifier.
 IntervalField GetLastIntervalField(int32_t modifier);
 bool IsMinuteToSecond(int32_t modifier);

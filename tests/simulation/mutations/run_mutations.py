@@ -44,6 +44,7 @@ SUITES = [
     Suite("random archive", "simulation_test", "RandomArchiveTest.*"),
     Suite("random SQL", "sql_simulation_test", "RandomSqlTest.*-*Replays*"),
     Suite("random SQL", "sql_simulation_test", "RandomParallelReportTest.*"),
+    Suite("random SQL", "sql_simulation_test", "RandomIncrementTest.*"),
     Suite("random feed", "sql_simulation_test", "RandomFeedTest.*"),
 ]
 EXECUTABLES = sorted({suite.executable for suite in SUITES})

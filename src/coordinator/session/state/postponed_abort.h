@@ -19,8 +19,7 @@ class PostponedAbort {
   PostponedAbort(EventLoop& loop, const TransactionBlock& block) : loop_(loop), block_(block) {}
 
   bool MayHaveDependents() const {
-    return block_.IsOneShot() && block_.FindTransaction() != nullptr &&
-           block_.FindTransaction()->MayHaveDependents();
+    return block_.FindTransaction() != nullptr && block_.FindTransaction()->MayHaveDependents();
   }
   // Calls `abort` once !MayHaveDependents(), possibly at once, or after `timeout`. A call that is
   // already pending takes its place, with the earlier of the two deadlines.

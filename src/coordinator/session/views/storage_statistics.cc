@@ -5,6 +5,7 @@
 #include "common/cluster_version.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "runtime/concurrent_tasks.h"
+#include "sql/catalog/reservable_columns.h"
 #include "sql/dump/schema_dump.h"
 #include "sql/executor/stored_table.h"
 #include "sql/functions/registry.h"
@@ -125,6 +126,26 @@ std::string FormatRowKey(const sql::TableDefinition& table, std::string_view key
   return fmt::format("({})", fmt::join(texts, ", "));
 }
 
+// Returns the names of the columns that differ among `values`, and could be declared reservable.
+Value ListReservableCandidates(const sql::TableDefinition& table,
+                               const std::vector<std::string>& values) {
+  sql::Row names;
+  for (sql::ColumnPosition position = 0; position < table.columns.size(); ++position) {
+    const sql::ColumnDefinition& column = table.columns[position];
+    if (table.IsReplicated() || column.is_dropped || column.is_reservable ||
+        !sql::CheckColumnCanBeReservable(table, position).IsOk())
+      continue;
+    const auto reader = sql::ColumnReader::ForTable(table, {&position, 1});
+    const auto decode_column = [&](const std::string& row) {
+      Value value;
+      return reader.Decode(row, {&value, 1}).IsOk() ? value : Value();
+    };
+    if (std::ranges::adjacent_find(values, std::not_equal_to(), decode_column) != values.end())
+      names.push_back(Value::FromString(column.name));
+  }
+  return Value::FromArray(std::move(names));
+}
+
 Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
   std::vector<SampleHotKeys::Reply> samples(
       session.host.GetTransactionService().GetCachedGroupCount());
@@ -149,7 +170,8 @@ Task<Result<std::vector<sql::Row>>> ReadHotKeys(SessionState& session) {
                                                      session.GetSettings())),
                       Value::FromInteger(group),
                       Value::FromInteger(std::llround(hot_key.writes_per_second)),
-                      Value::FromInteger(std::llround(hot_key.locks_per_second))});
+                      Value::FromInteger(std::llround(hot_key.locks_per_second)),
+                      ListReservableCandidates(*table, hot_key.values)});
     }
   }
   co_return rows;
@@ -200,7 +222,8 @@ SystemView DefineHotKeyView() {
            {"key", TypeId::kText},
            {"group_id", TypeId::kInt4},
            {"writes_per_second", TypeId::kInt8},
-           {"locks_per_second", TypeId::kInt8}},
+           {"locks_per_second", TypeId::kInt8},
+           {"reservable_candidates", sql::Type::ArrayOf(TypeId::kText)}},
           ReadHotKeys};
 }
 

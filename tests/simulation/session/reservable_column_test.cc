@@ -1,0 +1,218 @@
+// Increments of reservable columns, where the interleavings of tests/cluster/isolation cannot
+// reach.
+
+#include "simulation/session/contention_fixture.h"
+
+namespace snapshard::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string FormatIncrement(int account_id, int amount) {
+  return fmt::format("UPDATE accounts SET balance = balance + {} WHERE id = {}", amount,
+                     account_id);
+}
+
+class ReservableColumnTest : public ContentionFixture {
+ protected:
+  ReservableColumnTest() {
+    RunSuccessfully(*client_, "ALTER TABLE accounts ALTER balance SET (reservable = true)");
+  }
+
+  // Returns a session that has run `queries` in an open transaction, without a wait.
+  std::unique_ptr<SqlClient> BeginWith(const std::vector<std::string>& queries,
+                                       uint16_t coordinator_index = 0) {
+    auto client = cluster_.LogIn(GetCoordinatorId(coordinator_index));
+    RunSuccessfully(*client, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    for (const std::string& query : queries) {
+      StartQuery(*client, query);
+      EXPECT_EQ(client->TakeReplies(), "UPDATE 1;Z;") << query;
+    }
+    return client;
+  }
+
+  // Keeps the commits of coordinator 0 from the managers.
+  void BlockCommits() {
+    for (uint16_t index = 0; index < kMemberCount; ++index)
+      simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)),
+                        cluster_.GetNode(GetManagerId(index)));
+  }
+
+  std::string ReadBalances() {
+    return other_client_->RunQuery("SELECT balance FROM accounts ORDER BY id");
+  }
+};
+
+TEST_F(ReservableColumnTest, CommitsOnOneRowOverlap) {
+  const auto first = BeginWith({FormatIncrement(1, 1)});
+  const auto second = BeginWith({FormatIncrement(1, 10)}, 1);
+  BlockCommits();
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  EXPECT_EQ(chained_response_count_, 1);
+  EXPECT_EQ(second->TakeReplies(), "");
+  // An increment does not wait for the outcomes in the chain either.
+  const auto third = BeginWith({FormatIncrement(1, -100)}, 1);
+  EXPECT_EQ(third->RunQuery("SELECT balance FROM accounts WHERE id = 1"), "0;SELECT 1;Z;");
+  simulation_.HealNetwork();
+  EXPECT_EQ(first->AwaitReplies() + second->AwaitReplies(), "COMMIT;Z;COMMIT;Z;");
+  EXPECT_EQ(third->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "11;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, PreparesThatArriveInOppositeOrdersCommit) {
+  SimulatedNode& first_primary = FindPrimaryOfAccount(1);
+  SimulatedNode& second_primary = FindPrimaryOfAccount(2);
+  const auto first = BeginWith({FormatIncrement(1, -1), FormatIncrement(2, 1)});
+  const auto second = BeginWith({FormatIncrement(2, -10), FormatIncrement(1, 10)}, 1);
+  simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)), second_primary);
+  simulation_.Block(cluster_.GetNode(GetCoordinatorId(1)), first_primary);
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  simulation_.HealNetwork();
+  EXPECT_EQ(first->AwaitReplies() + second->AwaitReplies(), "COMMIT;Z;COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "109;91;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, UnreachableGroupDoesNotStopARowOnAnother) {
+  SimulatedNode& second_primary = FindPrimaryOfAccount(2);
+  const auto idle = BeginWith({FormatIncrement(1, 1), FormatIncrement(2, 1)}, 1);
+  const auto first = BeginWith({FormatIncrement(1, -1), FormatIncrement(2, 1)});
+  const auto second = BeginWith({FormatIncrement(1, 10)}, 1);
+  simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)), second_primary);
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  EXPECT_EQ(second->TakeReplies(), "COMMIT;Z;");
+  simulation_.HealNetwork();
+  EXPECT_EQ(first->AwaitReplies(), "COMMIT;Z;");
+}
+
+TEST_F(ReservableColumnTest, FailoverOfAnotherGroupAbortsNoSuccessor) {
+  SimulatedNode& second_primary = FindPrimaryOfAccount(2);
+  const auto second = BeginWith({FormatIncrement(1, 10)}, 1);
+  const auto first =
+      BeginWith({FormatIncrement(1, -1), "UPDATE accounts SET balance = 0 WHERE id = 2"});
+  simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)), second_primary);
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  EXPECT_EQ(second->TakeReplies(), "COMMIT;Z;");
+  second_primary.Kill();
+  simulation_.HealNetwork();
+  EXPECT_EQ(first->AwaitReplies(), "error 40001;Z;");
+  EXPECT_EQ(ReadBalances(), "110;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, AbortOfAPredecessorFailsTheCommit) {
+  const auto first = BeginWith({FormatIncrement(1, 1)});
+  const auto second = BeginWith({FormatIncrement(1, 10)}, 1);
+  const auto third = BeginWith({FormatIncrement(1, -100)}, 1);
+  BlockCommits();
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  cluster_.GetNode(GetCoordinatorId(0)).Kill();
+  EXPECT_EQ(second->AwaitReplies(), "error 40001;Z;");
+  EXPECT_EQ(third->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "0;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, FailoverBeforeThePrepareFailsTheCommit) {
+  SimulatedNode& primary = FindPrimaryOfAccount(1);
+  const auto first = BeginWith({FormatIncrement(1, -100)});
+  primary.Kill();
+  RunSuccessfully(*other_client_, FormatIncrement(1, -100));
+  EXPECT_EQ(first->RunQuery("COMMIT"), "error 40001;Z;");
+  EXPECT_EQ(ReadBalances(), "0;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, DisconnectDuringThePrepareAbortsNoSuccessor) {
+  SimulatedNode& primary = FindPrimaryOfAccount(1);
+  const auto second = BeginWith({FormatIncrement(1, 10)}, 1);
+  auto first = BeginWith({FormatIncrement(1, 1)});
+  simulation_.Block(primary, cluster_.GetNode(GetCoordinatorId(0)));
+  StartQuery(*first, "COMMIT");
+  StartQuery(*second, "COMMIT");
+  EXPECT_EQ(chained_response_count_, 1);
+  first.reset();
+  simulation_.RunFor(kStepTime);
+  simulation_.HealNetwork();
+  EXPECT_EQ(second->AwaitReplies(), "COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "111;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, WithdrawnEarlyPrepareMakesItsIncrementPendingAgain) {
+  for (int count = 0; count < 10; ++count)
+    RunSuccessfully(*BeginWith({FormatIncrement(1, 1)}), "COMMIT");
+  const uint64_t early_prepare_count = GetCounterValue("coordinator_early_prepares_total");
+  const auto first = BeginWith({FormatIncrement(1, 1)});
+  ASSERT_EQ(GetCounterValue("coordinator_early_prepares_total"), early_prepare_count + 1);
+  const auto second = BeginWith({}, 1);
+  EXPECT_EQ(second->RunQuery(FormatIncrement(1, 1000)), "UPDATE 1;Z;");
+  EXPECT_EQ(second->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(first->RunQuery("COMMIT"), "COMMIT;Z;");
+  EXPECT_EQ(ReadBalances(), "1111;100;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, WaitingIncrementsAreGrantedTogether) {
+  const auto holder = BeginWith({"UPDATE accounts SET balance = 0 WHERE id = 1"});
+  std::vector<std::unique_ptr<SqlClient>> waiters;
+  for (const std::string& query :
+       {FormatIncrement(1, 1), FormatAddition(1, 10), FormatIncrement(1, 100)})
+    StartQuery(*waiters.emplace_back(BeginWith({})), query);
+  StartQuery(*holder, "COMMIT");
+  EXPECT_EQ(waiters[0]->TakeReplies() + waiters[2]->TakeReplies(), "UPDATE 1;Z;UPDATE 1;Z;");
+  // A later one does not keep the exclusive request waiting.
+  StartQuery(*waiters.emplace_back(BeginWith({})), FormatIncrement(1, 1000));
+  StartQuery(*waiters[0], "COMMIT");
+  StartQuery(*waiters[2], "COMMIT");
+  EXPECT_EQ(waiters[1]->TakeReplies(), "111;UPDATE 1;Z;");
+  EXPECT_EQ(waiters[3]->TakeReplies(), "");
+}
+
+TEST_F(ReservableColumnTest, StatementWhoseConditionSeesANewerCommitIsRestarted) {
+  const auto holder = BeginWith({FormatIncrement(1, 0)});
+  const auto writer = BeginWith({FormatIncrement(1, 50), FormatIncrement(2, -50)}, 1);
+  const auto reader = BeginWith({});
+  simulation_.Block(cluster_.GetNode(GetCoordinatorId(0)), FindPrimaryOfAccount(1));
+  StartQuery(*reader,
+             "WITH debit AS (UPDATE accounts SET balance = balance - 150 WHERE id = 1 AND "
+             "balance >= 150) SELECT balance FROM accounts WHERE id = 2");
+  RunSuccessfully(*writer, "COMMIT");
+  simulation_.RunFor(kStepTime);
+  simulation_.HealNetwork();
+  RunSuccessfully(*holder, "ROLLBACK");
+  EXPECT_EQ(reader->AwaitReplies(), "50;SELECT 1;Z;");
+  RunSuccessfully(*reader, "COMMIT");
+  EXPECT_EQ(ReadBalances(), "0;50;SELECT 2;Z;");
+}
+
+TEST_F(ReservableColumnTest, IncrementWaitsForAChainMemberWithAnAssignment) {
+  for (int count = 0; count < 10; ++count) {  // Makes the row hot.
+    const auto first = BeginWith({FormatIncrement(1, 1)});
+    RunSuccessfully(*BeginWith({FormatIncrement(1, 1)}), "ROLLBACK");
+    RunSuccessfully(*BeginWith({FormatIncrement(1, 1)}), "ROLLBACK");
+  }
+  const auto holder =
+      BeginWith({FormatIncrement(1, 1), "UPDATE accounts SET balance = 5 WHERE id = 1"});
+  const auto waiter = BeginWith({}, 1);
+  StartQuery(*waiter, FormatIncrement(1, -50));
+  const uint64_t ordered_count = GetCounterValue("data_ordered_increment_prepares_total");
+  StartQuery(*holder, "COMMIT");
+  EXPECT_EQ(GetCounterValue("data_ordered_increment_prepares_total"), ordered_count + 1);
+  EXPECT_EQ(waiter->AwaitReplies(), "error 23514;Z;");
+}
+
+TEST_F(ReservableColumnTest, IncrementWaitsForTheChainOfOneShotTransactions) {
+  RunSuccessfully(*other_client_, "BEGIN;" + FormatAddition(1, 0));
+  PrefetchIds();
+  BlockCommits();
+  StartQuery(*client_, "UPDATE accounts SET balance = 5 WHERE id = 1");
+  StartQuery(*other_client_, "ROLLBACK");
+  const auto waiter = BeginWith({}, 1);
+  StartQuery(*waiter, FormatIncrement(1, -50));
+  EXPECT_EQ(waiter->TakeReplies(), "");
+  simulation_.HealNetwork();
+  EXPECT_EQ(waiter->AwaitReplies(), "error 23514;Z;");
+}
+
+}  // namespace
+}  // namespace snapshard::simulation
