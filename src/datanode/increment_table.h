@@ -17,6 +17,7 @@ class IncrementTable {
   IncrementTable(LockTable& locks, CommitChains& chains, const ContentionEstimator& estimator)
       : locks_(locks), chains_(chains), estimator_(estimator) {}
 
+  bool HasEscrow(std::string_view key) const { return escrows_.contains(key); }
   // Returns the escrow of `key`, which lasts until `transaction` releases that lock or ends.
   // Requires: `transaction` has just acquired the increment lock of `key`.
   Escrow& JoinEscrow(LocalTransaction& transaction, std::string_view key);

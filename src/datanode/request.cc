@@ -146,6 +146,21 @@ void Request::StartTrial() {
                          .next_request_index = message_.locking_request_count};
 }
 
+void Request::ReportWaitInTrial() {
+  // Retries do not count, or one-shot transactions would keep restarting each other.
+  const auto is_first_increment = [&](const LockOwner* blocker) {
+    const LocalTransaction* holder = context_.transactions.Find(blocker->transaction_id);
+    return blocker->IsClaim() && blocker->age == blocker->transaction_id &&
+           holder->increments.are_claims_increments;
+  };
+  const LockRequest& request = transaction_->lock_request;
+  owner_.SendReply(data_protocol::RowContended{
+      .request_id = request_id_,
+      .awaits_increment =
+          context_.transactions.GetIncrements().HasEscrow(request.lock->key) &&
+          std::ranges::any_of(LockTable::ListBlockers(request), is_first_increment)});
+}
+
 void Request::EndTrialRun(const Result<ResultChunk>& result) {
   Trial& trial = *transaction_->trial;
   if (!result.IsOk()) trial.RecordResult(data_protocol::TrialResult::kPossibleFailure);

@@ -102,7 +102,7 @@ class Request final : public TransactionUser, public std::enable_shared_from_thi
     return transaction_->policy == data_protocol::ContentionPolicy::kUndecided && CanRunAgain();
   }
   void StartTrial();
-  void ReportWaitInTrial() { owner_.SendReply(data_protocol::RowContended{request_id_}); }
+  void ReportWaitInTrial();
   // Returns 72000 if versions that the snapshot sees may have been removed, and 40001 if its
   // map is gone, or has been replaced and the request acquires locks.
   Status CheckSnapshotRetention() const;

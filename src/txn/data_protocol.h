@@ -436,7 +436,10 @@ struct RowContended {
   uint32_t locking_request_count = 0;
   ContentionLevel level = 0;  // The highest among its rows.
   TrialResult result = TrialResult::kSuccess;
+  // The trial waits for the increment lock of a first attempt, whose client may keep it for long.
+  bool awaits_increment = false;
   SNAPSHARD_FIELDS(request_id, locking_request_count, level, result)
+  SNAPSHARD_ADDED_FIELDS(AddedIn<6>(awaits_increment))
 };
 
 struct TimestampProposal {

@@ -68,6 +68,7 @@ struct FragmentRequest {
   // These describe its statement, which may take the locks in other requests.
   bool is_statement_locking = false;
   bool is_statement_non_waiting = false;  // It has NOWAIT or SKIP LOCKED.
+  bool has_increment_plan = false;  // A READ COMMITTED statement would share the lock of its row.
   // It belongs to a routine's write within the scope of a READ COMMITTED statement.
   bool is_shared_write = false;
   // Unless it is null, a read runs under this result of Transaction::RetainSnapshot().
@@ -177,8 +178,8 @@ class Transaction {
   // 40001. A retry may decline, if such an attempt would fail again.
   virtual void MarkOneShot() = 0;
   virtual bool IsOneShot() const { return false; }
-  // Whether the attempt has failed only in order to take its locks in the order of its requests.
-  // That happens at most twice, and is no conflict.
+  // Whether the attempt has failed only in order to take its locks in the order of its requests,
+  // or to run one statement at a time. That happens at most three times, and is no conflict.
   virtual bool NeedsSequentialAttempt() const { return false; }
   // Whether other transactions may depend on this one, which has all its rows and has met
   // no error. It then commits without a further lock or input, and its abort would abort them too.

@@ -60,6 +60,7 @@ struct Participant {
 
   // Its latest report, unless all requests of that trial were cancelled before they ran.
   std::optional<data_protocol::RowContended> contention;
+  bool has_increment_plan = false;  // Of the request that has sent that report.
   ProposalState proposal_state = ProposalState::kNone;
   // As of the latest Proceed.
   data_protocol::ContentionPolicy policy = data_protocol::ContentionPolicy::kUndecided;

@@ -87,6 +87,26 @@ bool MustLockPausedRows(const Attempt& attempt) {
           std::ranges::none_of(attempt.participants, IsRunning) && !CanBeOrdered(attempt));
 }
 
+// Whether a one-shot attempt only increments a contended row, but waits for other increments, or
+// would hold the row for a round trip.
+bool NeedsIncrementLock(const Attempt& attempt) {
+  if (attempt.scopes.GetIsolation() != Isolation::kReadCommitted || !attempt.scopes.IsOneShot() ||
+      !attempt.request_failure.IsOk())
+    return false;
+  const auto may_respond = [](const Participant& participant) {
+    return IsRunning(participant) && !IsWaitingInTrial(participant);
+  };
+  return std::ranges::any_of(attempt.participants, [&](const Participant& participant) {
+    if (!participant.has_increment_plan ||
+        (!IsPaused(participant) && !IsWaitingInTrial(participant)))
+      return false;
+    // After any further response, the session may submit the final request.
+    return participant.contention->awaits_increment ||
+           (!CanBeOrdered(attempt) && attempt.unsent_request_count == attempt.held_request_count &&
+            std::ranges::none_of(attempt.participants, may_respond));
+  });
+}
+
 // Whether it locks contended rows without claims. It then gets no reports of waits or waiters.
 bool LocksWithoutClaims(const Participant& participant) {
   return participant.policy == ContentionPolicy::kExclusive ||
@@ -327,6 +347,12 @@ LockOrder ChooseOrderWithInheritedRows(const Attempt& failed_attempt) {
 void ResumePausedRequests(Attempt& attempt, WaitContext& context) {
   EndFailedAttempt(attempt, context);
   if (attempt.HasFailed()) return;
+  if (NeedsIncrementLock(attempt)) {
+    std::ignore = attempt.Fail(AbortCause::kContendedIncrement,
+                               MakeError(sql_state::kSerializationFailure,
+                                         "could not serialize access due to concurrent update"));
+    return context.progress.NotifyAll();
+  }
   const bool locks_paused_rows = MustLockPausedRows(attempt);
   if (const auto next_order = FindLockInversion(attempt, locks_paused_rows)) {
     attempt.required_lock_order = *next_order;

@@ -48,7 +48,8 @@ class DistributedTransaction final : public Transaction {
   void MarkOneShot() override;
   bool IsOneShot() const override { return attempt_.scopes.IsOneShot(); }
   bool NeedsSequentialAttempt() const override {
-    return attempt_.GetAbortCause() == AbortCause::kLockInversion;
+    return attempt_.GetAbortCause() == AbortCause::kLockInversion ||
+           attempt_.GetAbortCause() == AbortCause::kContendedIncrement;
   }
   bool MayHaveDependents() const override;
   Status EndOneShot() override {

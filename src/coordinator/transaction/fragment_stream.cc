@@ -296,6 +296,7 @@ void FragmentStream::HandleSnapshotMiss() {
 void FragmentStream::HandleContention(const data_protocol::RowContended& report) {
   Participant& participant = *attempt_.FindParticipant(GetClient());
   participant.contention = report;
+  participant.has_increment_plan = request_.has_increment_plan;
   participant.first_waiting_request_number = request_number_;
   context_.advance_call.Schedule();
 }

@@ -41,7 +41,7 @@ bool NeedsStatementSnapshots(const ScopeStack& scopes, const TableUseHistory& ta
 }
 
 AttemptMode ChooseMode(const Attempt& failed, AbortCause cause, const TableUseHistory& table_uses) {
-  if (failed.plan.mode == AttemptMode::kInteractive ||
+  if (failed.plan.mode == AttemptMode::kInteractive || cause == kContendedIncrement ||
       NeedsStatementSnapshots(failed.scopes, table_uses))
     return AttemptMode::kInteractive;
   if (failed.GetAbortCause() == kErrorInChain) return AttemptMode::kDryRun;
@@ -147,7 +147,8 @@ RetryPlan PlanRetry(const Attempt& failed, const GlobalLockUse& locks, size_t co
   plan.lock_order = plan.rows == RowRetention::kLockedRows ? ChooseOrderWithInheritedRows(failed)
                                                            : history.lock_order;
   plan.delay = std::min(failed.loss_backoff.value_or(Duration::zero()), kMaxLossBackoff);
-  if (plan.rows == RowRetention::kNone && cause != kErrorInChain && cause != kLockInversion) {
+  if (plan.rows == RowRetention::kNone && cause != kErrorInChain && cause != kLockInversion &&
+      cause != kContendedIncrement) {
     plan.max_random_delay =
         std::min<Duration>(kRetryBackoffStep * failed.plan.history.retry_count, kMaxRetryBackoff);
   }

@@ -26,6 +26,7 @@ enum class AbortCause : uint8_t {
   // After the remaining causes, others need the attempt's locks.
   kErrorInChain,           // To report an error, it would hold contended rows for a round trip.
   kLockInversion,          // It would wait for a row while it holds the rows of later requests.
+  kContendedIncrement,     // It could share a contended row if it were not one-shot.
   kGlobalDeadlock,         // The manager has found a cycle.
   kBlockedByAdvisoryLock,  // Others wait for its rows while it waits for that lock.
   kBlockedByTableLock,

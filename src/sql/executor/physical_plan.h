@@ -451,7 +451,7 @@ struct RemoteCall {
   bool uses_settings = false;
   bool acquires_locks = false;
   bool is_last = false;  // No other node of the statement sends a request after this one.
-  bool has_increment_plan = false;  // For EXPLAIN.
+  bool has_increment_plan = false;  // As in FragmentRequest.
 
   SNAPSHARD_FIELDS(route)
 };

@@ -168,6 +168,21 @@ TEST_F(ReservableColumnTest, WaitingIncrementsAreGrantedTogether) {
   EXPECT_EQ(waiters[3]->TakeReplies(), "");
 }
 
+TEST_F(ReservableColumnTest, OneShotCallsThatTestTheirResultsShareARow) {
+  RunSuccessfully(*client_, R"(
+      CREATE FUNCTION pay() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+        PERFORM pg_sleep(0.05) WHERE FOUND;
+        UPDATE accounts SET balance = balance + 1 WHERE id = 2;
+      END $$)");
+  const std::vector<std::string> queries(
+      10, "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pay(); COMMIT");
+  const Duration end_time = simulation_.GetTime() + 1s;
+  const int count = RunTraffic(queries, [&] { return simulation_.GetTime() > end_time; });
+  EXPECT_GT(count, 100);  // Exclusive locks admit 30.
+  EXPECT_EQ(ReadBalances(), fmt::format("{0};{0};SELECT 2;Z;", 100 + count));
+}
+
 TEST_F(ReservableColumnTest, StatementWhoseConditionSeesANewerCommitIsRestarted) {
   const auto holder = BeginWith({FormatIncrement(1, 0)});
   const auto writer = BeginWith({FormatIncrement(1, 50), FormatIncrement(2, -50)}, 1);
