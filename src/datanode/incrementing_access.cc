@@ -69,11 +69,15 @@ class IncrementingCursor final : public RowCursor {
 bool IncrementingAccess::IsNeeded(const Request& request) {
   const LocalTransaction* transaction = request.GetTransaction();
   return transaction != nullptr &&
-         (request.GetMessage().is_read_committed || !transaction->increments.entries.empty());
+         (request.GetMessage().accepts_increments || !transaction->increments.entries.empty());
 }
 
-IncrementingAccess::IncrementingAccess(Request& request, RequestAccess& access)
-    : request_(request), access_(access), transactions_(request.GetContext().transactions) {
+IncrementingAccess::IncrementingAccess(Request& request, RequestAccess& request_access,
+                                       ShardAccess& access)
+    : request_(request),
+      request_access_(request_access),
+      access_(access),
+      transactions_(request.GetContext().transactions) {
   const LocalTransaction& transaction = GetTransaction();
   const CommandId command_end = request.GetMessage().GetReadCommandId();
   for (const auto& [escrow, increment, command_id] : transaction.increments.entries) {
@@ -141,7 +145,7 @@ Task<Result<LockedRow>> IncrementingAccess::AddPendingIncrements(Task<Result<Loc
     CO_RETURN_IF_ERROR(ApplyIncrement(*entry.increment, row));
     last_command_id = entry.command_id;
   }
-  co_return access_.DescribeOwnRow(row, last_command_id);
+  co_return request_access_.DescribeOwnRow(row, last_command_id);
 }
 
 Status IncrementingAccess::Write(std::string_view key, OptionalValue value, BucketId bucket,
@@ -155,10 +159,8 @@ Status IncrementingAccess::Write(std::string_view key, OptionalValue value, Buck
 }
 
 IncrementAccess* IncrementingAccess::FindIncrementAccess() {
-  const data_protocol::Execute& message = request_.GetMessage();
   const bool accepts_increments =
-      message.is_read_committed && message.acquires_locks && !message.prepares &&
-      message.read_command_offset == 0 && GetActiveClusterVersion() >= 6 &&
+      request_.GetMessage().accepts_increments && GetActiveClusterVersion() >= 6 &&
       GetTransaction().policy == data_protocol::ContentionPolicy::kUndecided;
   return accepts_increments ? this : nullptr;
 }
@@ -188,8 +190,10 @@ Task<Result<Escrow*>> IncrementingAccess::LockForIncrement(std::string_view key,
   const bool must_wait =
       requester.RequestIncrementLock(key, /*may_wait=*/false) == LockResult::kUnavailable;
   if (must_wait) {
+    if (!request_.GetMessage().locks_first) co_return nullptr;  // As in ProvisionalAccess.
     // A statement waits only for the rows that it selects under its snapshot.
-    CO_ASSIGN_OR_RETURN(const OptionalValue visible, co_await access_.ReadVisible(key, buffer));
+    CO_ASSIGN_OR_RETURN(const OptionalValue visible,
+                        co_await request_access_.ReadVisible(key, buffer));
     if (!visible || !increment.MatchesWithin(*visible, {})) co_return nullptr;
     if (requester.RequestIncrementLock(key, /*may_wait=*/true) == LockResult::kWaiting)
       CO_RETURN_IF_ERROR(co_await requester.WaitForLock(key));
@@ -200,11 +204,11 @@ Task<Result<Escrow*>> IncrementingAccess::LockForIncrement(std::string_view key,
   if (must_wait || escrow.HasCommittedVersion() || estimator.IsHot(key))
     estimator.RecordRequest(key);
   if (!escrow.HasCommittedVersion()) {
-    CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await access_.ReadNewest(key, buffer));
+    CO_ASSIGN_OR_RETURN(const RowVersion newest, co_await request_access_.ReadNewest(key, buffer));
     if (!newest.value || newest.undecided_command_id) co_return nullptr;
     if (!escrow.HasCommittedVersion()) escrow.SetCommittedVersion(newest);
   }
-  CO_RETURN_IF_ERROR(co_await access_.CheckLockMarkers(key, LockMode::kNoKeyUpdate));
+  CO_RETURN_IF_ERROR(co_await request_access_.CheckLockMarkers(key, LockMode::kNoKeyUpdate));
   const RowVersion& committed = escrow.GetCommittedVersion();
   const NewRowReservations& reservations = transactions_.GetNewRowReservations();
   if (key.size() + committed.value->size() > kMaxIncrementedRowSize ||
@@ -233,7 +237,9 @@ Task<Result<bool>> IncrementingAccess::TryIncrement(std::string_view key,
   }
   const bool is_newer = escrow != nullptr && DependsOnNewerVersion(*escrow, *increment);
   // An increment lock does not keep the row unchanged, so each further run could be outdated too.
-  if (escrow == nullptr || (is_newer && transaction.increments.has_repeated_statement) ||
+  const bool accepts_newer_version =
+      request_.GetMessage().locks_first && !transaction.increments.has_repeated_statement;
+  if (escrow == nullptr || (is_newer && !accepts_newer_version) ||
       !IsAdmitted(*escrow, *increment)) {
     if (escrow != nullptr) fallback_counter.Increment();
     transactions_.GetIncrements().ReleaseUnusedLock(transaction, key);

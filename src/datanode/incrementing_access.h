@@ -19,11 +19,12 @@ class IncrementingAccess final : public ShardAccess, private IncrementAccess {
   using VisibleIncrements =
       absl::btree_map<std::string, std::vector<std::shared_ptr<const RowIncrement>>, std::less<>>;
 
-  // Whether `request` must use this class in place of its RequestAccess.
+  // Whether `request` needs this class.
   static bool IsNeeded(const Request& request);
 
-  // Requires: IsNeeded(request), and the caller is on the loop's thread.
-  IncrementingAccess(Request& request, RequestAccess& access);
+  // `access` is `request_access`, or restricts it. Requires: IsNeeded(request), and the caller is
+  // on the loop's thread.
+  IncrementingAccess(Request& request, RequestAccess& request_access, ShardAccess& access);
 
   Task<Result<std::optional<std::string_view>>> Read(std::string_view key) override;
   std::unique_ptr<RowCursor> OpenCursor(KeyRange range) override;
@@ -56,7 +57,7 @@ class IncrementingAccess final : public ShardAccess, private IncrementAccess {
 
  private:
   Task<Result<std::optional<std::string_view>>> PeekRow(std::string_view key) override {
-    return access_.ReadVisible(key, SwitchResultBuffer());
+    return request_access_.ReadVisible(key, SwitchResultBuffer());
   }
   Task<Result<bool>> TryIncrement(std::string_view key,
                                   std::shared_ptr<const RowIncrement> increment) override;
@@ -80,7 +81,8 @@ class IncrementingAccess final : public ShardAccess, private IncrementAccess {
   bool DependsOnNewerVersion(const Escrow& escrow, const RowIncrement& increment) const;
 
   Request& request_;
-  RequestAccess& access_;
+  RequestAccess& request_access_;
+  ShardAccess& access_;
   TransactionTable& transactions_;
   VisibleIncrements visible_increments_;  // Constant, so workers can read it.
   std::array<std::string, 2> result_buffers_;

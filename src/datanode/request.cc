@@ -248,7 +248,7 @@ Task<Result<ResultChunk>> Request::RunFragment(std::string_view arguments) {
   if (message_.is_snapshot_provisional && !message_.locks_first) access = &provisional_access;
   std::optional<IncrementingAccess> incrementing_access;
   if (IncrementingAccess::IsNeeded(*this))
-    access = &incrementing_access.emplace(*this, request_access);
+    access = &incrementing_access.emplace(*this, request_access, *access);
   if (is_locking_) {
     if (message_.is_dry_run) access = &dry_run_access;
     initial_write_count_ = transaction_->writes.GetWriteCount();

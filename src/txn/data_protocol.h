@@ -106,6 +106,9 @@ struct Execute {
   SnapshotVersion map_version = 0;                    // Of the snapshot's BucketMap.
   bool is_serializable = false;                       // Its responses have `accesses`.
   std::optional<std::vector<GroupId>> source_groups;  // As in FragmentRequest.
+  // Its fragment may take increment locks: it is a READ COMMITTED statement, or a provisional first
+  // one.
+  bool accepts_increments = false;
 
   CommandId GetReadCommandId() const { return command_id - read_command_offset; }
 
@@ -114,7 +117,7 @@ struct Execute {
                    locks_first, is_read_committed, is_dry_run, reports_finish, lock_timeout_ms,
                    skipped_row_count, fragment_id, arguments, history_position, latest_version,
                    read_command_offset, map_version, is_serializable)
-  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(source_groups))
+  SNAPSHARD_ADDED_FIELDS(AddedIn<5>(source_groups), AddedIn<6>(accepts_increments))
 };
 
 // Follows lock waits in search of a cycle: from a primary to the coordinator of a blocker, and from

@@ -137,6 +137,10 @@ void FragmentStream::SendRequest() {
       .map_version = request_.map_version,
       .is_serializable = attempt_.scopes.GetIsolation() == Isolation::kSerializable,
       .source_groups = request_.source_groups};
+  execute.accepts_increments =
+      request_.has_increment_plan && !request_.is_final && request_.read_command_offset == 0 &&
+      attempt_.scopes.GetIsolation() == Isolation::kReadCommitted &&
+      (execute.is_read_committed || (execute.is_snapshot_provisional && !execute.locks_first));
   if (request_.acquires_locks) RegisterLockingRequest(execute);
   route_ = GetClient().GetRoute();
   send_time_ = GetClient().GetLoop().GetTime();

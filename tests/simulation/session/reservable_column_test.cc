@@ -1,6 +1,8 @@
 // Increments of reservable columns, where the interleavings of tests/cluster/isolation cannot
 // reach.
 
+#include "pgwire/frontend_messages.h"
+#include "pgwire/message_writer.h"
 #include "simulation/session/contention_fixture.h"
 
 namespace snapshard::simulation {
@@ -166,6 +168,37 @@ TEST_F(ReservableColumnTest, WaitingIncrementsAreGrantedTogether) {
   StartQuery(*waiters[2], "COMMIT");
   EXPECT_EQ(waiters[1]->TakeReplies(), "111;UPDATE 1;Z;");
   EXPECT_EQ(waiters[3]->TakeReplies(), "");
+}
+
+TEST_F(ReservableColumnTest, FirstStatementUnderAProvisionalSnapshotSharesItsRow) {
+  RunSuccessfully(*client_, "PREPARE credit AS " + FormatIncrement(1, 1) + "; EXECUTE credit");
+  PrefetchIds();
+  RunSuccessfully(*client_, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  std::string bytes;
+  pgwire::MessageWriter(bytes, pgwire::frontend::kBind)
+      .WriteString("")
+      .WriteString("credit")
+      .WriteInteger<uint16_t>(0)
+      .WriteInteger<uint16_t>(0)
+      .WriteInteger<uint16_t>(0);
+  pgwire::MessageWriter(bytes, pgwire::frontend::kExecute).WriteString("").WriteInteger<int32_t>(0);
+  pgwire::MessageWriter(bytes, pgwire::frontend::kSync).WriteBytes("");
+  int provisional_count = 0;
+  data_message_observer_ = [&](const ObservedMessage& message) {
+    if (message.sender.role != NodeRole::kCoordinator) return;
+    const auto request = *Decode<data_protocol::Request>(message.bytes);
+    const auto* execute = std::get_if<data_protocol::Execute>(&request);
+    provisional_count +=
+        execute != nullptr && execute->is_snapshot_provisional && !execute->locks_first;
+  };
+  client_->Send(bytes);
+  EXPECT_EQ(client_->AwaitReplies(), "UPDATE 1;Z;");
+  data_message_observer_ = nullptr;
+  EXPECT_EQ(provisional_count, 1);
+  RunSuccessfully(*client_, "SELECT balance FROM accounts WHERE id = 1");  // Withdraws its prepare.
+  RunSuccessfully(*BeginWith({FormatIncrement(1, 10)}, 1), "COMMIT");
+  RunSuccessfully(*client_, "COMMIT");
+  EXPECT_EQ(ReadBalances(), "112;100;SELECT 2;Z;");
 }
 
 TEST_F(ReservableColumnTest, OneShotCallsThatTestTheirResultsShareARow) {

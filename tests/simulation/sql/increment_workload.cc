@@ -225,6 +225,12 @@ IncrementWorkload::IncrementWorkload(SqlCluster& cluster, EventCounts& counts)
   const Duration max_pause = milliseconds(100 << random_.GenerateBelow(3));
   for (int64_t count = GenerateInteger(4, 10); count > 0; --count)
     clients_.AddClient(max_pause, std::bind_front(&IncrementWorkload::RunTransaction, this));
+  // These make the coordinators take IDs ahead of use, which enables provisional snapshots.
+  for (int count = random_.IsOneIn(3) ? 4 : 0; count > 0; --count) {
+    clients_.AddClient(milliseconds(12), [this](WireConnection& connection) {
+      return RunStatement("wallet empty transaction", "SELECT 1", connection);
+    });
+  }
   if (random_.IsOneIn(2)) {
     clients_.AddClient(milliseconds(2000),
                        std::bind_front(&IncrementWorkload::RunSchemaChange, this));
@@ -298,10 +304,16 @@ Task<bool> IncrementWorkload::RunTransaction(WireConnection& connection) {
   co_return co_await run;
 }
 
-Task<bool> IncrementWorkload::RunSchemaChange(WireConnection& connection) {
-  const Statements statements = {{kSchemaChanges[schema_change_count_++ % kSchemaChanges.size()]}};
-  co_return clients_.CountOutcome("wallet DDL",
+Task<bool> IncrementWorkload::RunStatement(const char* name, const char* text,
+                                           WireConnection& connection) {
+  const Statements statements = {{text}};
+  co_return clients_.CountOutcome(name,
                                   co_await connection.SendRequest(statements, QueryMode::kSimple));
+}
+
+Task<bool> IncrementWorkload::RunSchemaChange(WireConnection& connection) {
+  return RunStatement("wallet DDL", kSchemaChanges[schema_change_count_++ % kSchemaChanges.size()],
+                      connection);
 }
 
 Task<bool> IncrementWorkload::ReadFinalState(WireConnection& connection) {

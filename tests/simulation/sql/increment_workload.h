@@ -26,6 +26,7 @@ class IncrementWorkload {
   Step GenerateUpdate(int64_t wallet_id, bool is_interactive);
   Step GenerateRead(int64_t wallet_id);
   Task<bool> RunTransaction(WireConnection& connection);
+  Task<bool> RunStatement(const char* name, const char* text, WireConnection& connection);
   Task<bool> RunSchemaChange(WireConnection& connection);
   Task<bool> ReadFinalState(WireConnection& connection);
 
