@@ -11,13 +11,14 @@ import itertools
 import sys
 from collections import defaultdict
 
-from commands import BenchmarkError
+from commands import BenchmarkError, run_command
 from options import add_integer_options
 from servers import Server
 from system_comparison import add_system_options, print_table
 from wallet_comparison import add_load_options, run_wallet, start_wallet_server
 
 ISOLATION_LEVELS = ["read-committed", "repeatable-read"]
+DECLARATION = "ALTER TABLE accounts ALTER COLUMN balance SET (reservable = true)"
 
 
 def parse_options() -> argparse.Namespace:
@@ -31,6 +32,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--isolation", nargs="+", choices=ISOLATION_LEVELS, default=ISOLATION_LEVELS, help="levels"
     )
+    parser.add_argument("--reservable", action="store_true", help="declare it for Snapshard's balance")
     add_integer_options(parser, ("--duration", 5, "measured seconds of each case"))
     return parser.parse_args()
 
@@ -50,6 +52,8 @@ def main() -> None:
         client_count = max(options.connections)
         with start_wallet_server(system, options.port, client_count, 1, options.groups) as server:
             run_wallet(server, options, "--load", "--duration", 0)
+            if options.reservable and system != "postgres":
+                run_command("psql", server.urls[0], "-Xc", DECLARATION)
             for level, count in itertools.product(options.isolation, options.connections):
                 cell = measure_case(server, options, level, count)
                 results[f"{level}, {count} clients", system].append(cell)
