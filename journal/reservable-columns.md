@@ -1,0 +1,31 @@
+# Reservable columns
+
+An interactive transaction held a hot row through its client's round trips and its whole commit. With round trips of 2 ms, ten fee accounts cut the throughput to 0.07 of the load without fees.
+Increments of a declared column now share the row. `src/datanode/increments.md` describes the protocol, and `tests/models/increment_locks.py` models it, with a counterexample for each rule.
+
+## Where an increment becomes a row
+
+| Option | What it has to meet | Decision |
+|---|---|---|
+| The data node adds the increments to the newest row at `Prepare`, and the transaction joins the row's chain | The lock table and the chains. The log, the indexes, the change feed, bucket moves and the archive see only whole rows | Chosen |
+| Log deltas, and resolve them on the data node | The overlay, scans, write-back, the change feed, bucket exports and the archive | Rejected: each of them would have to resolve deltas |
+| The coordinator replays the increments at `COMMIT`, through the order and run steps of a one-shot transaction | The machinery of one-shot transactions | Rejected: one more round trip |
+| Chains without an order, whose cycles commit together | The manager and the change feed | Rejected: a row's versions would not follow the commit order |
+| An exclusive lock, taken only at `COMMIT` | Nothing | Rejected: about 110 commits/s for each row, by estimate |
+| Increment locks only on rows that are measured as hot | Nothing more | Rejected: whether an increment is a mutex would depend on the load |
+
+## Admission
+
+An increment is admitted if its statement succeeds at every corner of the range that the undecided increments span, and their conditions still hold with it. The corners suffice because the planner accepts only convex conditions.
+Every other case takes the exclusive lock and runs the ordinary plan, so no increment is refused because of another one that later rolls back.
+
+## What failed
+
+- The SQL simulation found, in 1 to 2% of its seeds, an increment that bypassed a chain member which had upgraded its lock and assigned the column. It has a regression test.
+- At first, a one-shot transaction never took increment locks. It then waited for all interactive holders, and blocked the later ones. A function that reads between its updates committed 42 transactions/s on one row; restarted with increment locks, it commits 1,938/s (128 clients, round trips of 2 ms, one run).
+
+## What stands in the way
+
+- A transfer with a fee has two more statements than one without, and prepares its contended group after the others have voted. By the count of round trips, that bounds the ratio at 0.8 to 0.86.
+- `RETURNING`, `ON CONFLICT DO UPDATE`, `id IN (...)`, `coalesce(column, 0) + 1` and tables with row-level update triggers take the exclusive lock.
+- An admission evaluates the condition of each holder that has one, so its cost grows with the conditional debits in flight on that row.
