@@ -38,8 +38,9 @@ bool AddOffset(Value& value, CounterAmount offset, int scale) {
     return !has_overflow;
   }
   Result<Numeric> sum = value.AsNumeric().Add(Numeric(offset, scale));
-  if (sum.IsOk()) value = Value::FromNumeric(*std::move(sum));
-  return sum.IsOk();
+  if (!sum.IsOk()) return false;
+  value = Value::FromNumeric(*std::move(sum));
+  return true;
 }
 
 // Where the look-up of a plan has found its row.

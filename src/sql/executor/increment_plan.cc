@@ -23,14 +23,14 @@ std::string_view GetAdditiveOperator(const Expression& node) {
 }
 
 // Skips the casts that neither round nor fail.
-const Expression& SkipWidening(const Expression& node) {
-  if (node.kind != ExpressionKind::kCast || node.type.modifier != Type::kNoModifier) return node;
-  const Type source = node.arguments[0]->type;
+const Expression* SkipWidening(const Expression* node) {
+  if (node->kind != ExpressionKind::kCast || node->type.modifier != Type::kNoModifier) return node;
+  const Type source = node->arguments[0]->type;
   const bool is_widening =
-      IsReservableType(source) && IsReservableType(node.type) &&
-      (node.type.Is(TypeId::kNumeric) ||
-       (!source.Is(TypeId::kNumeric) && source.GetSize() <= node.type.GetSize()));
-  return is_widening ? SkipWidening(*node.arguments[0]) : node;
+      IsReservableType(source) && IsReservableType(node->type) &&
+      (node->type.Is(TypeId::kNumeric) ||
+       (!source.Is(TypeId::kNumeric) && source.GetSize() <= node->type.GetSize()));
+  return is_widening ? SkipWidening(node->arguments[0].get()) : node;
 }
 
 // Classifies expressions by how they depend on the reservable columns of a table.
@@ -85,7 +85,7 @@ class CounterAnalysis {
  private:
   bool AreLinear(const std::vector<ExpressionPtr>& operands) const {
     return std::ranges::all_of(operands, [&](const ExpressionPtr& operand) {
-      const Expression& node = SkipWidening(*operand);
+      const Expression& node = *SkipWidening(operand.get());
       return !UsesCounter(operand) || node.kind == ExpressionKind::kColumn ||
              (!GetAdditiveOperator(node).empty() && AreLinear(node.arguments));
     });
@@ -99,12 +99,12 @@ bool FindAmount(IncrementPlan::Assignment& assignment, Type column_type) {
   const Expression* sum = assignment.value.get();
   // It rounds nothing, because an amount must be a multiple of the column's unit.
   if (sum->kind == ExpressionKind::kCast && sum->type == column_type) sum = sum->arguments[0].get();
-  sum = &SkipWidening(*sum);
+  sum = SkipWidening(sum);
   const std::string_view name = GetAdditiveOperator(*sum);
   if (name.empty() || sum->arguments.size() != 2) return false;
   assignment.is_subtraction = name == "-";
   for (size_t index = 0; index < (assignment.is_subtraction ? 1 : 2); ++index) {
-    const Expression& operand = SkipWidening(*sum->arguments[index]);
+    const Expression& operand = *SkipWidening(sum->arguments[index].get());
     if (operand.kind == ExpressionKind::kColumn && operand.index == assignment.position)
       assignment.amount = sum->arguments[1 - index];
   }
