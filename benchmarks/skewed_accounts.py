@@ -32,7 +32,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--isolation", nargs="+", choices=ISOLATION_LEVELS, default=ISOLATION_LEVELS, help="levels"
     )
-    parser.add_argument("--reservable", action="store_true", help="declare it for Snapshard's balance")
+    parser.add_argument("--reservable", action="store_true", help="a reservable balance column")
     add_integer_options(parser, ("--duration", 5, "measured seconds of each case"))
     return parser.parse_args()
 

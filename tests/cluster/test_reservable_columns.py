@@ -34,7 +34,8 @@ CREATE TRIGGER apply_posting AFTER INSERT ON postings FOR EACH ROW WHEN (NEW.del
 INSERT INTO wallets (id, balance, code) VALUES (1, 100, 'one'), (2, 100, 'two');
 """
 PARTITIONS = """
-CREATE TABLE totals (id int, day int, total numeric, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE totals (id int, day int, total numeric, PRIMARY KEY (id, day))
+    PARTITION BY RANGE (day);
 CREATE TABLE old_totals PARTITION OF totals FOR VALUES FROM (0) TO (10);
 ALTER TABLE totals ALTER total SET (reservable = true);
 CREATE TABLE new_totals PARTITION OF totals DEFAULT;
@@ -72,7 +73,8 @@ def test_conflicting_ddl_is_refused(connection, statement, sqlstate):
 
 
 @pytest.mark.parametrize("statement, is_increment", [
-    ("UPDATE wallets SET hits = hits + 1 WHERE code = 'one' AND balance BETWEEN 1 AND held + 5", True),
+    ("UPDATE wallets SET hits = hits + 1 WHERE code = 'one' AND balance BETWEEN 1 AND held + 5",
+     True),
     ("UPDATE totals SET total = total - 0.5 WHERE id = 1 AND day = 1", True),
     ("UPDATE new_totals SET total = total + 1 WHERE id = 1 AND day = 11", True),
     ("UPDATE wallets SET hits = hits + 1 WHERE id = 1 RETURNING id", False),
@@ -91,7 +93,8 @@ def test_conflicting_ddl_is_refused(connection, statement, sqlstate):
 def test_explain_shows_an_increment(connection, statement, is_increment):
     with connection.transaction(force_rollback=True):
         connection.execute(f"{SETUP} DROP TABLE IF EXISTS totals; {PARTITIONS}")
-        assert ("(increment)" in str(connection.execute(f"EXPLAIN {statement}").fetchall())) == is_increment
+        plan = str(connection.execute(f"EXPLAIN {statement}").fetchall())
+        assert ("(increment)" in plan) == is_increment
 
 
 def test_backup_and_dump_keep_the_declarations(cluster, connection, start_cluster, tmp_path):
@@ -105,7 +108,8 @@ def test_backup_and_dump_keep_the_declarations(cluster, connection, start_cluste
         assert copy.execute(DECLARATIONS).fetchall() == expected
         copy.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
         dump = subprocess.check_output(["pg_dump", cluster.get_urls()[0]])
-        subprocess.run(["psql", "-Xqv", "ON_ERROR_STOP=1", target.get_urls()[0]], input=dump, check=True)
+        command = ["psql", "-Xqv", "ON_ERROR_STOP=1", target.get_urls()[0]]
+        subprocess.run(command, input=dump, check=True)
         assert copy.execute(DECLARATIONS).fetchall() == expected
 
 
@@ -121,5 +125,6 @@ def test_change_feed_has_the_rows_in_commit_order(cluster, connection):
         second.execute("COMMIT")
         first.execute("UPDATE fees SET total = total * 2 WHERE id = 1")
         first.execute("COMMIT")
-        assert [entry.changes for entry in feed.read_transactions(read_current_lsn(connection))] == [
+        transactions = feed.read_transactions(read_current_lsn(connection))
+        assert [entry.changes for entry in transactions] == [
             ["U fees O(1,0) N(1,20)"], ["U fees O(1,20) N(1,44)"]]

@@ -113,7 +113,9 @@ class Model:
             yield self.refuse(state, transaction)
 
     def is_admitted(self, state: State, transaction: int) -> bool:
-        phases = [Phase.INCREMENTING] + [Phase.CHAINED] * (Rule.PREPARED_INCREMENTS_COUNT in self.rules)
+        phases = [Phase.INCREMENTING]
+        if Rule.PREPARED_INCREMENTS_COUNT in self.rules:
+            phases.append(Phase.CHAINED)
         holders = [holder for holder in state.list_transactions(*phases)
                    if not self.updates[holder].is_assignment]
         if not all(map(self.updates[transaction].succeeds_on, self.compute_range(state, holders))):

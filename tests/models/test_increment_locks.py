@@ -19,7 +19,9 @@ COUNTEREXAMPLES = {
 }
 
 
-@pytest.mark.parametrize("transactions", ["+1 +2 -1 -2 -3", "-1>=2 -1>=1 -1 +1 =0", "+1>=3 +1 -1 =4 =1"])
+@pytest.mark.parametrize(
+    "transactions", ["+1 +2 -1 -2 -3", "-1>=2 -1>=1 -1 +1 =0", "+1>=3 +1 -1 =4 =1"]
+)
 def test_no_interleaving_violates_an_invariant(transactions):
     violation, states = search_states(transactions.split(), set(Rule))
     assert violation is None
