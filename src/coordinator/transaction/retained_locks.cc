@@ -116,6 +116,8 @@ std::vector<HeldLock> RetainedLocks::RetainGlobalLocks(
   using enum GlobalLockRetention;
   std::vector<HeldLock> missing_locks;
   if (plan.global_locks == kNone) return missing_locks;
+  // The locks that the failed attempt has not requested yet keep their timeout.
+  if (global_locks_.empty()) global_lock_timer_.reset();
   const bool includes_late_locks =
       plan.global_locks == kAdvisoryLocks || plan.global_locks == kAllLocks;
   for (const HeldLock& lock : locks) {
@@ -128,7 +130,6 @@ std::vector<HeldLock> RetainedLocks::RetainGlobalLocks(
     }
   }
   for (std::unique_ptr<Request>& request : session_locks) AddGlobalLock(std::move(request));
-  global_lock_timer_.reset();
   if (plan.global_lock_timeout && missing_locks.empty())
     ReleaseGlobalLocksAfter(*plan.global_lock_timeout);
   return missing_locks;

@@ -70,6 +70,30 @@ TEST_F(RetainedLocksTest, LoopOnInconsistentValuesEnds) {
               EndsWith(";12;SELECT 1;Z;"));
 }
 
+TEST_F(RetainedLocksTest, LoopThatCallsAFunctionInAnExpressionEnds) {
+  DefineFunction("lock_balance(account bigint) RETURNS bigint",
+                 "SELECT balance INTO result FROM accounts WHERE id = account FOR UPDATE; "
+                 "RETURN result;");
+  DefineFunction("await_balance(account bigint, expected bigint) RETURNS bigint",
+                 "LOOP EXIT WHEN lock_balance(account) = expected; END LOOP; RETURN 1;");
+  RunSuccessfully(*client_, "SET statement_timeout = '5s'");
+  EXPECT_THAT(RunBehindHolders("SELECT sum(await_balance(id, balance)) FROM accounts"),
+              EndsWith(";12;SELECT 1;Z;"));
+}
+
+TEST_F(RetainedLocksTest, LoopOfADeferredTriggerEnds) {
+  DefineFunction(
+      "await_balance() RETURNS trigger",
+      "DECLARE expected bigint := (SELECT balance FROM accounts WHERE id = NEW.id); "
+      "BEGIN LOOP SELECT balance INTO result FROM accounts WHERE id = NEW.id FOR UPDATE; "
+      "EXIT WHEN result = expected; END LOOP; END; RETURN NEW;");
+  RunSuccessfully(*client_,
+                  "CREATE CONSTRAINT TRIGGER await AFTER INSERT ON entries INITIALLY DEFERRED "
+                  "FOR EACH ROW EXECUTE FUNCTION await_balance(); SET statement_timeout = '5s'");
+  EXPECT_THAT(RunBehindHolders("INSERT INTO entries SELECT generate_series(1, 12)"),
+              EndsWith("INSERT 0 12;Z;"));
+}
+
 TEST_F(RetainedLocksTest, DeferredTriggerReportsNoErrorOfInconsistentValues) {
   DefineFunction("compare_totals() RETURNS trigger",
                  "SELECT sum(balance) INTO result FROM accounts; "
@@ -81,6 +105,20 @@ TEST_F(RetainedLocksTest, DeferredTriggerReportsNoErrorOfInconsistentValues) {
                   "FOR EACH ROW EXECUTE FUNCTION compare_totals()");
   EXPECT_THAT(RunBehindHolders("INSERT INTO entries VALUES (1)"), EndsWith("INSERT 0 1;Z;"));
   EXPECT_LE(GetAttemptCount(), 5);
+}
+
+TEST_F(RetainedLocksTest, LateLockKeepsItsTimeoutAcrossAttempts) {
+  // Only the first attempt requests advisory lock 2, after its row.
+  DefineFunction("fail_twice() RETURNS void",
+                 "result := nextval('attempts'); PERFORM pg_advisory_lock(1); "
+                 "UPDATE accounts SET balance = balance + 1 WHERE id = 1; "
+                 "IF result = 1 THEN PERFORM pg_advisory_lock(2); END IF; "
+                 "IF result <= 2 THEN RAISE serialization_failure; END IF; PERFORM pg_sleep(2);");
+  StartQuery(*client_, "SELECT fail_twice()");
+  simulation_.RunFor(1s);
+  EXPECT_EQ(other_client_->RunQuery("SELECT pg_try_advisory_lock(2)"), "t;SELECT 1;Z;");
+  EXPECT_THAT(client_->AwaitReplies(), EndsWith("SELECT 1;Z;"));
+  EXPECT_EQ(GetAttemptCount(), 3);
 }
 
 TEST_F(RetainedLocksTest, TriggerGetsABusyRowBehindABusyTableLock) {

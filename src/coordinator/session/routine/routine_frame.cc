@@ -218,7 +218,9 @@ Task<Status> RoutineFrame::SuspendEnclosingStatements(bool allows_outdated_read)
   if (block_.GetTransaction().StartCommand() > kMaxCommandId)
     co_return MakeError(sql_state::kConfigurationLimitExceeded,
                         "a transaction can have at most {} commands", kMaxCommandId);
-  if (enclosing_accesses_.GetAccesses().empty()) co_return Status();
+  // TransactionBlock::Commit() has frozen the snapshot for the deferred triggers.
+  const bool is_outdated_commit = block_.IsCommitRequested() && block_.IsCollectingLocks();
+  if (enclosing_accesses_.GetAccesses().empty() && !is_outdated_commit) co_return Status();
   for (const RoutineFrame* frame = this; frame != nullptr; frame = frame->parent_) {
     if (frame->caller_ != nullptr) CO_RETURN_IF_ERROR(co_await frame->caller_->AwaitWrites());
   }
@@ -231,7 +233,10 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::RunQuery(
     std::span<QueryRequest> requests, absl::FunctionRef<bool()> update_inputs) {
   expression_catalog_ = nullptr;
   QueryRequest& request = requests[0];
-  const bool allows_outdated_read = ++query_count_ <= kMaxOutdatedQueryCount;
+  // A loop can make calls in its expressions, without any query of its own.
+  RoutineFrame* call = this;
+  while (call->caller_ == nullptr && call->parent_ != nullptr) call = call->parent_;
+  const bool allows_outdated_read = ++call->query_count_ <= kMaxOutdatedQueryCount;
   if (portals_.empty())
     CO_RETURN_IF_ERROR(co_await SuspendEnclosingStatements(allows_outdated_read));
   const bool may_wait =

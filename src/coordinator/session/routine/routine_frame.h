@@ -110,7 +110,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   // A volatile routine joins its caller only for writes that can be deferred, and only until any
   // other query of that statement's routines.
   std::optional<TransactionBlock::RoutineScope> scope_;
-  uint64_t query_count_ = 0;
+  uint64_t query_count_ = 0;  // Includes the queries of the calls that its expressions make.
   // What the queries of a stable or immutable routine see. Null for a volatile one.
   sql::CallingStatement::ReadView* read_view_ = nullptr;
   sql::CallingStatement::ReadView own_read_view_;
