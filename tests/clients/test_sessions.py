@@ -433,6 +433,15 @@ def test_the_objects_of_a_session_are_bounded(open_wire, encode_creation, limit,
     assert create_objects([limit])[-1] == "Z T"
 
 
+def test_the_first_message_of_a_transaction_can_free_prepared_statements(open_wire):
+    wire = open_wire()
+    text = "SELECT 1" + " " * (9 * 2**20)
+    for name in ["first", "second"]:  # Together they reach the limit of the session.
+        assert wire.run_query(f"PREPARE {name} AS {text}") == ["C PREPARE", "Z I"]
+    wire.run_query("BEGIN; DEALLOCATE first")
+    assert wire.run_query(f"PREPARE third AS {text}") == ["C PREPARE", "Z T"]
+
+
 def test_a_timeout_ends_the_decoding_of_parameters(open_wire):
     wire = open_wire()
     wire.run_query("PREPARE p (jsonb) AS SELECT 1; SET statement_timeout = 20")

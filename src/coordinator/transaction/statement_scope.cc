@@ -96,7 +96,9 @@ Verdict ValidateReads(const StatementScope& scope, const LatestState& latest, bo
 StatementHistory RecordRestart(const StatementScope& scope) {
   StatementHistory history = scope.history;
   if (IsConflict(scope.outcome)) {
-    ++history.conflict_count;
+    // The deadlocks of a statement without earlier locks have no limit.
+    if (history.has_earlier_locks || !scope.outcome.HasCode(sql_state::kDeadlockDetected))
+      ++history.conflict_count;
   } else if (!scope.HasOutdatedRead() && MayMissAwaitedHolder(scope.reads)) {
     ++history.wait_count;
   }

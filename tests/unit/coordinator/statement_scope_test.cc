@@ -67,6 +67,17 @@ TEST_F(StatementScopeTest, ReportsARecurringDeadlockOnlyWithEarlierLocks) {
   }
 }
 
+TEST_F(StatementScopeTest, UnlimitedDeadlocksDoNotCountAsConflicts) {
+  StatementScope victim =
+      MakeScope(MakeError(sql_state::kDeadlockDetected, "deadlock"), {.lost_lock = AwaitedLock()});
+  for (uint32_t count = 0; count < StatementHistory::kMaxConflictCount; ++count)
+    victim.history = RecordRestart(victim);
+  StatementScope scope =
+      MakeScope(MakeError(sql_state::kSerializationFailure, "conflict"), {.has_conflict = true});
+  scope.history = victim.history;
+  EXPECT_EQ(Validate(scope), kRestartStatement);
+}
+
 TEST_F(StatementScopeTest, OnlyACachedSnapshotLosesItsLocksToDdl) {
   latest_catalog_.version = 1;
   StatementScope scope = MakeScope({}, {.has_newer_version = true, .has_read_catalog = true});

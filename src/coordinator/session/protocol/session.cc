@@ -250,6 +250,8 @@ void Session::BeginStatement(size_t statement_index) {
     checkpoint_statement_index_ = statement_index;
     checkpoint_statement_position_ = state_.connection.GetInputPosition();
     executed_statement_count_ = 0;
+  } else if (!state_.connection.HasCheckpoint()) {
+    state_.block.GetUndoLog().DiscardChanges();
   }
   // Any statement can resume a portal that requests further locks.
   if (state_.block.HasSnapshot())

@@ -41,7 +41,7 @@ void UndoLog::StartAttempt(uint64_t input_position) {
 }
 
 void UndoLog::RecordChange(Function<void()> undo) {
-  if (!connection_.HasCheckpoint()) return changes_.clear();
+  if (!connection_.HasCheckpoint()) return DiscardChanges();
   changes_.push_back(std::move(undo));
 }
 

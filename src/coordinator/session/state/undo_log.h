@@ -67,6 +67,8 @@ class UndoLog {
   void StartAttempt(uint64_t input_position);
   // `undo` reverts a change that only a retry undoes, such as a Parse or a session-level lock.
   void RecordChange(Function<void()> undo);
+  // Frees what those changes hold, such as the quota of a closed statement. No retry may follow.
+  void DiscardChanges() { changes_.clear(); }
   // Requires: the connection has its checkpoint.
   void UndoAttempt();
 
