@@ -45,6 +45,13 @@ The remaining 7 became counts or optional values.
 
 **The layer did not get smaller.** That goal depended on the deletions. What stands in the way is the table above: every path that would shrink it gains more than 5%.
 
+The wallet was timed before and after on 8 cores of a busy machine (2 groups, 300 connections, closed loop), alternately, in two series. Single runs varied by over 10%, so these medians cannot resolve 3%. The optimization profile still had the old function names.
+
+| Clients | 5 runs of 5 s, before and after | 9 runs of 3 s, before and after |
+|---|---|---|
+| Interactive | 28,236 and 28,881 | 25,023 and 25,425 |
+| Pipelined | 38,309 and 40,188 | 38,575 and 37,322 |
+
 ## Starving retries
 
 With one function for the plan, each open case needed one rule:
