@@ -226,18 +226,18 @@ Result<std::unique_ptr<Role>> OpenMember(const cluster::Config& config, NodeLoop
   if (config.store_flush_mb != 0) options.flush_request_size = size_t{config.store_flush_mb} << 20;
   options.scrub = {std::chrono::seconds(config.scrub_interval_s),
                    uint64_t{config.scrub_mb_per_s} << 20};
-  options.get_batch_delay = [&loop = *node_loop.loop, role = node_id.role] {
-    return loop.GetPacingPolicy().GetBatchDelay(role == NodeRole::kData
-                                                    ? PacingPolicy::kDataBatchGridPeriod
-                                                    : PacingPolicy::kManagerBatchGridPeriod,
-                                                loop.GetTime());
-  };
   options.max_seeding_bytes_per_second = uint64_t{config.seeding_mb_per_s} << 20;
   options.max_batch_interval = kMaxBatchIntervalOnOneHost;
   for (const NodeId member : cluster::GetGroupMembers(node_id)) {
     options.member_generations[member.index] = config.nodes.at(member).generation;
     if (config.nodes.at(member).host != config.nodes.at(node_id).host)
       options.max_batch_interval = {};
+  }
+  // The grid would add latency and save nothing for the manager's log, or beside that interval.
+  if (node_id.role == NodeRole::kData && options.max_batch_interval == Duration::zero()) {
+    options.get_batch_delay = [&loop = *node_loop.loop] {
+      return loop.GetPacingPolicy().GetBatchDelay(loop.GetTime());
+    };
   }
   auto role = std::make_unique<MemberRole>(node_loop.environment, ChooseCacheSize(config, node_id));
   RETURN_IF_ERROR(role->Open(options, config));

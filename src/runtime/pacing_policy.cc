@@ -102,10 +102,10 @@ bool PacingPolicy::ShouldPoll(TimePoint now) {
   return has_spare_cores_;
 }
 
-Duration PacingPolicy::GetBatchDelay(Duration grid_period, TimePoint now) const {
+Duration PacingPolicy::GetBatchDelay(TimePoint now) const {
   if (now >= std::max(hints_.local_grid_deadline, hints_.remote_grid_deadline)) return {};
   // A batch that starts slightly early counts for the grid time that follows it.
-  return GetNextGridTime(now + grid_period / 4, grid_period) - now;
+  return GetNextGridTime(now + kTurnGridPeriod, kBatchGridPeriod) - now;
 }
 
 }  // namespace snapshard

@@ -29,8 +29,7 @@ class PacingPolicy {
 
   // Multiples of these on the monotonic clock, which all processes of a host share.
   static constexpr Duration kTurnGridPeriod = std::chrono::microseconds(500);
-  static constexpr Duration kManagerBatchGridPeriod = 5 * kTurnGridPeriod;
-  static constexpr Duration kDataBatchGridPeriod = 10 * kTurnGridPeriod;
+  static constexpr Duration kBatchGridPeriod = 15 * kTurnGridPeriod;
   static constexpr Duration kClientWindowDuration = std::chrono::milliseconds(100);
   static constexpr Duration kGridDuration = 2 * kClientWindowDuration;
   // A client with a shorter mean think time is latency-bound.
@@ -62,7 +61,7 @@ class PacingPolicy {
   // Whether a loop without work busy-polls instead of sleeping.
   bool ShouldPoll(TimePoint now);
   // Returns the minimum time from a batch that starts at `now` to the next one.
-  Duration GetBatchDelay(Duration grid_period, TimePoint now) const;
+  Duration GetBatchDelay(TimePoint now) const;
   const PacingHints& GetHints() const { return hints_; }
 
  private:

@@ -67,7 +67,7 @@ TEST(RandomFaultTest, KeepsThePromisesWithDelayedBatches) {
     Random random(seed);
     auto options = GenerateClusterOptions(seed);
     options.replication.get_batch_delay = [&random] {
-      return std::chrono::microseconds(random.IsOneIn(4) ? 0 : random.GenerateBelow(6250));
+      return std::chrono::microseconds(random.IsOneIn(4) ? 0 : random.GenerateBelow(8000));
     };
     SimulatedCluster cluster(options);
     FaultInjector faults(cluster.deployment);

@@ -127,10 +127,10 @@ TEST(RoutingTest, GridHintCrossesOneTrunkAndThenExpires) {
   const EventLoop& target_loop = network.GetNode(1).GetEnvironment().loop;
   get_policy(0).RecordPeerHints({.local_grid_deadline = TimePoint::max()}, source_loop.GetTime());
   run_exchanges(20ms);
-  EXPECT_EQ(get_policy(1).GetBatchDelay(5ms, target_loop.GetTime()) > 0ms,
+  EXPECT_EQ(get_policy(1).GetBatchDelay(target_loop.GetTime()) > 0ms,
             GetActiveClusterVersion() >= 6);
   run_exchanges(2 * PacingPolicy::kGridDuration);
-  EXPECT_EQ(get_policy(1).GetBatchDelay(5ms, target_loop.GetTime()), 0ms);
+  EXPECT_EQ(get_policy(1).GetBatchDelay(target_loop.GetTime()), 0ms);
   EXPECT_EQ(get_policy(0).GetHints().remote_grid_deadline, TimePoint());
 }
 

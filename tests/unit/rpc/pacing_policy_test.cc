@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTurnPeriod = PacingPolicy::kTurnGridPeriod;
-constexpr Duration kBatchPeriod = PacingPolicy::kDataBatchGridPeriod;
+constexpr Duration kBatchPeriod = PacingPolicy::kBatchGridPeriod;
 
 class PacingPolicyTest : public testing::Test {
  protected:
@@ -64,7 +64,7 @@ TEST_F(PacingPolicyTest, TurnIntervalFollowsTheUtilization) {
   EXPECT_EQ(GetSleepAfterTurn(100us), PacingPolicy::kMaxTurnInterval - 100us);
   EXPECT_EQ(GetSleepAfterTurn(PacingPolicy::kMaxTurnInterval - 10us), 0us);
   EXPECT_EQ(GetSleepAfterTurn(2ms), 0us);
-  EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now), 0us);
+  EXPECT_EQ(policy.GetBatchDelay(now), 0us);
 }
 
 TEST_F(PacingPolicyTest, FewActiveSocketsAreNeverDelayed) {
@@ -79,7 +79,7 @@ TEST_F(PacingPolicyTest, FirstTurnAfterAnIdlePeriodEndsAllPacing) {
   RunWindow(100, 100);
   now += 1s;
   EXPECT_EQ(GetSleepAfterTurn(10us), 0us);
-  EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now), 0us);
+  EXPECT_EQ(policy.GetBatchDelay(now), 0us);
   EXPECT_EQ(policy.GetHints().local_grid_deadline, TimePoint());
 }
 
@@ -112,7 +112,7 @@ TEST_F(PacingPolicyTest, GridNeedsFrequentRequestsOfClientsWithThinkTime) {
     SCOPED_TRACE(test_case.name);
     RunClients(test_case.clients);
     EXPECT_EQ(GetSleepAfterTurn(0us), test_case.expects_grid ? kTurnPeriod : 0us);
-    EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now), test_case.expects_grid ? kBatchPeriod : 0us);
+    EXPECT_EQ(policy.GetBatchDelay(now) > 0us, test_case.expects_grid);
   }
 }
 
@@ -141,12 +141,13 @@ TEST_F(PacingPolicyTest, HolderOfAHotRowSuspendsTheTurnGrid) {
 TEST_F(PacingPolicyTest, PeersGridDeadlineDelaysOnlyBatchesAndIsBounded) {
   for (const PacingHints& hints : {PacingHints{.local_grid_deadline = TimePoint::max()},
                                    PacingHints{.remote_grid_deadline = TimePoint::max()}}) {
+    now += kBatchPeriod - now.time_since_epoch() % kBatchPeriod;
     policy.RecordPeerHints(hints, now);
     EXPECT_EQ(GetSleepAfterTurn(0us), 0us);
-    EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now + 1ms), kBatchPeriod - 1ms);
-    EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now - 10us), kBatchPeriod + 10us);
+    EXPECT_EQ(policy.GetBatchDelay(now + 1ms), kBatchPeriod - 1ms);
+    EXPECT_EQ(policy.GetBatchDelay(now - 10us), kBatchPeriod + 10us);
     now += PacingPolicy::kGridDuration;
-    EXPECT_EQ(policy.GetBatchDelay(kBatchPeriod, now), 0us);
+    EXPECT_EQ(policy.GetBatchDelay(now), 0us);
   }
 }
 
@@ -155,11 +156,11 @@ TEST_F(PacingPolicyTest, TwoLoopsDoNotExtendEachOthersDeadlines) {
   PacingPolicy peer;
   for (const TimePoint end_time = now + PacingPolicy::kGridDuration; now < end_time; now += 1ms) {
     peer.RecordPeerHints(policy.GetHints(), now);
-    EXPECT_GT(peer.GetBatchDelay(kBatchPeriod, now), 0us);
+    EXPECT_GT(peer.GetBatchDelay(now), 0us);
     policy.RecordPeerHints(peer.GetHints(), now);
     policy.EndTurn(now, now);
   }
-  EXPECT_EQ(peer.GetBatchDelay(kBatchPeriod, now), 0us);
+  EXPECT_EQ(peer.GetBatchDelay(now), 0us);
 }
 
 TEST_F(PacingPolicyTest, PollsUntilTheLatestDeadline) {
