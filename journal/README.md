@@ -40,6 +40,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Urgent commits for the holders of hot rows](urgent-commits.md)
 - [Fewer snapshots at READ COMMITTED](validated-reads.md)
 - [The manager with 96 coordinators](manager-fan-out.md)
+- [One owner for snapshots, failures and undo](transaction-layer.md)
+- [Reservable columns](reservable-columns.md)
 
 ## Replication and storage
 
@@ -71,6 +73,10 @@ promise IDs are those of the [list of promises](promises.md).
 - [A standby in a second region](standby-region.md)
 - [The change feed](change-feed.md)
 - [Sustained load on one machine](sustained-load.md)
+- [A store of years](large-stores.md)
+- [Removing an absent member from the voters, and swapping in a new one](membership-model.md)
+- [Which archived entries a restored step may rely on](confirmed-entries.md)
+- [What the archive assumed of its store, and incremental base backups](object-store-assumptions.md)
 
 ## SQL
 
@@ -106,6 +112,8 @@ promise IDs are those of the [list of promises](promises.md).
 - [Payments and TPC-C against PostgreSQL](payments-and-tpcc.md)
 - [The writes of loops and row triggers](overlapped-writes.md)
 - [Erasure, databases and materialized views](erasure-and-databases.md)
+- [Refusing what release 0.5.0 accepted](strict-input.md)
+- [Indexes whose selectivity is unknown](trial-plans.md)
 
 ## Runtime and operations
 
@@ -127,6 +135,10 @@ promise IDs are those of the [list of promises](promises.md).
 - [How a loop waits between turns](waiting-policy.md)
 - [The first run on hundreds of machines](thousand-machines.md)
 - [Failures at peak](failures-at-peak.md)
+- [Turns and log batches on a time grid](pacing-grid.md)
+- [A slow host, and backpressure for each group](slow-hosts.md)
+- [Failures that leave a node half working](partial-failures.md)
+- [Defaults that only a note covered](unsafe-defaults.md)
 
 ## Testing and measurement
 
@@ -147,3 +159,7 @@ promise IDs are those of the [list of promises](promises.md).
 - [One hour at peak](one-hour.md)
 - [Where a transfer's 30 ms go](tail-latency.md)
 - [Where the time goes at full size](time-breakdown.md)
+- [Measurements up to 0.5.0: performance on one machine](measurements-one-machine.md)
+- [Measurements up to 0.5.0: performance on separate machines](measurements-cluster.md)
+- [Measurements up to 0.5.0: one hour with one snapshot](measurements-hour.md)
+- [Measurements up to 0.5.0: performance on hundreds of machines](measurements-scale.md)

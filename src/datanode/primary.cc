@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "common/cluster_version.h"
 #include "common/logging.h"
 #include "storage/key_range.h"
 
@@ -264,7 +263,7 @@ void Primary::ProposeCleanup(group_protocol::HeartbeatReply reply) {
 
 void Primary::SelectEarlyRemovals(CleanupRecord& record) {
   if (!resizer_.IsImporting()) return early_removed_storage_ids_.clear();
-  if (transactions_.IsRestoring() || GetActiveClusterVersion() < 5) return;
+  if (transactions_.IsRestoring()) return;
   for (const StorageId storage_id : record.dropped_storage_ids) {
     if (early_removed_storage_ids_.contains(storage_id) ||
         transactions_.GetOverlay().HasVersionIn(GetStorageRange(storage_id)))
