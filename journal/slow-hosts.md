@@ -51,6 +51,20 @@ Which of lag and lost orders caused each failure was not traced.
 
 With the square of the share, noise of 10 points moved a primary among hosts that had all lost 70%, so such differences are ignored.
 
+## Results
+
+The final version, with 15 s for each measurement. Every run ended without a primary on the slow host, and with at most three on another.
+
+| Busy loops | Healthy transactions/s | Slow over healthy | Transfer p99, slow over healthy |
+|---|---|---|---|
+| 1 | 103,210, 101,230, 123,557 | 0.84, 1.01, 0.78 | **3.2**, 1.5, 2.7 |
+| 3 | 113,405, 121,680, 110,581 | 0.83, 0.79, 0.92 | 1.7, 1.8, 1.4 |
+| 6 | 113,585 | 0.81 | 2.7 |
+| 18 | 107,910 | 0.97 | 1.7 |
+
+The healthy p99 was 100 to 130 ms. Release 0.5.0 did not run on the same machine. In the run with 3.2, the last moved group had a mean delay of 108 ms, so its move probably ended late.
+One busy loop took about 80% of its core, probably because all nodes share one scheduler group, so a mildly slow host is not covered.
+
 ## Bursts
 
 Pauses of 30 to 50% for 6 s give the same mean round trip as a process that runs 10 ms of every 50, which must move within 10 s. A longer history would have missed that limit under packet loss. So after a slow second,

@@ -99,8 +99,8 @@ void RequestAccess::RecordRead(BucketId bucket) {
 }
 
 std::unique_ptr<RowCursor> RequestAccess::OpenCursor(KeyRange range) {
-  RecordRead(kUnknownBucket);
   request_.GetReadTracker().RecordUnlockedRead();
+  RecordRead(kUnknownBucket);
   return std::make_unique<RangeCursor>(request_, *this, std::move(range));
 }
 
