@@ -263,3 +263,17 @@ Each is model-labelled, by a tester that did not write the change.
 | `change_feed/publication_applies_from_its_statement` | Replaces `writes_before_publishing_are_omitted`, by the decision on the promise | Model-run: as strict for that promise, and it keeps the case of a default partition. It missed tables whose writes are logged, which `rows_deleted_before_publishing_are_sent` adds |
 | `test_a_database_survives_a_restart_a_resize_and_a_copy` | It passes `--single-database` | Model-run: the same assertions, and a new test covers the default |
 | The mutation of a standby's confirmation | Three entries replace it, because its code is gone | Model-run: as strict, by reading. The third removes the whole check |
+
+## Reviews of the tests that changed with strict input, trials and the end of cluster version 4
+
+Each is model-run, by a tester that did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_system_view_matches_postgresql` | It omits `is_insertable_into` and `is_updatable` | As strict: 0.5.0 had neither column, and it compares the other new ones |
+| `test_dump_loads_into_postgresql` | It ignores the new form of the distribution's option | As strict. A new test checks that form |
+| `RandomParallelReportTest` | Its reports are a parameter | As strict: the same reports, faults and seeds |
+| `test_rolling_upgrade.py`, `test_cluster_version.py`, `test_stored_format.py` | Each version is one higher | As strict. A new test upgrades version 4 with a stop |
+| `BaseBackupTest`, `SegmentRepairTest` | The branches and one test for version 4 are gone | As strict for every version that can be active |
+| The archive scripts that start before `raise-version` | They start at version 5 | The same assertions. The bugs that only version 4 had can no longer show |
+| `upgrades/prepared_statement_ignores_raised_version` | It starts at version 5 | Weaker at first: neither of its results changes with version 6. It now also checks one that does |

@@ -25,7 +25,7 @@ A cast from text to a date stays lenient, since a stored row can have `'2026-05-
 | `plpgsql.variable_conflict` | `0A000`. Any role could store it in 0.5.0, and applying it would let that role change a `SECURITY DEFINER` function |
 | Options and columns of `VACUUM` and `ANALYZE`; `CONCURRENTLY` in `DROP INDEX` and `DETACH` | Validated |
 | Planner and memory parameters, `synchronous_commit`, `UNLOGGED`, `fillfactor`, `plpgsql.extra_warnings` | They change no result |
-| `COLLATE "C"` for letter case | [Open](bugs/data_types/collation_c_does_not_limit_letter_case.md) |
+| `COLLATE "C"` for letter case | [Implemented](bugs/data_types/collation_c_does_not_limit_letter_case.md) |
 
 ## The distribution in a dump
 

@@ -28,7 +28,7 @@ Result<Client> Client::Connect(const pgclient::ConnectionUrl& url, Duration time
   RETURN_IF_ERROR(
       client
           .Query("SET timezone = 'UTC'; SET statement_timeout = 0;"
-                 "SET check_function_bodies = off;"
+                 "SET check_function_bodies = off; SET snapshard.legacy_letter_case = on;"
                  "SET lock_timeout = 0; SET idle_session_timeout = 0; SET IntervalStyle = postgres;"
                  "SET search_path = ''; SET DateStyle = 'ISO, MDY'; SET "
                  "default_transaction_read_only = off;"

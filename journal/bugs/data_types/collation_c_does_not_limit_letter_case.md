@@ -2,7 +2,19 @@
 
 Found by a model-run comparison with PostgreSQL 15, in the audit of ignored options. The test's docstring has the promise, the symptom and the cause.
 
-Open. The binder knows the collation, so it could choose ASCII variants of these functions. But an index on `lower(code)` of release 0.5.0 stores today's function:
-queries and `ON CONFLICT` would stop matching it. The fix needs a cluster version, and a conversion and rebuild of such indexes. An index on `lower(code COLLATE "C")` has not even kept the clause.
+Fixed from cluster version 6 on. Each such function has an ASCII variant with the same name, which the binder selects. A routine's call and its variables carry the collation too.
 
-Test: `tests/regressions/data_types/collation_c_does_not_limit_letter_case.py`.
+| Option for the expressions that 0.5.0 stored | Result |
+|---|---|
+| Convert and rebuild them | Rows could violate a converted check, generated values would change, and a unique index would accept new duplicates |
+| Keep them, and print `COLLATE "default"` (chosen) | No row changes, and PostgreSQL gives the printed text the same meaning |
+
+- A query's ASCII `lower(code) = v` implies Unicode's `lower(code) = lower(v)`, so the old index still serves it. `ON CONFLICT` looks for the old form if no index has the new one.
+- A backup of 0.5.0 has `lower(code)` for the Unicode variant. A new backup writes each ASCII variant with `COLLATE "C"`, so every restore can ignore the columns' collations (`snapshard.legacy_letter_case`).
+  A `pg_dump` of 0.5.0 cannot be told from one of PostgreSQL, so it has PostgreSQL's meaning unless that parameter is set.
+- A view has no stored rows, so it gets the result of its query. A materialized view gets it at its next refresh.
+
+Left different: a row value does not carry the collations of its fields, so `copy := NEW` loses them if `copy` is a `record`. A restore of 0.5.0's backup selects the ASCII variant where its text has `COLLATE "C"`:
+in an expression that combines `C` and `POSIX` columns, and in the body of an inlined function.
+
+Tests: `tests/regressions/data_types/collation_c_does_not_limit_letter_case.py`, `tests/sql/cases/collation_letter_case.sql`, `tests/cluster/test_collation_upgrade.py`.

@@ -55,6 +55,9 @@ ExpressionResult StatementBinder::BindExpression(Scope& scope, const ast::Expres
                              record_ ? &record_->expressions[&expression] : nullptr);
   ExpressionResult result =
       std::visit([&](const auto& node) { return Bind(scope, node); }, expression.node);
+  if (result.IsOk() && (expression.GetIf<ast::Operator>() != nullptr ||
+                        expression.GetIf<ast::ArrayComparison>() != nullptr))
+    result = ApplyOperandCollation(*std::move(result), first_collation);
   if (recorded_expression_ != nullptr) {
     recorded_expression_->sequence_number = record_->finished_expression_count++;
     if (result.IsOk()) recorded_expression_->result = *result;
@@ -131,7 +134,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::ColumnReference&
     return BindWholeRow(*range);
   }
   ASSIGN_OR_RETURN(ExpressionPtr variable, FindVariable(scope, node.names));
-  if (variable != nullptr) return variable;
+  if (variable != nullptr) return UseVariable(std::move(variable));
   const NamedExpression* column = nullptr;
   if (names.size() == 1) {
     ASSIGN_OR_RETURN(column, FindColumn(scope, names[0]));
@@ -205,7 +208,10 @@ ExpressionResult StatementBinder::BindWholeRow(const Range& range) {
 
 void StatementBinder::PopFieldCollations(const ExpressionPtr& row) {
   const auto first = collations_.end() - std::ssize(row->arguments);
-  if (is_view_definition_) field_collations_[row].assign(first, collations_.end());
+  if (is_view_definition_ || std::any_of(first, collations_.end(), [](Collation field) {
+        return field.id > Collation::Id::kDefault;
+      }))
+    field_collations_[row].assign(first, collations_.end());
   collations_.erase(first, collations_.end());
 }
 
@@ -223,7 +229,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Parameter& node)
   if (variables_ != nullptr) {
     ASSIGN_OR_RETURN(ExpressionPtr variable,
                      FindVariable(scope, {fmt::format("${}", node.number)}));
-    if (variable != nullptr) return variable;
+    if (variable != nullptr) return UseVariable(std::move(variable));
   }
   if (!allows_parameters_ || variables_ != nullptr || node.number == 0 ||
       node.number > kMaxParameterCount) {
@@ -561,7 +567,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FieldSelection& 
     ast::NameList names = variables_->names[record->index];
     names.push_back(node.field);
     ASSIGN_OR_RETURN(ExpressionPtr field, FindVariable(Scope(nullptr), names));
-    if (field != nullptr) return field;
+    if (field != nullptr) return UseVariable(std::move(field));
   }
   const ExpressionPtr row = FindRowStructure(record);
   if (row == nullptr) {

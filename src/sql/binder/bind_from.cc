@@ -7,6 +7,7 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/catalog/virtual_table.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/functions/missing_names.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -328,7 +329,9 @@ NamedExpressions StatementBinder::GetTableColumns(const TableDefinition& table,
   for (ColumnPosition position = 0; position < ids.size(); ++position) {
     const ColumnDefinition& column = table.columns[position];
     if (!column.is_dropped)
-      columns.push_back({column.name, MakeColumn(ids[position], column.type)});
+      columns.push_back({.name = column.name,
+                         .expression = MakeColumn(ids[position], column.type),
+                         .collation = {FindCollationId(column.collation)}});
   }
   return columns;
 }
@@ -396,8 +399,10 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
   if (node != nullptr) {
     ASSIGN_OR_RETURN(const auto routines, ListNamedRoutines(*node));
     if (!routines.empty()) {
+      const size_t first_collation = collations_.size();
       ASSIGN_OR_RETURN(Expressions arguments, BindArguments(scope, *node));
       ASSIGN_OR_RETURN(RoutineCall call, ResolveRoutineCall(*node, std::move(arguments)));
+      call.is_ascii_only = HasAsciiOperands(first_collation);
       if (call.routine != nullptr)
         return ScanRoutine(scope, std::move(call), name, scan, fields, columns);
     }
@@ -412,6 +417,7 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
   }
   size_t first_collation = collations_.size();
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, *node));
+  const bool is_ascii_only = HasAsciiOperands(first_collation);
   // unnest(a, b) is ROWS FROM (unnest(a), unnest(b)).
   std::vector<Expressions> argument_lists;
   if (name == "unnest") {
@@ -423,6 +429,7 @@ Status StatementBinder::BindFromCall(Scope& scope, const ast::Expression& expres
     const auto operand_collations = std::span(collations_).subspan(first_collation, list.size());
     first_collation += list.size();
     ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(*node, std::move(list)));
+    if (is_ascii_only) SelectAsciiVariant(call.function);
     FunctionScan::Call& added = scan.calls.emplace_back();
     for (const OutputColumn& output : call.function.GetOutputColumns()) {
       const std::string& column_name = output.name.empty() ? name : output.name;

@@ -3,6 +3,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/routine_format.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/functions/registry.h"
 
 namespace snapshard::sql {
@@ -96,6 +97,7 @@ using ExpressionResult = Result<ExpressionPtr>;
 
 ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& node) {
   const BindingStart start{references_.size(), columns_.size()};
+  const size_t first_collation = collations_.size();
   if (inlines_routines_ && access_->is_restoring && IsSavedCall(node) &&
       IsSuperuser(catalog_, *access_)) {
     const auto& inner = *node.arguments[0]->GetIf<ast::FunctionCall>();
@@ -108,10 +110,12 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
     saved.language = "sql";
     saved.body = "SELECT " + node.arguments[1]->GetIf<ast::Literal>()->text;
     call.routine = &saved;
+    call.is_ascii_only = HasAsciiOperands(first_collation);
     return InlineRoutineCall(call);
   }
   ASSIGN_OR_RETURN(const Expressions arguments, BindArguments(scope, node));
   ASSIGN_OR_RETURN(RoutineCall routine_call, ResolveRoutineCall(node, arguments));
+  const bool is_ascii_only = routine_call.is_ascii_only = HasAsciiOperands(first_collation);
   if (routine_call.routine != nullptr) return BindRoutineCall(scope, std::move(routine_call));
   if (const auto type = FindCastFunctionType(node);
       type && !arguments[0]->type.Is(TypeId::kRecord) &&
@@ -124,6 +128,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::FunctionCall& no
       return resolver_.Coerce(arguments[0], type->type, CoercionContext::kExplicit);
   }
   ASSIGN_OR_RETURN(ResolvedCall call, ResolveCall(node, arguments));
+  if (is_ascii_only) SelectAsciiVariant(call.function);
   const FunctionDefinition& function = *call.function.definition;
   RETURN_IF_ERROR(CheckOutputCount(
       std::max({scope.aggregates.size(), scope.window_calls.size(), scope.set_calls.size()})));

@@ -371,6 +371,10 @@ Result<std::vector<ObjectId>> StatementBinder::InferArbiters(Scope& scope,
     }
   }
   if (!arbiters.empty()) return CheckArbiters(table, std::move(arbiters));
+  if (uses_ascii_variants_) {
+    const ScopedValue uses_ascii_variants(uses_ascii_variants_, false);
+    return InferArbiters(scope, node, existing);
+  }
   return MakeError(sql_state::kInvalidColumnReference,
                    "there is no unique or exclusion constraint matching the ON CONFLICT "
                    "specification");
@@ -447,7 +451,9 @@ Result<BindResult> StatementBinder::BindCopyFrom(const ast::Copy& copy) {
         ASSIGN_OR_RETURN(value, PrepareStoredValue(nullptr, column, 0));
         insert.values[position] = value = AddProjection(scope, column.name, value, defaults);
       }
-      range.columns.push_back({column.name, std::move(value)});
+      range.columns.push_back({.name = column.name,
+                               .expression = std::move(value),
+                               .collation = {FindCollationId(column.collation)}});
     }
     ASSIGN_OR_RETURN(ExpressionPtr condition,
                      BindCondition(scope, {"COPY FROM WHERE conditions", 0}, copy.where));

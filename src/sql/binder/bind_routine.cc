@@ -14,6 +14,10 @@
 namespace snapshard::sql {
 namespace {
 
+Collation GetCollation(const DataType& type) {
+  return {type.is_ascii_only ? Collation::Id::kC : Collation::Id::kNone};
+}
+
 // A routine as one call sees it.
 struct Overload {
   const RoutineDefinition* routine = nullptr;
@@ -206,7 +210,10 @@ Result<ExpressionPtr> StatementBinder::MakeRoutineInput(const RoutineParameter& 
 
 Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall call) {
   if (inlines_routines_) return InlineRoutineCall(call);
-  ExpressionPtr value = MakeRoutineCall(*call.routine, call.result, std::move(call.inputs));
+  // A stored call is printed without regard to the collation of its result's domain.
+  if (call.result.is_ascii_only && !keeps_domain_casts_) collations_.push_back({Collation::Id::kC});
+  ExpressionPtr value =
+      ApplyCallCollation(call, MakeRoutineCall(*call.routine, call.result, std::move(call.inputs)));
   if (call.routine->returns_set) {
     ASSIGN_OR_RETURN(value,
                      AddSetCall(scope, {MakeResultScan(*call.routine, call.result.type), {value}}));
@@ -215,6 +222,8 @@ Result<ExpressionPtr> StatementBinder::BindRoutineCall(Scope& scope, RoutineCall
   Expressions fields;
   for (const DataType& field : call.result.fields) fields.push_back(MakeConstant({}, field.type));
   const ExpressionPtr row = MakeRow(std::move(fields), call.result.MakeNullRow().AsRecord().names);
+  for (const DataType& field : call.result.fields) collations_.push_back(GetCollation(field));
+  PopFieldCollations(row);
   (call.routine->returns_set ? columns_[value->index].row : routine_rows_[value]) = row;
   return value;
 }
@@ -228,14 +237,18 @@ Status StatementBinder::ScanRoutine(const Scope& scope, RoutineCall call, const 
   const ExpressionPtr result = AddColumn(scope, name, call.result.type);
   FunctionScan::Call& added = scan.calls.emplace_back();
   added.function = MakeResultScan(*call.routine, call.result.type);
-  added.arguments = {MakeRoutineCall(*call.routine, call.result, std::move(call.inputs))};
+  added.arguments = {ApplyCallCollation(
+      call, MakeRoutineCall(*call.routine, call.result, std::move(call.inputs)))};
   added.columns = {result->index};
-  if (!call.result.IsRow()) columns.push_back({name, result});
+  call.result.is_ascii_only |= call.is_ascii_only;
+  if (!call.result.IsRow())
+    columns.push_back({.name = name, .expression = result, .collation = GetCollation(call.result)});
   for (size_t index = 0; call.result.IsRow() && index < call.result.fields.size(); ++index) {
     const DataType& field = call.result.fields[index];
     columns.push_back(
         {field.name,
          AddProjection(scope, field.name, MakeRecordField(result, index, field.type), fields)});
+    columns.back().collation = GetCollation(field);
   }
   // The only output parameter names the column.
   for (const RoutineParameter& parameter : call.routine->parameters) {
@@ -256,8 +269,10 @@ Result<BindResult> StatementBinder::BindInvocation(const ast::Query& query) {
     const auto& node = std::get<ast::FunctionCall>(operand.node);
     // JDBC declares the argument for an OUT parameter as void.
     std::ranges::replace(statement_.parameter_types, Type(TypeId::kVoid), Type());
+    const size_t first_collation = collations_.size();
     ASSIGN_OR_RETURN(Expressions arguments, BindList(scope, node.arguments));
     ASSIGN_OR_RETURN(call, ResolveRoutineCall(node, std::move(arguments), /*is_procedure=*/true));
+    call.is_ascii_only = HasAsciiOperands(first_collation);
     if (call.routine == nullptr) {
       return MakeErrorAt(operand.position, sql_state::kUndefinedFunction,
                          "procedure {} does not exist for these arguments", node.name.ToString());

@@ -90,6 +90,7 @@ ExpressionResult StatementBinder::Bind(Scope& scope, const ast::Subquery& node) 
 }
 
 ExpressionResult StatementBinder::BindQuantifiedSubquery(Scope& scope, const ast::Subquery& node) {
+  const size_t first_collation = collations_.size();
   ASSIGN_OR_RETURN(const ExpressionPtr operand, BindExpression(scope, *node.operand));
   // The plan evaluates the comparison, and so the operand, once per row of the subquery.
   if (operand->Has(Expression::kVolatile)) {
@@ -110,6 +111,7 @@ ExpressionResult StatementBinder::BindQuantifiedSubquery(Scope& scope, const ast
                        "row comparison operator must yield type boolean, not type {}",
                        test->type.ToString());
     }
+    test = ApplyOperandCollation(std::move(test), first_collation);
     return is_all && negator.empty() ? MakeNot(std::move(test)) : test;
   };
   ASSIGN_OR_RETURN(ExpressionPtr result,

@@ -15,7 +15,10 @@ Result<ExpressionPtr> StatementBinder::BindTriggerCondition(const ast::Expressio
   for (const ColumnDefinition& column : table.columns) {
     for (Range& range : scope.ranges) {
       ExpressionPtr reference = AddColumn(scope, column.name, column.type);
-      if (!column.is_dropped) range.columns.push_back({column.name, std::move(reference)});
+      if (!column.is_dropped)
+        range.columns.push_back({.name = column.name,
+                                 .expression = std::move(reference),
+                                 .collation = {FindCollationId(column.collation)}});
     }
   }
   for (const uint32_t index : {0, 1})
@@ -52,6 +55,7 @@ bool StatementBinder::ScanTransitionTable(Scope& scope, const ast::QualifiedName
     const ExpressionPtr field =
         MakeRecordField(row, range.columns.size(), statement_.parameter_types[index]);
     range.columns.push_back({column_name, AddProjection(scope, column_name, field, fields)});
+    range.columns.back().collation = GetVariableCollation(index);
   }
   AddParent(plan, std::move(fields));
   scope.ranges.push_back(std::move(range));

@@ -44,6 +44,17 @@ Result<ExpressionPtr> StatementBinder::FindVariable(const Scope& scope,
       .detail = "It could refer to either a PL/pgSQL variable or a table column."};
 }
 
+Collation StatementBinder::GetVariableCollation(size_t parameter_index) const {
+  const bool is_ascii_only =
+      std::ranges::count(variables_->ascii_only_indexes, parameter_index) > 0;
+  return {is_ascii_only ? Collation::Id::kC : Collation::Id::kNone};
+}
+
+ExpressionPtr StatementBinder::UseVariable(ExpressionPtr variable) {
+  collations_.push_back(GetVariableCollation(variable->index));
+  return variable;
+}
+
 bool StatementBinder::IsVariableHidden(const Scope& scope, const ast::NameList& names) const {
   return variables_ == nullptr || (variables_->conflict_rule != NameConflictRule::kUseVariable &&
                                    FindRange(scope, catalog_, names).IsOk());
@@ -65,7 +76,9 @@ bool StatementBinder::ExpandVariable(const Scope& scope, const ast::NameList& na
   for (size_t index = variables_->first_expanded_index; index < variables_->names.size(); ++index) {
     const std::span<const std::string> field = variables_->names[index];
     if (std::ranges::equal(field.first(field.size() - 1), names))
-      output.push_back({field.back(), MakeParameter(index, statement_.parameter_types[index])});
+      output.push_back({.name = field.back(),
+                        .expression = MakeParameter(index, statement_.parameter_types[index]),
+                        .collation = GetVariableCollation(index)});
   }
   return output.size() > previous_count;
 }

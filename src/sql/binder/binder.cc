@@ -81,7 +81,8 @@ Result<BindResult> StatementBinder::Finish(BoundQuery& query, CommandKind comman
     const ColumnId id = column.expression->index;
     statement_.output_columns.push_back(id);
     result.columns.push_back({std::move(column.name), column.expression->type,
-                              columns_[id].table_id, columns_[id].column_number, column.domain_id});
+                              columns_[id].table_id, columns_[id].column_number, column.domain_id,
+                              column.GetImplicitCollation().id > Collation::Id::kDefault});
   }
   statement_.root = std::move(query.plan);
   RemoveUnusedRowMarkers(statement_.root);
@@ -180,7 +181,10 @@ Result<ExpressionPtr> StatementBinder::BindStandalone(const ast::Expression& exp
     Range& range = scope.ranges.emplace_back(Range{table->name, table->schema_id});
     for (const ColumnDefinition& column : table->columns) {
       ExpressionPtr reference = AddColumn(scope, column.name, column.type);
-      if (!column.is_dropped) range.columns.push_back({column.name, std::move(reference)});
+      if (!column.is_dropped)
+        range.columns.push_back({.name = column.name,
+                                 .expression = std::move(reference),
+                                 .collation = {FindCollationId(column.collation)}});
     }
   }
   return BindIn(scope, clause, expression);

@@ -18,9 +18,10 @@ namespace snapshard::sql {
 struct ResultColumn {
   std::string name;
   Type type;
-  ObjectId table_id = 0;      // 0 unless it is a plain column of a relation.
-  int16_t column_number = 0;  // 1-based.
-  ObjectId domain_id = 0;     // If it is set, `type` is the domain's base type.
+  ObjectId table_id = 0;       // 0 unless it is a plain column of a relation.
+  int16_t column_number = 0;   // 1-based.
+  ObjectId domain_id = 0;      // If it is set, `type` is the domain's base type.
+  bool is_ascii_only = false;  // As in DataType.
 
   bool operator==(const ResultColumn&) const = default;
 };

@@ -1,13 +1,15 @@
-// The domains and collations that PostgreSQL gives the columns of a query. They change no value,
-// but a dump declares them for a view, and PostgreSQL compares them with its own. A routine checks
-// a column against a domain only if it does not have that domain.
+// The domains and collations that PostgreSQL gives the columns of a query. A dump declares
+// them for a view, and PostgreSQL compares them with its own. A collation also selects the ASCII
+// variant of a function. A routine checks a column against a domain only if it lacks that domain.
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/user_types.h"
 #include "sql/expression/bounded_evaluation.h"
+#include "sql/functions/ascii_variants.h"
 
 namespace snapshard::sql {
 namespace {
@@ -117,6 +119,28 @@ Status StatementBinder::CheckCollation(Collation collation) const {
   if (!collation.has_conflict || (!IsNewView() && !access_->is_strict)) return {};
   return MakeError(SqlState("42P21"), "collation mismatch between {} collations",
                    collation.is_explicit ? "explicit" : "implicit");
+}
+
+bool StatementBinder::HasAsciiOperands(size_t first_index) const {
+  const Collation input =
+      DeriveCollation(TypeId::kText, std::span(collations_).subspan(first_index));
+  if (input.id <= Collation::Id::kDefault || !uses_ascii_variants_ || GetActiveClusterVersion() < 6)
+    return false;
+  return input.is_explicit || !keeps_domain_casts_ || !access_->uses_legacy_letter_case;
+}
+
+ExpressionPtr StatementBinder::ApplyOperandCollation(ExpressionPtr call, size_t first_index) const {
+  if (!HasAsciiOperands(first_index)) return call;
+  Expression copy = *call;
+  SelectAsciiVariant(copy.function);
+  return copy.function == call->function ? call : MakeExpression(std::move(copy));
+}
+
+ExpressionPtr StatementBinder::ApplyCallCollation(const RoutineCall& call, ExpressionPtr value) {
+  if (!call.is_ascii_only) return value;
+  Expression copy = *value;
+  copy.function.argument_types[0].modifier = kAsciiCallModifier;
+  return MakeExpression(std::move(copy));
 }
 
 Status StatementBinder::CheckViewCollations(const NamedExpressions& columns) const {

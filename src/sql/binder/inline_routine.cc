@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include "sql/binder/statement_binder.h"
+#include "sql/catalog/printed_collations.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/parser/parser.h"
 
@@ -41,6 +42,9 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
     variables.names.push_back({routine.parameters[index].name});
     variables.names.push_back({fmt::format("${}", index + 1)});
     types.insert(types.end(), 2, type.type);
+    if (call.is_ascii_only)
+      variables.ascii_only_indexes.insert(variables.ascii_only_indexes.end(),
+                                          {2 * index, 2 * index + 1});
     if (routine.is_strict) null_tests.push_back(MakeIsNull(call.inputs[index]));
   }
   const auto bind_body = [&](const AccessContext& access) {
@@ -68,7 +72,10 @@ Result<ExpressionPtr> StatementBinder::InlineRoutineCall(const RoutineCall& call
          .type = body->type,
          .arguments = {MakeOr(std::move(null_tests)), MakeConstant({}, body->type), body}});
   }
-  return sql::CheckDepth(MakeInlinedCall(routine, body, call.inputs));
+  ExpressionPtr result = MakeInlinedCall(routine, body, call.inputs);
+  // Otherwise it equals the call in an index of release 0.5.0.
+  if (UsesAsciiVariant(**bound)) result = ApplyCallCollation(call, std::move(result));
+  return sql::CheckDepth(std::move(result));
 }
 
 }  // namespace snapshard::sql

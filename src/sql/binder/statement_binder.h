@@ -201,6 +201,7 @@ class StatementBinder {
     DataType result;
     Expressions inputs;
     std::vector<size_t> output_argument_indexes;  // As in BindResult.
+    bool is_ascii_only = false;                   // See IsAsciiCall().
   };
   Result<std::vector<const RoutineDefinition*>> ListNamedRoutines(
       const ast::FunctionCall& node) const;
@@ -328,6 +329,15 @@ class StatementBinder {
   // These accept a conflict in stored text.
   Status CheckCollation(Collation collation) const;
   Status CheckViewCollations(const NamedExpressions& columns) const;
+  // Whether a call whose operands have `collations_` from `first_index` on uses ASCII variants.
+  bool HasAsciiOperands(size_t first_index) const;
+  // Returns `call`, an operator, with its ASCII variant if HasAsciiOperands().
+  ExpressionPtr ApplyOperandCollation(ExpressionPtr call, size_t first_index) const;
+  // Pushes the collation of `variable`, a parameter of a routine's statement, and returns it.
+  ExpressionPtr UseVariable(ExpressionPtr variable);
+  Collation GetVariableCollation(size_t parameter_index) const;
+  // Returns `value`, which is made from `call`, with the mark of RoutineCall::is_ascii_only.
+  static ExpressionPtr ApplyCallCollation(const RoutineCall& call, ExpressionPtr value);
   bool IsNewView() const {
     return record_ != nullptr && current_view_ == nullptr && !access_->is_restoring;
   }
@@ -457,6 +467,7 @@ class StatementBinder {
   bool inlines_routines_ = false;    // For an expression that data nodes evaluate.
   bool uses_legacy_nullif_ = false;  // See ExpressionResolver::ResolveNullIf().
   bool uses_legacy_in_ = false;      // See ExpressionResolver::ResolveIn().
+  bool uses_ascii_variants_ = true;  // False while it looks for an index of release 0.5.0.
   bool has_unknown_domains_ = false;
   std::vector<ObjectId> view_ids_;
   std::vector<ObjectId> cast_domain_ids_;

@@ -26,6 +26,7 @@ struct VariableNames {
   NameConflictRule conflict_rule = NameConflictRule::kError;
   // By parameter index: an earlier parameter that has the same value under another name.
   std::map<size_t, size_t> aliased_indexes;
+  std::vector<size_t> ascii_only_indexes;  // The parameters with DataType::is_ascii_only.
 };
 
 }  // namespace snapshard::sql

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/printed_collations.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -138,7 +139,11 @@ bool CombinesCollations(const Catalog& catalog, const TableDefinition& table,
 std::string FormatStoredExpression(const Catalog& catalog, const AccessContext& access,
                                    const TableDefinition& table, const ExpressionPtr& expression,
                                    const SessionSettings& settings) {
-  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(expression));
+  const ExpressionPtr renamed = UpdateObjectNames(
+      catalog, access,
+      AddCollateClauses(RemoveDomainChecks(expression), access, [&](const Expression& node) {
+        return !GetOwnCollationName(catalog, table, node).empty();
+      }));
   const bool needs_collate = CombinesCollations(catalog, table, *renamed);
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/printed_collations.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
 #include "sql/functions/registry.h"
@@ -15,7 +16,10 @@ namespace {
 std::vector<DataType> ListColumnTypes(const Relation& relation) {
   std::vector<DataType> fields;
   const auto add_field = [&](const auto& column) {
-    fields.push_back({.type = column.type, .domain_id = column.domain_id, .name = column.name});
+    fields.push_back({.type = column.type,
+                      .domain_id = column.domain_id,
+                      .name = column.name,
+                      .is_ascii_only = IsAsciiCollation(column.collation)});
   };
   if (relation.view != nullptr) std::ranges::for_each(relation.view->columns, add_field);
   if (!relation.IsTable()) return fields;
@@ -114,12 +118,15 @@ DataType GetDataType(const Catalog& catalog, ObjectId type_id) {
     DataType result{.type = *ResolveTypeOid(catalog, type_id),
                     .row_type_id = composite->id == type_id ? type_id : 0};
     for (const NamedColumn& field : composite->fields)
-      result.fields.push_back({.type = field.type, .name = field.name});
+      result.fields.push_back({.type = field.type,
+                               .name = field.name,
+                               .is_ascii_only = IsAsciiCollation(field.collation)});
     return result;
   }
   const auto* user_type = catalog.Find<UserTypeDefinition>(type_id);
-  return {*ResolveTypeOid(catalog, type_id),
-          user_type != nullptr && user_type->is_domain ? type_id : 0};
+  return {.type = *ResolveTypeOid(catalog, type_id),
+          .domain_id = user_type != nullptr && user_type->is_domain ? type_id : 0,
+          .is_ascii_only = user_type != nullptr && IsAsciiCollation(user_type->collation)};
 }
 
 DataType GetResultType(const Catalog& catalog, const RoutineDefinition& routine) {
@@ -147,7 +154,10 @@ Result<ResolvedType> ResolveDeclaredType(const Catalog& catalog, const AccessCon
   }
   if (user_type != nullptr && user_type->is_domain) {
     ASSIGN_OR_RETURN(const Type type, GetValueType(*user_type, name));
-    return ResolvedType{user_type->id, {type, user_type->id}};
+    return ResolvedType{user_type->id,
+                        {.type = type,
+                         .domain_id = user_type->id,
+                         .is_ascii_only = IsAsciiCollation(user_type->collation)}};
   }
   const Result<Type> type = ResolveTypeName(catalog, access, name);
   if (!type.IsOk()) {

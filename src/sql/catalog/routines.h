@@ -15,6 +15,7 @@ struct DataType {
   std::string name;  // Of a field.
   ObjectId row_type_id =
       0;  // The relation or the composite type that has `fields`, if it is known.
+  bool is_ascii_only = false;  // Its collation is not the default one. See ascii_variants.h.
 
   bool IsRow() const { return !fields.empty() && !type.is_array; }
   // These convert between a row type and a record of NULLs. A type without fields is NULL.

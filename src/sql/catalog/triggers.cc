@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/format.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/printed_collations.h"
 #include "sql/catalog/routine_calls.h"
 #include "sql/catalog/routine_format.h"
 #include "sql/catalog/user_types.h"
@@ -24,7 +25,14 @@ std::string_view GetEventName(TriggerDefinition::Flag event) {
 
 std::string FormatCondition(const Catalog& catalog, const AccessContext& access,
                             const TableDefinition& table, const ExpressionPtr& condition) {
-  const ExpressionPtr renamed = UpdateObjectNames(catalog, access, RemoveDomainChecks(condition));
+  const auto has_ascii_collation = [&](const Expression& node) {
+    return node.kind == ExpressionKind::kColumn && node.index / 2 != TriggerDefinition::kWholeRow &&
+           (node.type.id == TypeId::kName ||
+            IsAsciiCollation(table.columns[node.index / 2].collation));
+  };
+  const ExpressionPtr renamed = UpdateObjectNames(
+      catalog, access,
+      AddCollateClauses(RemoveDomainChecks(condition), access, has_ascii_collation));
   return FormatExpression(
       *ReplaceEnumTypes(renamed, [&](Type type) { return QualifyType(catalog, access, type); }),
       [&](uint32_t index) {

@@ -33,12 +33,16 @@ bool IsWidening(Type source, Type target) {
          (target.id == kText || target.id == kVarchar) && (is_unbounded || is_longer);
 }
 
-// Whether `expression`, which may be null, was bound when a column of `table` had another type.
-bool UsesRetypedColumn(const ExpressionPtr& expression, const TableDefinition& table) {
+// Whether `expression`, which may be null, was bound when a column of `table` had another type
+// or collation.
+bool UsesRetypedColumn(const ExpressionPtr& expression, const TableDefinition& old_table,
+                       const TableDefinition& table) {
   if (expression == nullptr) return false;
   bool is_found = false;
   VisitExpression(*expression, [&](const Expression& node) {
-    is_found |= node.kind == ExpressionKind::kColumn && node.type != table.columns[node.index].type;
+    is_found |= node.kind == ExpressionKind::kColumn &&
+                (node.type != table.columns[node.index].type ||
+                 old_table.columns[node.index].collation != table.columns[node.index].collation);
   });
   return is_found;
 }
@@ -482,7 +486,8 @@ void DdlEditor::ValidateWidenedTable(const TableDefinition& old_table) {
       AddRowWork(PlanDomainValidation(CopyCatalog(), table.id, position, *domain));
   }
   for (const CheckDefinition& check : old_table.checks) {
-    if (check.state != BuildState::kNotValid && UsesRetypedColumn(check.condition, table))
+    if (check.state != BuildState::kNotValid &&
+        UsesRetypedColumn(check.condition, old_table, table))
       AddValidation(table.id, check.id);
   }
 }
@@ -519,7 +524,7 @@ Status DdlEditor::RecheckForeignKeys(const TableDefinition& table, ColumnPositio
 Status DdlEditor::RebindExpressions(const TableDefinition& old_table,
                                     TableDefinition& table) const {
   const auto rebind = [&](ExpressionPtr& expression, StoredExpressionKind kind) -> Status {
-    if (!UsesRetypedColumn(expression, table)) return {};
+    if (!UsesRetypedColumn(expression, old_table, table)) return {};
     ASSIGN_OR_RETURN(const auto statement,
                      ReparseExpression(expression, old_table, GetBindContext()));
     ASSIGN_OR_RETURN(expression, BindRowExpression(table, GetReparsedExpression(*statement), kind,

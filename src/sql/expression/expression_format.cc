@@ -51,6 +51,8 @@ std::string FormatCall(const Expression& call, const std::vector<std::string>& a
         index < names.size())
       return fmt::format("({}).{}", arguments[0], QuoteIdentifier(names[index]));
   }
+  // Only AddCollateClauses() makes such a call.
+  if (name.starts_with("COLLATE ")) return fmt::format("({} {})", arguments[0], name);
   // PostgreSQL has these only as keywords.
   if (name == "greatest") return FormatList("GREATEST", arguments);
   if (name == "least") return FormatList("LEAST", arguments);

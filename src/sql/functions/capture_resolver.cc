@@ -54,9 +54,9 @@ size_t GetAtomSize(Tokens tokens) {
   return size;
 }
 
-bool IsWordCharacter(std::string_view text) {
+bool IsWordCharacter(std::string_view text, locale_t locale) {
   if (text.empty()) return false;
-  return text[0] == '_' || iswalnum_l(ConsumeCharacter(text), GetUnicodeLocale()) != 0;
+  return text[0] == '_' || iswalnum_l(ConsumeCharacter(text), locale) != 0;
 }
 
 }  // namespace
@@ -194,7 +194,8 @@ class CaptureResolver::Division {
     const std::string_view before = text_.substr(0, offset).substr(GetPreviousOffset(offset));
     const std::string_view after = text_.substr(offset);
     if (anchor == 'b' || anchor == 'B')
-      return (IsWordCharacter(before) != IsWordCharacter(after)) == (anchor == 'b');
+      return (IsWordCharacter(before, pattern_.locale_) !=
+              IsWordCharacter(after, pattern_.locale_)) == (anchor == 'b');
     const std::string_view neighbor = anchor == '^' || anchor == 'A' ? before : after;
     return neighbor.empty() || (pattern_.is_multiline_ && !IsLetter(anchor) && neighbor[0] == '\n');
   }
@@ -240,8 +241,9 @@ bool CaptureResolver::IsNeeded(Tokens tokens) {
           std::ranges::adjacent_find(tokens, repeats_group) != tokens.end());
 }
 
-CaptureResolver::CaptureResolver(Tokens tokens, const RE2::Options& options)
+CaptureResolver::CaptureResolver(Tokens tokens, const RE2::Options& options, locale_t locale)
     : is_multiline_(!options.dot_nl()),
+      locale_(locale),
       characters_(options, RE2::ANCHOR_BOTH),
       root_(BuildAlternatives(tokens, 0)) {
   is_too_complex_ |= !characters_.Compile();

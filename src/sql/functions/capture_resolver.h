@@ -7,6 +7,7 @@
 #include <re2/set.h>
 
 #include <array>
+#include <clocale>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,7 +25,8 @@ class CaptureResolver {
   static bool IsNeeded(std::span<const PatternToken> tokens);
 
   // Requires: RE2 accepts the concatenation of `tokens`.
-  CaptureResolver(std::span<const PatternToken> tokens, const RE2::Options& options);
+  CaptureResolver(std::span<const PatternToken> tokens, const RE2::Options& options,
+                  locale_t locale);
 
   // Sets groups[1] and the later ones. groups[0] is a match of the whole pattern within `text`.
   Status ResolveGroups(std::string_view text, std::span<std::string_view> groups) const;
@@ -65,6 +67,7 @@ class CaptureResolver {
   Node BuildAtom(Tokens atom, uint32_t group_count);
 
   bool is_multiline_;
+  locale_t locale_;
   RE2::Set characters_;
   StringMap<int> character_indexes_;
   std::array<std::vector<int>, 128> ascii_matches_;  // The results of `characters_`, by byte.

@@ -1,6 +1,8 @@
 // LIKE, SIMILAR TO and the functions of regular expressions.
 
 #include "common/computation.h"
+#include "sql/functions/ascii_variants.h"
+#include "sql/functions/character_locale.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/general_functions.h"
 #include "sql/functions/pattern_cost.h"
@@ -45,19 +47,23 @@ Result<bool> MatchLike(string_view text, string_view pattern) {
   return pattern.find_first_not_of('%') == string_view::npos;
 }
 
+template <bool kIsAsciiOnly>
 Result<bool> MatchLikeIgnoringCase(string_view text, string_view pattern) {
+  if (kIsAsciiOnly)
+    return MatchLike(MapAsciiCharacters(text, towlower_l), MapAsciiCharacters(pattern, towlower_l));
   return MatchLike(ConvertToLowercase(text), ConvertToLowercase(pattern));
 }
 
+template <bool kIsAsciiOnly>
 Result<bool> MatchWithFlags(string_view text, string_view pattern, string_view flags) {
   RETURN_IF_ERROR(CheckMatchCost(pattern, text.size()));
-  ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags));
+  ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags, kIsAsciiOnly));
   return expression->Matches(text);
 }
 
-template <bool kIgnoresCase>
+template <bool kIgnoresCase, bool kIsAsciiOnly>
 Result<bool> MatchRegularExpression(string_view text, string_view pattern) {
-  return MatchWithFlags(text, pattern, kIgnoresCase ? "i" : "");
+  return MatchWithFlags<kIsAsciiOnly>(text, pattern, kIgnoresCase ? "i" : "");
 }
 
 template <auto kMatch>
@@ -145,9 +151,11 @@ Status RefuseGlobal(Flags flags) {
                    "this function does not support the \"global\" option");
 }
 
+template <bool kIsAsciiOnly>
 Result<Matches> FindMatches(string_view text, string_view pattern, Flags flags, bool finds_all) {
   RETURN_IF_ERROR(CheckMatchCost(pattern, text.size()));
-  ASSIGN_OR_RETURN(const auto expression, RegularExpression::Compile(pattern, flags.value_or("")));
+  ASSIGN_OR_RETURN(const auto expression,
+                   RegularExpression::Compile(pattern, flags.value_or(""), kIsAsciiOnly));
   return expression->FindMatches(text, finds_all ? SIZE_MAX : 1);
 }
 
@@ -160,9 +168,11 @@ Row GetCaptures(const RegularExpression::Match& match) {
   return captures;
 }
 
+template <bool kIsAsciiOnly>
 Result<std::string> ReplaceMatches(string_view text, string_view pattern, string_view replacement,
                                    Flags flags) {
-  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, IsGlobal(flags)));
+  ASSIGN_OR_RETURN(const Matches matches,
+                   FindMatches<kIsAsciiOnly>(text, pattern, flags, IsGlobal(flags)));
   std::string result;
   const char* position = text.begin();
   for (const RegularExpression::Match& match : matches) {
@@ -185,9 +195,10 @@ Result<std::string> ReplaceMatches(string_view text, string_view pattern, string
 }
 
 // Ignores an empty match at either end, or directly after another match.
+template <bool kIsAsciiOnly>
 Result<Row> SplitAtMatches(string_view text, string_view pattern, Flags flags) {
   RETURN_IF_ERROR(RefuseGlobal(flags));
-  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, true));
+  ASSIGN_OR_RETURN(const Matches matches, FindMatches<kIsAsciiOnly>(text, pattern, flags, true));
   Row parts;
   const char* position = text.begin();
   for (const RegularExpression::Match& match : matches) {
@@ -198,80 +209,97 @@ Result<Row> SplitAtMatches(string_view text, string_view pattern, Flags flags) {
   return parts;
 }
 
+template <bool kIsAsciiOnly>
 Result<std::unique_ptr<RowGenerator>> ListParts(string_view text, string_view pattern,
                                                 Flags flags) {
-  ASSIGN_OR_RETURN(Row parts, SplitAtMatches(text, pattern, flags));
+  ASSIGN_OR_RETURN(Row parts, SplitAtMatches<kIsAsciiOnly>(text, pattern, flags));
   return MakeListGenerator(std::move(parts));
 }
 
+template <bool kIsAsciiOnly>
 Result<std::unique_ptr<RowGenerator>> ListMatches(string_view text, string_view pattern,
                                                   Flags flags) {
-  ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, IsGlobal(flags)));
+  ASSIGN_OR_RETURN(const Matches matches,
+                   FindMatches<kIsAsciiOnly>(text, pattern, flags, IsGlobal(flags)));
   Row rows;
   for (const auto& match : matches) rows.push_back(Value::FromArray(GetCaptures(match)));
   return MakeListGenerator(std::move(rows));
 }
 
+template <bool kIsAsciiOnly>
 void AddRegularExpressionFunctions(FunctionSet& set) {
   const FunctionSet::Signature with_flags = {kText, kText, kText};
   const Type text_array = Type::ArrayOf(kText);
-  set.Add<ReplaceMatches>("regexp_replace", {kText, kText, kText, kText}, kText);
-  set.AddSetReturning<ListMatches>("regexp_matches", with_flags, text_array);
-  set.AddSetReturning<ListParts>("regexp_split_to_table", with_flags, kText);
+  set.Add<ReplaceMatches<kIsAsciiOnly>>("regexp_replace", {kText, kText, kText, kText}, kText);
+  set.AddSetReturning<ListMatches<kIsAsciiOnly>>("regexp_matches", with_flags, text_array);
+  set.AddSetReturning<ListParts<kIsAsciiOnly>>("regexp_split_to_table", with_flags, kText);
   set.Add("regexp_split_to_array", with_flags, text_array,
           [](string_view text, string_view pattern, Flags flags) -> Result<Value> {
-            ASSIGN_OR_RETURN(Row parts, SplitAtMatches(text, pattern, flags));
+            ASSIGN_OR_RETURN(Row parts, SplitAtMatches<kIsAsciiOnly>(text, pattern, flags));
             return MakeArray(std::move(parts));
           });
   set.Add("regexp_match", with_flags, text_array,
           [](string_view text, string_view pattern, Flags flags) -> Result<Value> {
             RETURN_IF_ERROR(RefuseGlobal(flags));
-            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, flags, false));
+            ASSIGN_OR_RETURN(const Matches matches,
+                             FindMatches<kIsAsciiOnly>(text, pattern, flags, false));
             return matches.empty() ? Value() : Value::FromArray(GetCaptures(matches[0]));
           });
   set.Add("regexp_like", with_flags, kBool,
           [](string_view text, string_view pattern, Flags flags) -> Result<bool> {
             RETURN_IF_ERROR(RefuseGlobal(flags));
-            return MatchWithFlags(text, pattern, flags.value_or(""));
+            return MatchWithFlags<kIsAsciiOnly>(text, pattern, flags.value_or(""));
           });
   set.Add("regexp_count", {kText, kText}, kInt4,
           [](string_view text, string_view pattern) -> Result<int64_t> {
-            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, true));
+            ASSIGN_OR_RETURN(const Matches matches,
+                             FindMatches<kIsAsciiOnly>(text, pattern, {}, true));
             return std::ssize(matches);
           });
   set.Add("regexp_substr", {kText, kText}, kText,
           [](string_view text, string_view pattern) -> Result<Value> {
-            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+            ASSIGN_OR_RETURN(const Matches matches,
+                             FindMatches<kIsAsciiOnly>(text, pattern, {}, false));
             return matches.empty() ? Value() : Value::FromString(matches[0][0]);
           });
   set.Add("substring", {kText, kText}, kText,
           [](string_view text, string_view pattern) -> Result<Value> {
-            ASSIGN_OR_RETURN(const Matches matches, FindMatches(text, pattern, {}, false));
+            ASSIGN_OR_RETURN(const Matches matches,
+                             FindMatches<kIsAsciiOnly>(text, pattern, {}, false));
             return matches.empty() ? Value() : GetCaptures(matches[0])[0];
           });
 }
 
-}  // namespace
-
-void AddPatternFunctions(FunctionSet& set) {
+// Adds the functions that have an ASCII variant.
+template <bool kIsAsciiOnly>
+void AddCollatedFunctions(FunctionSet& set) {
   for (const char* name : {"~~", "~~*"})
-    AddMatchOperator<MatchLikeIgnoringCase>(set, name, {kCitext});
+    AddMatchOperator<MatchLikeIgnoringCase<kIsAsciiOnly>>(set, name, {kCitext});
   for (const char* name : {"~", "~*"})
-    AddMatchOperator<MatchRegularExpression<true>>(set, name, {kCitext});
-  AddMatchOperator<MatchLike>(set, "~~");
-  AddMatchOperator<MatchLikeIgnoringCase>(set, "~~*");
-  AddMatchOperator<MatchRegularExpression<false>>(set, "~");
-  AddMatchOperator<MatchRegularExpression<true>>(set, "~*");
-  set.Add<ConvertLikeEscape>("like_escape", {kText, kText}, kText);
-  set.Add<GetPatternBound>(kPatternBoundFunctionName, {kText, kBool}, kText);
-  set.Add<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText);
+    AddMatchOperator<MatchRegularExpression<true, kIsAsciiOnly>>(set, name, {kCitext});
+  AddMatchOperator<MatchLikeIgnoringCase<kIsAsciiOnly>>(set, "~~*");
+  AddMatchOperator<MatchRegularExpression<false, kIsAsciiOnly>>(set, "~");
+  AddMatchOperator<MatchRegularExpression<true, kIsAsciiOnly>>(set, "~*");
   set.Add("substring", {kText, kText, kText}, kText,
           [](string_view text, string_view pattern, string_view escape) -> Result<Value> {
             ASSIGN_OR_RETURN(const std::string expression, ConvertSimilarPattern(pattern, escape));
-            ASSIGN_OR_RETURN(const bool is_match, MatchRegularExpression<false>(text, expression));
+            ASSIGN_OR_RETURN(const bool is_match,
+                             MatchWithFlags<kIsAsciiOnly>(text, expression, ""));
             return is_match ? Value::FromString(text) : Value();
           });
-  AddRegularExpressionFunctions(set);
+  AddRegularExpressionFunctions<kIsAsciiOnly>(set);
+}
+
+}  // namespace
+
+void AddAsciiPatternFunctions(FunctionSet& set) { AddCollatedFunctions<true>(set); }
+
+void AddPatternFunctions(FunctionSet& set) {
+  AddCollatedFunctions<false>(set);
+  AddMatchOperator<MatchLike>(set, "~~");
+  set.Add<ConvertLikeEscape>("like_escape", {kText, kText}, kText);
+  set.Add<GetPatternBound>(kPatternBoundFunctionName, {kText, kBool}, kText);
+  set.Add<ConvertSimilarPattern>("similar_to_escape", {kText, kText}, kText);
 }
 
 }  // namespace snapshard::sql

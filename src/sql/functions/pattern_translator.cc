@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "common/computation.h"
+#include "sql/functions/character_locale.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/text.h"
 
@@ -28,8 +29,9 @@ std::string FormatCharacter(char32_t character) {
   return fmt::format("\\x{{{:x}}}", uint32_t{character});
 }
 
-std::array<char32_t, 2> GetCases(char32_t character) {
-  return {towlower_l(character, GetUnicodeLocale()), towupper_l(character, GetUnicodeLocale())};
+std::array<char32_t, 2> GetCases(char32_t character, bool is_ascii_only = false) {
+  const locale_t locale = GetCharacterLocale(is_ascii_only);
+  return {towlower_l(character, locale), towupper_l(character, locale)};
 }
 
 // In ascending order.
@@ -47,13 +49,14 @@ const std::vector<char32_t>& GetCharactersWithCases() {
 // The members of a character class, and the other characters, as ranges of a bracket expression.
 struct CharacterClass {
   const char* name;
-  std::once_flag build_flag;
-  std::array<std::string, 2> ranges;  // The second element is the complement.
+  // These are indexed by `is_ascii_only`. The second element of each pair is the complement.
+  std::array<std::once_flag, 2> build_flags;
+  std::array<std::array<std::string, 2>, 2> ranges;
 };
 
-void BuildRanges(CharacterClass& character_class) {
+void BuildRanges(CharacterClass& character_class, bool is_ascii_only) {
   const std::string_view name = character_class.name;
-  const locale_t locale = GetUnicodeLocale();
+  const locale_t locale = GetCharacterLocale(is_ascii_only);
   const wctype_t type = wctype_l(name == "word" ? "alnum" : character_class.name, locale);
   // PostgreSQL defines these three without the locale.
   const auto is_member = [&](char32_t character) {
@@ -65,12 +68,12 @@ void BuildRanges(CharacterClass& character_class) {
   for (char32_t begin = 0, end = 0; begin < kCodePointCount; begin = end) {
     const bool is_included = is_member(begin);
     while (end < kCodePointCount && is_member(end) == is_included) ++end;
-    character_class.ranges[is_included ? 0 : 1] +=
+    character_class.ranges[is_ascii_only][is_included ? 0 : 1] +=
         fmt::format("\\x{{{:x}}}-\\x{{{:x}}}", uint32_t{begin}, uint32_t{end} - 1);
   }
 }
 
-Result<string_view> GetClassRanges(string_view name, bool is_complement) {
+Result<string_view> GetClassRanges(string_view name, bool is_complement, bool is_ascii_only) {
   static auto* const classes = new std::array<CharacterClass, 14>{{{"alnum"},
                                                                    {"alpha"},
                                                                    {"ascii"},
@@ -87,8 +90,9 @@ Result<string_view> GetClassRanges(string_view name, bool is_complement) {
                                                                    {"xdigit"}}};
   for (CharacterClass& character_class : *classes) {
     if (character_class.name != name) continue;
-    std::call_once(character_class.build_flag, BuildRanges, character_class);
-    return string_view(character_class.ranges[is_complement ? 1 : 0]);
+    std::call_once(character_class.build_flags[is_ascii_only], BuildRanges, character_class,
+                   is_ascii_only);
+    return string_view(character_class.ranges[is_ascii_only][is_complement ? 1 : 0]);
   }
   return MakeInvalidPatternError("invalid character class");
 }
@@ -251,7 +255,8 @@ class PatternTranslator {
   // Unlike Unicode's case folding, this is not transitive: "s" does not match U+017F.
   void AppendCases(char32_t character) {
     if (options_.ignores_case) {
-      for (const char32_t other : GetCases(character)) result_.text += FormatCharacter(other);
+      for (const char32_t other : GetCases(character, options_.is_ascii_only))
+        result_.text += FormatCharacter(other);
     } else {
       result_.text += FormatCharacter(character);
     }
@@ -264,7 +269,7 @@ class PatternTranslator {
     for (const char32_t letter : std::span(std::ranges::lower_bound(letters, first),
                                            std::ranges::upper_bound(letters, last))) {
       AddWork(16);
-      for (const char32_t other : GetCases(letter)) {
+      for (const char32_t other : GetCases(letter, options_.is_ascii_only)) {
         if (other < first || other > last) result_.text += FormatCharacter(other);
       }
     }
@@ -285,7 +290,8 @@ class PatternTranslator {
     }
     if (name == "<" || name == ">") return MakeUnsupportedPatternError("a word constraint");
     if (options_.ignores_case && (name == "upper" || name == "lower")) name = "alpha";
-    ASSIGN_OR_RETURN(const string_view ranges, GetClassRanges(name, is_complement));
+    ASSIGN_OR_RETURN(const string_view ranges,
+                     GetClassRanges(name, is_complement, options_.is_ascii_only));
     result_.text += ranges;
     return {};
   }

@@ -18,7 +18,8 @@ inline constexpr std::string_view kPaddingMarker = "\xed\xa0\x80";
 struct PatternOptions {
   bool ignores_case = false;
   bool is_multiline = false;
-  bool is_padded = false;  // See kPaddingMarker.
+  bool is_padded = false;      // See kPaddingMarker.
+  bool is_ascii_only = false;  // See ascii_variants.h.
 };
 
 // In RE2's syntax.

@@ -7,6 +7,7 @@
 #include <shared_mutex>
 
 #include "common/hash_map.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/function_set.h"
 #include "sql/types/container_text.h"
@@ -37,13 +38,14 @@ class Registry {
 
   std::shared_mutex& GetMutex() { return mutex_; }
 
-  const FunctionDefinition* AddFunction(FunctionDefinition definition) {
+  const FunctionDefinition* AddFunction(FunctionDefinition definition,
+                                        bool is_ascii_variant = false) {
     const std::string signature = Encode(std::tie(definition.name, definition.argument_types));
-    definition.id = XXH32(signature.data(), signature.size(), 0);
+    definition.id = XXH32(signature.data(), signature.size(), is_ascii_variant ? 1 : 0);
     const auto [entry, is_new] = functions_by_id_.try_emplace(definition.id, definition);
     const FunctionDefinition* stored = &entry->second;
     CHECK(stored->name == definition.name && stored->argument_types == definition.argument_types);
-    if (is_new && !stored->name.starts_with(kCastPrefix)) {
+    if (is_new && !is_ascii_variant && !stored->name.starts_with(kCastPrefix)) {
       overloads_[stored->name].push_back(stored);
     }
     return stored;
@@ -64,6 +66,13 @@ class Registry {
   const FunctionDefinition* FindFunctionById(uint32_t id) const {
     const auto found = functions_by_id_.find(id);
     return found == functions_by_id_.end() ? nullptr : &found->second;
+  }
+
+  // Needs no lock, because only the constructor adds variants.
+  const FunctionDefinition* FindVariant(const FunctionDefinition* function, bool is_ascii) const {
+    const auto& variants = is_ascii ? ascii_variants_ : unicode_variants_;
+    const auto found = variants.find(function);
+    return found == variants.end() ? nullptr : found->second;
   }
 
   std::optional<Cast> FindCast(Type source, Type target) const {
@@ -109,6 +118,15 @@ class Registry {
     }
     text_casts_ = AddGenericCast<CastThroughText>("text");
     array_casts_ = AddGenericCast<CastArrayElements>("array");
+    FunctionSet variants;
+    AddAsciiPatternFunctions(variants);
+    AddAsciiStringFunctions(variants);
+    for (const FunctionDefinition& definition : variants.GetFunctions()) {
+      const FunctionDefinition* original = AddFunction(definition);  // It exists already.
+      const FunctionDefinition* variant = AddFunction(definition, /*is_ascii_variant=*/true);
+      ascii_variants_[original] = variant;
+      unicode_variants_[variant] = original;
+    }
   }
 
   // Returns an immutable, a stable and a coordinator-only definition.
@@ -139,6 +157,8 @@ class Registry {
   std::shared_mutex mutex_;
   std::map<uint32_t, FunctionDefinition> functions_by_id_;
   StringMap<std::vector<const FunctionDefinition*>> overloads_;
+  HashMap<const FunctionDefinition*, const FunctionDefinition*> ascii_variants_;
+  HashMap<const FunctionDefinition*, const FunctionDefinition*> unicode_variants_;
   HashMap<CastKey, Cast> casts_;
   std::array<const FunctionDefinition*, 3> text_casts_{};
   std::array<const FunctionDefinition*, 3> array_casts_{};
@@ -172,6 +192,14 @@ const FunctionDefinition* FindFunctionById(uint32_t id) {
   Registry& registry = Registry::GetInstance();
   const std::shared_lock lock(registry.GetMutex());
   return registry.FindFunctionById(id);
+}
+
+const FunctionDefinition* FindAsciiVariant(const FunctionDefinition* function) {
+  return Registry::GetInstance().FindVariant(function, /*is_ascii=*/true);
+}
+
+const FunctionDefinition* FindUnicodeVariant(const FunctionDefinition* function) {
+  return Registry::GetInstance().FindVariant(function, /*is_ascii=*/false);
 }
 
 std::optional<Cast> FindCast(Type source, Type target) {

@@ -5,6 +5,7 @@
 #include "common/computation.h"
 #include "common/hash_map.h"
 #include "common/query_memory.h"
+#include "sql/functions/character_locale.h"
 #include "sql/functions/pattern_cost.h"
 #include "sql/functions/string_functions.h"
 #include "sql/types/container_text.h"
@@ -25,13 +26,13 @@ constexpr size_t kCompilationCostPerByte = 256;  // For AddWork().
 // byte of its class, at which the boundaries and the line anchors are right.
 class PaddedText {
  public:
-  explicit PaddedText(string_view text) : original_(text) {
+  PaddedText(string_view text, locale_t locale) : original_(text) {
     memory_charge_.SetSize(text.size() * (kPaddingSize + 1));
     while (!text.empty()) {
       AddWork(32);
       const char32_t character = ConsumeCharacter(text);
       char padding = character == '\n' ? '\n' : ' ';
-      if (character == '_' || iswalnum_l(character, GetUnicodeLocale()) != 0) padding = '_';
+      if (character == '_' || iswalnum_l(character, locale) != 0) padding = '_';
       AppendCharacter(character, text_.append(1, padding).append(kPaddingMarker));
       text_ += padding;
     }
@@ -86,8 +87,9 @@ class PaddedText {
 }  // namespace
 
 Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(string_view pattern,
-                                                                            string_view flags) {
-  PatternOptions pattern_options;
+                                                                            string_view flags,
+                                                                            bool is_ascii_only) {
+  PatternOptions pattern_options{.is_ascii_only = is_ascii_only};
   for (const char flag : flags) {
     if (flag == 'i' || flag == 'c') {
       pattern_options.ignores_case = flag == 'i';
@@ -103,8 +105,8 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
   if (pattern.size() > kMaxPatternSize)
     return MakeInvalidPatternError("regular expression is too complex");
 
-  thread_local StringMap<std::shared_ptr<const RegularExpression>> caches[2][2];
-  auto& cache = caches[pattern_options.ignores_case][pattern_options.is_multiline];
+  thread_local StringMap<std::shared_ptr<const RegularExpression>> caches[2][2][2];
+  auto& cache = caches[pattern_options.ignores_case][pattern_options.is_multiline][is_ascii_only];
   if (const auto found = cache.find(pattern); found != cache.end()) return found->second;
 
   ASSIGN_OR_RETURN(TranslatedPattern translated, TranslatePattern(pattern, pattern_options));
@@ -118,14 +120,15 @@ Result<std::shared_ptr<const RegularExpression>> RegularExpression::Compile(stri
     pattern_options.is_padded = true;
     ASSIGN_OR_RETURN(padded, TranslatePattern(pattern, pattern_options));
   }
-  auto compile = [translated = std::move(translated), padded = std::move(padded), options,
-                  is_large] {
+  auto compile = [translated = std::move(translated), padded = std::move(padded), options, is_large,
+                  locale = GetCharacterLocale(is_ascii_only)] {
     auto result = std::make_shared<RegularExpression>(translated.text, options,
-                                                      translated.has_ambiguous_extent);
+                                                      translated.has_ambiguous_extent, locale);
     if (padded) result->padded_program_ = std::make_unique<RE2>(padded->text, options);
     if (result->program_.ok() && !translated.has_lazy_quantifier &&
         CaptureResolver::IsNeeded(translated.tokens))
-      result->capture_resolver_ = std::make_unique<CaptureResolver>(translated.tokens, options);
+      result->capture_resolver_ =
+          std::make_unique<CaptureResolver>(translated.tokens, options, locale);
     // Otherwise the first match compiles the reverse program, on the loop.
     if (is_large) result->program_.ReverseProgramSize();
     return result;
@@ -147,7 +150,7 @@ bool RegularExpression::NeedsPadding(string_view text) const {
 
 bool RegularExpression::Matches(string_view text) const {
   if (re2::StringPiece match; NeedsPadding(text))
-    return PaddedText(text).FindMatch(*padded_program_, 0, {&match, 1});
+    return PaddedText(text, locale_).FindMatch(*padded_program_, 0, {&match, 1});
   return RE2::PartialMatch(text, program_);
 }
 
@@ -158,7 +161,7 @@ Result<std::vector<RegularExpression::Match>> RegularExpression::FindMatches(
         "extracting a non-greedy match that has a greedy part or a repeated group");
   }
   std::optional<PaddedText> padded_text;
-  if (NeedsPadding(text)) padded_text.emplace(text);
+  if (NeedsPadding(text)) padded_text.emplace(text, locale_);
   std::vector<Match> matches;
   MemoryCharge memory_charge;
   std::vector<re2::StringPiece> groups(program_.NumberOfCapturingGroups() + 1);

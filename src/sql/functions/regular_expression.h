@@ -5,6 +5,7 @@
 
 #include <re2/re2.h>
 
+#include <clocale>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -21,11 +22,14 @@ class RegularExpression {
 
   // `flags` are those of regexp_match(); 'g' is ignored. Each thread caches recent results.
   static Result<std::shared_ptr<const RegularExpression>> Compile(std::string_view pattern,
-                                                                  std::string_view flags);
+                                                                  std::string_view flags,
+                                                                  bool is_ascii_only);
 
   RegularExpression(const std::string& translated_pattern, const RE2::Options& options,
-                    bool has_ambiguous_extent)
-      : program_(translated_pattern, options), has_ambiguous_extent_(has_ambiguous_extent) {}
+                    bool has_ambiguous_extent, locale_t locale)
+      : program_(translated_pattern, options),
+        has_ambiguous_extent_(has_ambiguous_extent),
+        locale_(locale) {}
 
   bool Matches(std::string_view text) const;
   // Returns up to `max_count` matches that do not overlap.
@@ -36,6 +40,7 @@ class RegularExpression {
 
   RE2 program_;
   bool has_ambiguous_extent_;
+  locale_t locale_;
   std::unique_ptr<RE2> padded_program_;                // Null if the pattern has no word boundary.
   std::unique_ptr<CaptureResolver> capture_resolver_;  // Null if RE2's groups are right.
 };

@@ -7,7 +7,9 @@
 #include "common/computation.h"
 #include "common/hash_map.h"
 #include "common/query_memory.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/functions/casts.h"
+#include "sql/functions/character_locale.h"
 #include "sql/functions/function_set.h"
 #include "sql/functions/registry.h"
 
@@ -17,9 +19,11 @@ namespace {
 using enum TypeId;
 using std::string_view;
 
+template <bool kIsAsciiOnly>
 std::string CapitalizeWords(string_view text) {
+  const locale_t locale = GetCharacterLocale(kIsAsciiOnly);
   bool is_in_word = false;
-  return MapCharacters(text, [&](char32_t character, locale_t locale) {
+  return MapCharacters(text, [&](char32_t character, locale_t /*unicode_locale*/) {
     const bool is_first = !std::exchange(is_in_word, iswalnum_l(character, locale) != 0);
     return is_first ? towupper_l(character, locale) : towlower_l(character, locale);
   });
@@ -259,6 +263,14 @@ std::vector<string_view> SplitText(string_view text, string_view delimiter) {
   return parts;
 }
 
+void AddAsciiStringFunctions(FunctionSet& set) {
+  set.Add("lower", {kText}, kText,
+          [](string_view text) { return MapAsciiCharacters(text, towlower_l); });
+  set.Add("upper", {kText}, kText,
+          [](string_view text) { return MapAsciiCharacters(text, towupper_l); });
+  set.Add<CapitalizeWords<true>>("initcap", {kText}, kText);
+}
+
 void AddStringFunctions(FunctionSet& set) {
   set.Add<GetNameByte>(kNameSubscriptFunctionName, {kName, kInt4}, kChar);
   AddSequenceFunctions<kText, Characters>(set);
@@ -271,7 +283,7 @@ void AddStringFunctions(FunctionSet& set) {
   set.Add<FindPosition<Characters>>("strpos", {kText, kText}, kInt4);
   set.Add<ConvertToLowercase>("lower", {kText}, kText);
   set.Add<ConvertToUppercase>("upper", {kText}, kText);
-  set.Add<CapitalizeWords>("initcap", {kText}, kText);
+  set.Add<CapitalizeWords<false>>("initcap", {kText}, kText);
   set.Add<Trim<true, true>>("btrim", {kText, kText}, kText);
   set.Add<Trim<true, false>>("ltrim", {kText, kText}, kText);
   set.Add<Trim<false, true>>("rtrim", {kText, kText}, kText);

@@ -3,6 +3,7 @@
 #include "common/cluster_version.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/resolver.h"
+#include "sql/functions/ascii_variants.h"
 #include "sql/functions/general_functions.h"
 #include "sql/functions/registry.h"
 
@@ -40,6 +41,16 @@ ExpressionPtr RoundToBigintArray(const ExpressionPtr& array) {
       {array}));
 }
 
+// Returns nothing unless `array` is a constant or a constructor.
+std::vector<ExpressionPtr> ListElements(const Expression& array) {
+  if (array.kind == kArray) return array.arguments;
+  std::vector<ExpressionPtr> elements;
+  if (array.kind != kConstant || array.value.IsNull()) return elements;
+  for (const Value& element : array.value.AsArray().elements)
+    elements.push_back(MakeConstant(element, array.type.GetElementType()));
+  return elements;
+}
+
 class ConditionFinder {
  public:
   ConditionFinder(const ColumnSet& table_columns, StatementAnalysis& analysis)
@@ -72,6 +83,8 @@ class ConditionFinder {
         condition.is_exact = false;
       } else if (IsWidenedInteger(*condition.keys[0])) {
         AddIntegerCondition(condition, conditions);
+      } else if (condition.comparison == Comparison::kEqual) {
+        AddUnicodeCondition(condition, conditions);
       }
       conditions.push_back(std::move(condition));
     }
@@ -99,6 +112,30 @@ class ConditionFinder {
     condition.is_exact = false;
     ExpressionPtr& value = condition.values[0];
     value = condition.is_array ? RoundToBigintArray(value) : RoundToBigint(value);
+    conditions.push_back(std::move(condition));
+  }
+
+  // An index of release 0.5.0 has lower() or upper() where a query has the ASCII variant. If that
+  // yields a value, the Unicode variant yields the same for the operand and for that value.
+  static void AddUnicodeCondition(KeyCondition condition, std::vector<KeyCondition>& conditions) {
+    BoundFunction function = condition.keys[0]->function;
+    function.definition = FindUnicodeVariant(function.definition);
+    if (function.definition == nullptr ||
+        (function.definition->name != "lower" && function.definition->name != "upper"))
+      return;
+    ExpressionPtr& value = condition.values[0];
+    if (!condition.is_array) {
+      value = FoldConstants(MakeCall(function, {value}));
+    } else {
+      const std::vector<ExpressionPtr> elements = ListElements(*value);
+      if (elements.empty()) return;
+      std::vector<ExpressionPtr> keys;
+      keys.reserve(elements.size());
+      for (const ExpressionPtr& element : elements) keys.push_back(MakeCall(function, {element}));
+      value = MakeKeyArray(std::move(keys));
+    }
+    condition.keys[0] = MakeCall(std::move(function), condition.keys[0]->arguments);
+    condition.is_exact = false;
     conditions.push_back(std::move(condition));
   }
 

@@ -57,6 +57,7 @@ Result<TypedValue> GetRow(QueryResult& result, size_t index) {
   }
   ASSIGN_OR_RETURN(Value value, MakeRecord(std::move(record)));
   TypedValue row{std::move(value), TypeId::kRecord};
+  row.ascii_only_indexes = result.ascii_only_indexes;
   if (index >= result.rows.GetRowCount()) return row;
   if (result.lacks_domains || !result.has_unknown_domains) row.field_domain_ids = result.domain_ids;
   row.may_copy_variable = result.reads_domain_variable;
@@ -105,7 +106,7 @@ class Interpreter {
         caller_result_type_(result_type),
         host_(host),
         catalog_(host.GetCallerCatalog()),
-        variables_(program) {}
+        variables_(program, host.IsAsciiCall()) {}
 
   Task<Result<Value>> RunCall(RowView inputs) {
     if (routine_.is_strict && !routine_.IsTrigger() && std::ranges::any_of(inputs, &Value::IsNull))

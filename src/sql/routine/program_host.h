@@ -29,7 +29,8 @@ struct QueryResult {
   bool returns_rows = false;
   std::vector<std::string> names;
   std::vector<Type> types;
-  std::vector<ObjectId> domain_ids;  // As in ResultColumn.
+  std::vector<ObjectId> domain_ids;        // As in ResultColumn.
+  std::vector<size_t> ascii_only_indexes;  // The columns with ResultColumn::is_ascii_only.
   RowBuffer rows;
   uint64_t row_count = 0;                       // Returned or modified.
   std::vector<size_t> output_argument_indexes;  // As in BindResult.
@@ -47,6 +48,8 @@ class ProgramHost {
   // The catalog under which the call was bound. The arguments and the result have its types.
   virtual const std::shared_ptr<const Catalog>& GetCallerCatalog() = 0;
   virtual EvaluationContext GetEvaluationContext() = 0;
+
+  virtual bool IsAsciiCall() const = 0;  // As sql::IsAsciiCall().
 
   // The program checks values against the constraints of that domain. An error ends the call.
   virtual Status RecordDomainUse(ObjectId domain_id) = 0;

@@ -117,7 +117,8 @@ Status CheckFieldDomains(const Record& row, const DataType& type, const TypedVal
 VariableNames ListVariableNames(const Program& program, const Query& query,
                                 const QueryInputs& inputs) {
   VariableNames result{.first_expanded_index = query.references.size(),
-                       .conflict_rule = program.conflict_rule};
+                       .conflict_rule = program.conflict_rule,
+                       .ascii_only_indexes = inputs.ascii_only_indexes};
   std::map<std::pair<VariableIndex, std::string_view>, size_t> first_indexes;
   for (const Reference& reference : query.references) {
     const size_t index = result.names.size();
@@ -129,6 +130,20 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
   result.names.insert(result.names.end(), inputs.expanded_names.begin(),
                       inputs.expanded_names.end());
   return result;
+}
+
+bool Variables::IsAsciiOnly(const Target& target) const {
+  const Slot& slot = slots_[target.variable];
+  if (target.field.empty()) return is_ascii_call_ || slot.type.is_ascii_only;
+  if (!slot.type.fields.empty()) {
+    return std::ranges::any_of(slot.type.fields, [&](const DataType& field) {
+      return field.is_ascii_only && field.name == target.field;
+    });
+  }
+  return std::ranges::any_of(slot.ascii_only_indexes, [&](size_t index) {
+    return slot.value.GetKind() == ValueKind::kRecord &&
+           FindField(slot.value.AsRecord(), target.field) == index;
+  });
 }
 
 TypedValue Variables::Read(const Target& target) const {
@@ -161,6 +176,8 @@ Status Variables::Assign(const Target& target, const TypedValue& value, const Ca
                        variable.name);
     ASSIGN_OR_RETURN(slot.value, ConvertValue(value, slot.type, catalog, context));
     slot.former_row.reset();
+    slot.ascii_only_indexes.assign(value.ascii_only_indexes.begin(),
+                                   value.ascii_only_indexes.end());
     return {};
   }
   const Type type = Read(target).type;
@@ -278,6 +295,7 @@ QueryInputs Variables::GetInputs(const Query& query) const {
   inputs.types.reserve(query.references.size());
   for (const Reference& reference : query.references) {
     TypedValue input = Read(reference.target);
+    if (IsAsciiOnly(reference.target)) inputs.ascii_only_indexes.push_back(inputs.values.size());
     inputs.values.push_back(std::move(input.value));
     inputs.types.push_back(input.type);
   }
@@ -297,12 +315,16 @@ QueryInputs Variables::GetInputs(const Query& query) const {
     if (row.GetKind() != ValueKind::kRecord) continue;
     const Record& record = row.AsRecord();
     for (size_t field_index = 0; field_index < record.names.size(); ++field_index) {
+      if (IsAsciiOnly({reference.target.variable, record.names[field_index]}))
+        inputs.ascii_only_indexes.push_back(inputs.values.size());
       inputs.values.push_back(record.fields[field_index]);
       inputs.types.push_back(record.types[field_index]);
       inputs.expanded_names.emplace_back(reference.names).push_back(record.names[field_index]);
     }
   }
   if (!transition_tables_.values.empty()) {
+    for (const size_t index : transition_tables_.ascii_only_indexes)
+      inputs.ascii_only_indexes.push_back(inputs.values.size() + index);
     std::ranges::copy(transition_tables_.values, std::back_inserter(inputs.values));
     std::ranges::copy(transition_tables_.types, std::back_inserter(inputs.types));
     std::ranges::copy(transition_tables_.expanded_names, std::back_inserter(inputs.expanded_names));
@@ -318,7 +340,11 @@ void Variables::AddTransitionTable(const std::string& name, const Value& rows,
     transition_tables_.types.push_back(type);
   };
   add_input({"", name}, rows, Type::ArrayOf(TypeId::kRecord));
-  for (const DataType& field : row_type.fields) add_input({"", name, field.name}, {}, field.type);
+  for (const DataType& field : row_type.fields) {
+    if (field.is_ascii_only)
+      transition_tables_.ascii_only_indexes.push_back(transition_tables_.values.size());
+    add_input({"", name, field.name}, {}, field.type);
+  }
 }
 
 }  // namespace snapshard::sql::program

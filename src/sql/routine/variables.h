@@ -15,6 +15,8 @@ struct TypedValue {
   // Any field can also be a variable of a domain. Such a value satisfies all checks, but can be
   // NULL after an outer join or lag().
   bool may_copy_variable = false;
+  // The fields of a query's row with ResultColumn::is_ascii_only. It refers to the query's result.
+  std::span<const size_t> ascii_only_indexes;
 };
 
 // Converts as PL/pgSQL's assignment does: by an assignment cast, or else through text. A row is
@@ -33,6 +35,7 @@ struct QueryInputs {
   Row values;
   std::vector<Type> types;
   std::vector<ast::NameList> expanded_names;  // The fields for which each `name.*` stands.
+  std::vector<size_t> ascii_only_indexes;     // As in VariableNames.
 
   // Whether the query may depend on the columns of a row type through its inputs.
   bool HasRows() const { return std::ranges::count(types, TypeId::kRecord, &Type::id) > 0; }
@@ -44,8 +47,9 @@ VariableNames ListVariableNames(const Program& program, const Query& query,
 // The variables of one call.
 class Variables {
  public:
-  explicit Variables(const Program& program)
-      : program_(program), slots_(program.variables.size()) {}
+  // `is_ascii_call` gives every scalar variable the collation C. See IsAsciiCall().
+  explicit Variables(const Program& program, bool is_ascii_call = false)
+      : program_(program), slots_(program.variables.size()), is_ascii_call_(is_ascii_call) {}
 
   // Sets the type, and makes the value NULL.
   void Declare(VariableIndex index, DataType type) { slots_[index] = {std::move(type)}; }
@@ -88,10 +92,14 @@ class Variables {
     std::unique_ptr<FormerRow> former_row;
     // While its row type is dropped and has no successor: the last catalog that had it.
     std::shared_ptr<const Catalog> type_catalog;
+    std::vector<size_t> ascii_only_indexes;  // Of a `record`, as in TypedValue.
   };
+
+  bool IsAsciiOnly(const Target& target) const;
 
   const Program& program_;
   std::vector<Slot> slots_;
+  bool is_ascii_call_;
   QueryInputs transition_tables_;
 };
 

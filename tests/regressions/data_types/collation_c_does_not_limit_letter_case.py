@@ -1,6 +1,5 @@
 """With the collation C or POSIX, upper(), lower() and ILIKE convert letters outside ASCII.
 
-Open: a stored index on lower(column) would stop matching its queries, so a fix must convert and rebuild it.
 Severity: wrong
 Trigger: rare use
 Promise: F1

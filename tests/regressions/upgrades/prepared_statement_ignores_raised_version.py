@@ -9,6 +9,7 @@ Got: a statement that has run before the raise has both bugs of version 4 until 
     Under publish = 'update, delete' the subscriber gets only a deletion, and loses the row.
 Cause: src/sql/planner/row_changes.cc:132 and :320, and src/sql/planner/modification_nodes.cc:88, read GetActiveClusterVersion() while
     they plan, but a raise invalidates no cached plan.
+Version 5 has neither bug, so the script also checks a result that changes with version 6: upper() under the collation C.
 Repeats: 3 of 3 runs; control 0 of 2.
 """
 
@@ -31,6 +32,7 @@ CREATE PUBLICATION feed FOR TABLE orders WITH (publish = 'update, delete');
 STATEMENTS = ["UPDATE orders SET customer_id = 8 WHERE id = %s",
               """WITH expired AS (UPDATE holds SET state = 'expired' WHERE id = %s RETURNING id)
                  UPDATE holds SET state = 'canceled' WHERE id IN (SELECT id FROM expired)"""]
+VERSION_DEPENDENT_QUERY = """SELECT upper(chr(233) COLLATE "C") = chr(233) FROM accounts"""
 
 
 def execute_statements(connection, row_id):
@@ -47,10 +49,13 @@ def reproduce(is_control):
         connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
         if not is_control:
             execute_statements(connection, row_id=0)  # No row has this ID.
+            assert connection.execute(VERSION_DEPENDENT_QUERY, prepare=True).fetchone() == (False,)
         cluster.run_command("raise-version")
         execute_statements(connection, row_id=1)
 
         violations = []
+        if connection.execute(VERSION_DEPENDENT_QUERY, prepare=True).fetchone() != (True,):
+            violations.append("after raise-version, a prepared upper() ignores the collation C")
         changes = feed_support.Consumer(cluster.urls[0]).read_committed_changes(connection)
         if [change[0] for change in changes] != ["D", "I"]:
             violations.append(f"after raise-version, the feed sends an UPDATE of the distribution column as {changes}")

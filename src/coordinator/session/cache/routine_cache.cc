@@ -32,7 +32,9 @@ Result<std::shared_ptr<CompiledRoutine>> CompiledRoutine::Create(
 CompiledRoutine::CachedQuery& CompiledRoutine::GetCachedQuery(
     sql::program::QueryIndex index, const sql::program::QueryInputs& inputs) {
   CachedQuery& cached = queries_[index];
-  if (cached.expanded_names != inputs.expanded_names) cached = {inputs.expanded_names};
+  if (cached.expanded_names != inputs.expanded_names ||
+      cached.ascii_only_indexes != inputs.ascii_only_indexes)
+    cached = {inputs.expanded_names, inputs.ascii_only_indexes};
   return cached;
 }
 

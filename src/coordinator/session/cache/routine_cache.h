@@ -46,7 +46,9 @@ class CompiledRoutine {
   static constexpr uint64_t kMinSuccessCount = 48;
 
   struct CachedQuery {
-    std::vector<sql::ast::NameList> expanded_names;  // The other members are valid only for these.
+    // The other members are valid only for these two.
+    std::vector<sql::ast::NameList> expanded_names;
+    std::vector<size_t> ascii_only_indexes;
     std::shared_ptr<ParsedStatement> statement;
     std::vector<BoundExpression> expressions;
   };

@@ -6,6 +6,9 @@
 #include "coordinator/session/routine/routine_frame.h"
 #include "coordinator/session/state/latest_privileges.h"
 #include "coordinator/session/state/variable_access.h"
+#include "sql/catalog/printed_collations.h"
+#include "sql/catalog/triggers.h"
+#include "sql/functions/ascii_variants.h"
 
 namespace snapshard {
 namespace {
@@ -83,6 +86,20 @@ Task<Result<sql::Value>> RunWithSettings(SessionState& session,
   co_return result;
 }
 
+// Sets DataType::is_ascii_only in `row_type`, the type of NEW and OLD in a trigger's call.
+void AddColumnCollations(const sql::Catalog& catalog, sql::RowView inputs,
+                         sql::DataType& row_type) {
+  const auto& parameters = sql::GetTriggerParameters();
+  static const size_t kTableIndex =
+      std::ranges::find(parameters, "tg_relid", &sql::RoutineParameter::name) - parameters.begin();
+  const auto* table = catalog.Find<sql::TableDefinition>(inputs[kTableIndex].AsInteger());
+  if (table == nullptr) return;
+  for (const sql::ColumnDefinition& column : table->columns) {
+    if (column.is_dropped || !sql::IsAsciiCollation(column.collation)) continue;
+    for (sql::DataType& field : row_type.fields) field.is_ascii_only |= field.name == column.name;
+  }
+}
+
 Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall& call) {
   CO_ASSIGN_OR_RETURN(const auto compiled, CompileRoutine(session, call));
   const sql::RoutineDefinition& routine = compiled->GetDefinition();
@@ -111,8 +128,11 @@ Task<Result<sql::Value>> RunCall(SessionState& session, const sql::FunctionCall&
   sql::DataType result_type = sql::DataType::FromRow(sql::TypeId::kRecord, call[1]);
   if (call[1].IsNull())
     result_type = sql::GetDataType(session.GetCatalog(), routine.result_type_id);
+  if (routine.IsTrigger())
+    AddColumnCollations(session.GetCatalog(), call.arguments.subspan(2), result_type);
   RoutineFrame frame(session, *compiled, call.context.statement, latest);
-  Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type));
+  Task<Result<sql::Value>> body = frame.Run(call.arguments.subspan(2), std::move(result_type),
+                                            sql::IsAsciiCall(call.argument_types));
   if (routine.settings.empty()) co_return co_await std::move(body);
   Result<sql::Value> result = co_await RunWithSettings(session, routine, std::move(body));
   // The routine's queries have given the transaction their lock_timeout.

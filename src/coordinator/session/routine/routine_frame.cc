@@ -115,7 +115,9 @@ RoutineFrame::~RoutineFrame() {
   session_.routine_frame = parent_;
 }
 
-Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType result_type) {
+Task<Result<sql::Value>> RoutineFrame::Run(sql::RowView inputs, sql::DataType result_type,
+                                           bool is_ascii_call) {
+  is_ascii_call_ = is_ascii_call;
   if (depth_ > kMaxDepth)
     co_return MakeError(sql_state::kStatementTooComplex,
                         "stack depth limit exceeded: more than {} nested function calls",
@@ -522,6 +524,7 @@ Task<Result<sql::program::QueryResult>> RoutineFrame::ReadResult(Portal& portal,
   if (keeps_rows) {
     result.types = portal.result->types;
     result.domain_ids = portal.result->domain_ids;
+    result.ascii_only_indexes = portal.result->ascii_only_indexes;
     for (const pgwire::FieldDescription& field : portal.result->fields)
       result.names.push_back(field.name);
     result.rows =

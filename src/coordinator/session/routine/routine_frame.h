@@ -22,7 +22,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   RoutineFrame(const RoutineFrame&) = delete;
   ~RoutineFrame();
 
-  Task<Result<sql::Value>> Run(sql::RowView inputs, sql::DataType result_type);
+  Task<Result<sql::Value>> Run(sql::RowView inputs, sql::DataType result_type, bool is_ascii_call);
 
  private:
   using QueryRequest = sql::program::QueryRequest;
@@ -32,6 +32,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   const std::shared_ptr<const sql::Catalog>& GetCallerCatalog() override { return caller_catalog_; }
   const sql::AccessContext& GetAccessContext() override { return session_.GetAccessContext(); }
   sql::EvaluationContext GetEvaluationContext() override { return session_.GetEvaluationContext(); }
+  bool IsAsciiCall() const override { return is_ascii_call_; }
   Status RecordDomainUse(ObjectId domain_id) override;
   sql::ExpressionPtr FindExpression(sql::program::QueryIndex index,
                                     const sql::program::QueryInputs& inputs) override;
@@ -96,6 +97,7 @@ class RoutineFrame final : private sql::program::ProgramHost {
   RoutineFrame* parent_;
   RoutineFrame* outermost_ = this;
   size_t depth_ = 1;
+  bool is_ascii_call_ = false;
   std::optional<SqlState> raised_code_;  // In `outermost_`, until a handler is chosen.
   TableAccessSet failed_accesses_;  // Likewise: those of the statements that the error has ended.
   // Likewise: a query with its own snapshot has ended, and may have waited while DDL committed.

@@ -117,6 +117,8 @@ const sql::AccessContext& SessionState::GetAccessContext() {
     access_.is_restoring = *access_source_->GetText("check_function_bodies") == "off";
     access_.allows_row_security = *access_source_->GetText("row_security") != "off";
     access_.is_dumping = access_.search_path.empty() && !access_.allows_row_security;
+    access_.uses_legacy_letter_case =
+        *access_source_->GetText("snapshard.legacy_letter_case") == "on";
     access_.checks_assertions = access_source_->checks_assertions;
     access_.extra_errors = access_source_->extra_errors;
   }

@@ -293,6 +293,7 @@ constexpr Definition kDefinitions[] = {
     {"role", "none", AcceptAnyText},
     {"row_security", "on", ParseBoolean},
     {"search_path", R"("$user", public)", ParseSearchPath},
+    {"snapshard.legacy_letter_case", "off", ParseBoolean},
     {"statement_timeout", "0", ParseDuration<&VariableValues::statement_timeout>},
     {"wal_sender_timeout", "1min", ParseDuration<&VariableValues::wal_sender_timeout>},
     {"work_mem", "64MB", ParseWorkMemory},

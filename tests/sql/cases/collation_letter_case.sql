@@ -1,0 +1,44 @@
+-- Under the collations C and POSIX, only ASCII characters have a letter case or a class.
+CREATE DOMAIN ascii_text AS text COLLATE "C";
+CREATE TABLE words (id int PRIMARY KEY, plain text, declared text COLLATE "C", portable varchar COLLATE "POSIX", typed ascii_text, label name, padded char(12) COLLATE "C");
+INSERT INTO words SELECT id, word, word, word, word, word, word FROM (VALUES (1, 'éa Éb xé'), (2, 'É'), (3, 'é'), (4, 'K ſ'), (5, NULL)) v(id, word);
+
+-- let value: plain ; declared ; portable ; typed ; label ; plain COLLATE "C" ; declared COLLATE "default" ; (plain || declared) ; (SELECT w.declared) ; plain::ascii_text
+SELECT id, upper(${value}) FROM words w;
+SELECT id, upper(word), lower(word), initcap(word), word ILIKE '%É%', word NOT ILIKE 'é', word ILIKE ANY ('{É,k%}'), word ILIKE ANY (SELECT 'É'), 'É' ILIKE word FROM (SELECT id, ${value} AS word FROM words w) s;
+SELECT id, word ~* '^É$', word !~* '[à-ÿ]', word ~ '^\w+$', word ~ '[[:upper:]]', word ~ '\yb', word SIMILAR TO '[[:alpha:]]', substring(word FROM '\w+'), regexp_replace(word, '\W', '_', 'g'), regexp_replace(word, '\Y', '_', 'g'), regexp_match(word, '(.|..)\y(.*)'), regexp_like(word, 'é', 'i'), regexp_count(word, '\w'), regexp_substr(word, '\w+'), regexp_split_to_array(word, '\W') FROM (SELECT id, ${value} AS word FROM words w) s;
+SELECT id, part, regexp_matches(word, '\w', 'g') FROM (SELECT id, ${value} AS word FROM words w) s, regexp_split_to_table(word, '\w') part;
+SELECT id, padded ILIKE 'É%', upper(padded) FROM words;
+SELECT upper(declared), count(*) FROM words GROUP BY upper(declared);
+WITH copied AS (SELECT declared FROM words UNION SELECT plain FROM words) SELECT upper(declared) FROM copied;
+CREATE VIEW upper_words AS SELECT upper(declared) AS converted, declared FROM words;
+SELECT converted, lower(declared) FROM upper_words;
+UPDATE words SET plain = plain WHERE declared ILIKE 'É' RETURNING id, lower(declared);
+INSERT INTO words (id, declared) VALUES (3, 'é') ON CONFLICT (id) DO UPDATE SET plain = upper(excluded.declared) RETURNING plain;
+
+-- A routine's scalar variables have the collation of its call. A field has that of its column.
+CREATE FUNCTION convert_in_sql(word text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper(word)';
+CREATE FUNCTION convert_copy(word text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE copy text := word; BEGIN RETURN upper(copy) || upper('é') || convert_in_sql($1); END $$;
+SELECT id, convert_in_sql(word), convert_copy(word), scanned FROM (SELECT id, ${value} AS word FROM words w) s, convert_copy(word) scanned;
+CREATE FUNCTION convert_fields(word_id int) RETURNS text[] LANGUAGE plpgsql AS $$ DECLARE whole words; found_row record; copy words.declared%TYPE := 'é'; checked ascii_text := 'é'; BEGIN SELECT * INTO whole FROM words WHERE id = word_id; SELECT declared, plain INTO found_row FROM words WHERE id = word_id; RETURN ARRAY[upper(whole.declared), upper(whole.plain), upper(found_row.declared), upper(found_row.plain), upper(copy), upper(checked)]; END $$;
+SELECT convert_fields(3);
+CREATE FUNCTION list_words() RETURNS SETOF words LANGUAGE sql AS 'TABLE words';
+SELECT upper(declared), upper(plain) FROM list_words();
+SELECT upper((w).declared), upper((w).plain) FROM (SELECT w FROM words w) copied;
+CREATE FUNCTION convert_new_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.plain := upper(NEW.declared) || upper(NEW.plain); RETURN NEW; END $$;
+CREATE TRIGGER convert BEFORE INSERT ON words FOR EACH ROW WHEN (upper(NEW.declared) <> 'É') EXECUTE FUNCTION convert_new_row();
+INSERT INTO words (id, declared, plain) VALUES (6, 'é', 'é'), (7, 'É', 'é') RETURNING plain;
+
+-- Stored expressions.
+CREATE TABLE codes (id int PRIMARY KEY, code text COLLATE "C" CHECK (upper(code) <> 'Ö'), plain text, converted text GENERATED ALWAYS AS (upper(plain COLLATE "C") || convert_in_sql(plain COLLATE "C")) STORED);
+CREATE UNIQUE INDEX ON codes (lower(code));
+INSERT INTO codes VALUES (1, 'é', 'é'), (2, 'É', 'a'), (3, 'öa', 'ö'), (4, 'ö', NULL) RETURNING *;
+INSERT INTO codes VALUES (5, 'öA') ON CONFLICT (lower(code)) DO NOTHING;
+SELECT id FROM codes WHERE lower(code) = 'É';
+SELECT id FROM codes WHERE lower(code) IN ('É', 'öa', NULL);
+DELETE FROM codes WHERE id = 2;
+ALTER TABLE codes ALTER code TYPE text;
+DELETE FROM codes WHERE id = 4;
+ALTER TABLE codes ALTER code TYPE text;
+SELECT id FROM codes WHERE lower(code) = lower('É');
+INSERT INTO codes VALUES (2, 'É');
