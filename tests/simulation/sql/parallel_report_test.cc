@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/cluster_version.h"
 #include "simulation/environment/seeds.h"
 #include "simulation/sql/client_set.h"
 
@@ -133,6 +134,7 @@ void CreateTrialTables(SqlCluster& cluster) {
   const std::unique_ptr<SqlClient> client = cluster.LogIn();
   ASSERT_THAT(client->RunQuery(fmt::format("{};{}", kSchema, kTrialSchema)),
               testing::EndsWith("INSERT 0 2100;Z;"));
+  if (GetActiveClusterVersion() < 6) return;  // The same reports then have plain plans.
   const auto explain = [&](std::string_view command, const Report& report) {
     return client->RunQuery(fmt::format("{} {}", command, report.text));
   };
